@@ -596,6 +596,7 @@ async def rotation(r):
         await stage("trust")
         await stage("switch")
     await r.publish(keyframe=True)
+    await r.cli("prune")
     await r.settle()
     async with r.training():
         await stage("retire")

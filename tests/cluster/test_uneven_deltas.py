@@ -48,7 +48,7 @@ def test_an_uneven_delta_is_cut_small_served_rolled_back_compacted_exported_and_
     assert sorted(stored(3)) == [0, *range(16, 32), 32]
     assert_served(3, bits_of=1)
 
-    with weightrelay.Publisher(local.config_path) as publisher:
+    with weightrelay.Publisher(local.config_path, after_rollback=3) as publisher:
         assert not publish("c").keyframe
         publish("a")
         last = publish("b").number

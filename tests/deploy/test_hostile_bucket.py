@@ -54,7 +54,8 @@ def test_a_forged_version_and_its_mark_do_not_move_the_head(lab: Lab) -> None:
     lab.start(*MEMBERS, *STORES)
     lab.wait_for_stores("reason", "gone backwards")
     assert lab.local.status(WORKER)["version"] <= 1
-    restored = cli("restore", "--config", lab.local.config_path)
+    assert "if a mark is true" in cli("restore", "--config", lab.local.config_path).stderr
+    restored = cli("restore", "--accept-loss", "--config", lab.local.config_path)
     assert restored.stdout.split()[-2:] == ["3", head.hash], restored.stderr
     lab.trainer.history[3] = lab.trainer.history[1]
     lab.trainer.assert_served(3)

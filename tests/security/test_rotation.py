@@ -155,6 +155,8 @@ def rotate(lab: Lab, traffic: Traffic) -> None:
     traffic.keyframe = True
     traffic.await_a_new_version()
     traffic.keyframe = False
+    assert_one_clear_line(stage("retire"), "weightrelay prune")
+    assert cli("prune", "--config", lab.config("trainer")).returncode == 0
 
     assert stage("retire").returncode == 0
     with traffic.copying:

@@ -13,7 +13,7 @@ import os
 import secrets
 import tempfile
 from collections import Counter
-from collections.abc import Coroutine, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -446,6 +446,12 @@ class RealFleet(Fleet):
             self.ledger.returned(draw, version.number, version.hash)
             if version.keyframe and version.number > 1 and not options.keyframe:
                 self.ledger.counts["unasked keyframes"] += 1
+
+    def operate(self, command: Callable[[Cluster], Awaitable[object]]) -> None:
+        """Has the operator run this, in place of `restore`, until it succeeds."""
+        with patch(f"{__name__}.restore", command):
+            self.start(OPERATOR)
+            assert self.world.run_until(lambda: not self.processes[OPERATOR].alive, 120)
 
     async def _restore(self) -> None:
         while True:

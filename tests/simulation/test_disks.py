@@ -11,7 +11,7 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from tests.simulation.fleet import AMPLE_BYTES, OPERATOR, STORES, TRAINERS
+from tests.simulation.fleet import AMPLE_BYTES, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from tests.simulation.world import Trouble
@@ -150,9 +150,7 @@ def _prune(fleet: RealFleet) -> None:
         await Stores(cluster, Client(cluster, fleet._keys("trainer"))).prune(1)
 
     fleet.ledger.kept_versions = 1
-    with patch("tests.simulation.roles.restore", prune):
-        fleet.start(OPERATOR)
-        assert fleet.world.run_until(lambda: not fleet.processes[OPERATOR].alive, 120)
+    fleet.operate(prune)
 
 
 def _lose_a_store_while_another_is_full(fleet: RealFleet, lacks: str) -> bool:

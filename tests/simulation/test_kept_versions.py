@@ -1,9 +1,7 @@
 """Which versions the stores keep when room is short, a compaction is slow or a keyframe comes."""
 
 import asyncio
-import contextlib
 import dataclasses
-from collections.abc import Iterator
 from typing import Any
 from unittest.mock import patch
 
@@ -11,6 +9,8 @@ import pytest
 
 from tests.simulation.fleet import STORES, TRAINERS
 from tests.simulation.test_returning_relays import Paced, _apart, _started
+from weightrelay.config import Settings
+from weightrelay.protocol.log import LogState
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.storage.compaction import Compactor
@@ -21,45 +21,51 @@ _EVERY = 5
 
 def _leave_the_promised_room(fleet: Paced) -> None:
     """For two keyframes and their deltas, and a hundredth more."""
-    keyframe_bytes = fleet.used_bytes(STORES[0])
-    fleet.lag_s(fleet.publish(2))
-    delta_bytes = (fleet.used_bytes(STORES[0]) - keyframe_bytes) / 2
+    before_bytes = fleet.used_bytes(STORES[0])
+    fleet.lag_s(fleet.publish())
+    delta_bytes = fleet.used_bytes(STORES[0]) - before_bytes
+    keyframe_bytes = before_bytes - (fleet.ledger.head - 2) * delta_bytes
     limit_bytes = int(1.01 * 2 * (keyframe_bytes + _EVERY * delta_bytes))
     fleet.limits_bytes |= dict.fromkeys(STORES, limit_bytes)
 
 
-@contextlib.contextmanager
-def _slowed(fleet: Paced, owner: type, method: str, stores: int, pause_s: float) -> Iterator[None]:
-    original = getattr(owner, method)
+def _publish_in_the_promised_room(stores: int, piece_s: float, late: int) -> tuple[int, int]:
+    """Returns the oldest version that is left, and how many calls were refused. The ledger fails
+    the run if one of the last versions goes."""
+    compact, begin = Compactor.compact, Replicator.compact
 
-    async def slowly(*arguments: Any) -> None:
-        await asyncio.sleep(pause_s * (fleet.world.current.name in STORES[:stores]))
-        await original(*arguments)
+    async def compact_slowly(*arguments: Any) -> None:
+        await asyncio.sleep(piece_s * (fleet.world.current.name in STORES[:stores]))
+        await compact(*arguments)
 
-    with patch.object(owner, method, slowly):
-        yield
+    async def begin_late(replicator: Replicator, state: LogState) -> None:
+        if state.version > _EVERY + late:
+            await begin(replicator, state)
 
-
-def _publish_in_the_promised_room(owner: type, method: str, stores: int) -> int:
-    """A publish that raises ends this trainer, and one of the last versions that goes the run."""
     with _started(keyframe_every=_EVERY) as fleet:
         _leave_the_promised_room(fleet)
-        with _slowed(fleet, owner, method, stores, pause_s=18):
-            fleet.orders += 3 * _EVERY
-            assert fleet.world.run_until(lambda: not fleet.orders, 600), fleet.world.violation
-        fleet.lag_s(fleet.publish(3 * _EVERY))
-        return fleet.ledger.state.oldest_kept
+        with (
+            patch.object(Compactor, "compact", compact_slowly),
+            patch.object(Replicator, "compact", begin_late),
+        ):
+            fleet.orders += 2 * _EVERY
+            assert fleet.world.run_until(lambda: not fleet.orders, 400), fleet.world.violation
+        fleet.orders += 2 * _EVERY
+        assert fleet.world.run_until(lambda: not fleet.orders, 400), fleet.world.violation
+        return fleet.ledger.state.oldest_kept, fleet.times_without_room
 
 
 @pytest.mark.parametrize(
-    ("owner", "method", "stores"),
-    [(Compactor, "compact", 3), (Compactor, "compact", 2), (Replicator, "compact", 3)],
-    ids=["all are slow", "two are slow", "all begin late"],
+    ("stores", "piece_s", "late"),
+    [(3, 18, 0), (2, 18, 0), (3, 65, 0), (0, 0, 3)],
+    ids=["all are slow", "two are slow", "all stand still", "all begin late"],
 )
 def test_a_slow_compaction_holds_publishing_back_and_costs_no_version(
-    owner: type, method: str, stores: int
+    stores: int, piece_s: float, late: int
 ) -> None:
-    assert _apart(_publish_in_the_promised_room, owner, method, stores) > 4 * _EVERY
+    oldest, refusals = _apart(_publish_in_the_promised_room, stores, piece_s, late)
+    assert oldest > 2 * _EVERY
+    assert bool(refusals) == (piece_s > Settings().publish_timeout_s)
 
 
 def _publish_a_keyframe(fleet: Paced) -> int:

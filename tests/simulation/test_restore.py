@@ -23,6 +23,7 @@ from weightrelay.errors import Fenced, NoSpace, Unavailable, WeightRelayError
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.restore import restore
+from weightrelay.publisher.rollback import roll_back, unhold
 from weightrelay.publisher.session import Session
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.stores import Stores
@@ -288,6 +289,32 @@ def _restore_two_keyframes(fleet: RealFleet) -> None:
 
 def test_a_restore_keeps_the_older_chain() -> None:
     play(_restore_two_keyframes)
+
+
+def _roll_back_past_a_keyframe_and_lose_the_log(fleet: RealFleet) -> None:
+    """The trainer starts again whenever it is fenced off."""
+    ledger = fleet.ledger
+    _stop_training(fleet)
+    good = ledger.state.head
+    assert good
+    _train_until(fleet, lambda: True, keyframe=True)
+    fleet.publishing = True
+    fleet.start(TRAINERS[0])
+    fleet.world.run(8)
+    fleet.operate(lambda cluster: roll_back(cluster, good.version, threads=1))
+    fleet.world.run(40)
+    fleet.lose_log({})
+    _restore(fleet)
+    fleet.world.run(40)
+    assert ledger.state.head and ledger.state.head.hash == good.hash
+    assert ledger.state.oldest_kept <= good.version and _all_come_back(fleet)
+    held = ledger.head
+    fleet.operate(unhold)
+    assert fleet.world.run_until(lambda: ledger.head > held, 60)
+
+
+def test_neither_a_restart_nor_a_restore_undoes_a_rollback() -> None:
+    play(_roll_back_past_a_keyframe_and_lose_the_log)
 
 
 def _restore_beside_an_uncommitted_keyframe(fleet: RealFleet) -> None:

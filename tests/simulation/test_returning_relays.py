@@ -20,6 +20,7 @@ from tests.simulation.schedule import Schedule
 from tests.simulation.wire import Socket
 from tests.simulation.world import World
 from weightrelay.config import Cluster
+from weightrelay.errors import NoSpace
 from weightrelay.net.client import Client
 from weightrelay.protocol.announcements import Block
 from weightrelay.protocol.freshness import MAX_BEHIND
@@ -40,6 +41,7 @@ class Paced(Crowd):
 
     elements = 8192
     orders = 1
+    times_without_room = 0
     piece_s = link_free_s = 0.0
     crossed: list[int]  # the version of each piece
 
@@ -64,10 +66,16 @@ class Paced(Crowd):
         while True:
             while not self.orders:
                 await asyncio.sleep(0.05)
-            bits = bits ^ (draws.random(bits.shape) < 0.02)
-            arrays = dict(zip(self.tensors, bits.view(ml_dtypes.bfloat16), strict=True))
+            stepped = bits ^ (draws.random(bits.shape) < 0.02)
+            arrays = dict(zip(self.tensors, stepped.view(ml_dtypes.bfloat16), strict=True))
             draw = self.ledger.offered({name: array.tobytes() for name, array in arrays.items()})
-            version = await leader.publish(Arrays(arrays), Options({"draw": draw}))
+            try:
+                version = await leader.publish(Arrays(arrays), Options({"draw": draw}))
+            except NoSpace:
+                self.ledger.refused(draw)
+                self.times_without_room += 1
+                continue
+            bits = stepped
             self.ledger.returned(draw, version.number, version.hash)
             self.orders -= 1
 
