@@ -63,11 +63,11 @@ async def export(
                 await _write(stores.supply, target, route, path, as_folder, timeout_s)
                 return target
             except (Missing, Unavailable):
-                # A large export takes minutes, and a keyframe may release its chain meanwhile.
+                # A large export takes minutes, and its chain may be released meanwhile.
                 before, state = state, await retry(lambda: _read_head(stores), timeout_s)
-                if state.floor == before.floor:
+                if state.oldest_kept == before.oldest_kept:
                     raise
-                logger.warning("starting again, as versions before %d have gone", state.floor)
+                logger.warning("starting again, as versions before %d have gone", state.oldest_kept)
 
 
 async def _write(
