@@ -1,4 +1,5 @@
-"""Every snippet in README.md is run, on a real cluster. One that nothing here runs fails."""
+"""Every snippet in the README and the first steps is run, on a real cluster. One that nothing here
+runs fails."""
 
 import os
 import re
@@ -22,7 +23,9 @@ from weightrelay.config import Settings, load_cluster
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 
-README = (ROOT / "README.md").read_text()
+PAGES = ("README.md", "docs/first-steps.md")
+PROSE = "".join((ROOT / page).read_text() for page in PAGES)
+SNIPPETS = [snippet for page in PAGES for snippet in snippets(page)]
 SHARDED_TRAINER = """
 import torch, weightrelay
 from torch.distributed.fsdp import fully_shard
@@ -56,7 +59,7 @@ def lab() -> LocalCluster:
 
 @contextmanager
 def up() -> Iterator[None]:
-    [code] = [it.code for it in snippets("README.md") if "weightrelay up " in it.code]
+    [code] = [it.code for it in SNIPPETS if "weightrelay up " in it.code]
     command = shell(code.replace("weightrelay up ", "exec weightrelay up "))
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
@@ -144,7 +147,7 @@ RUNNERS: dict[str, Callable[[str], None]] = {
 }
 
 
-@pytest.mark.parametrize("snippet", snippets("README.md"), ids=lambda it: it.language)
+@pytest.mark.parametrize("snippet", SNIPPETS, ids=lambda it: it.language)
 def test_a_snippet_does_what_the_readme_says(
     snippet: Snippet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -156,7 +159,7 @@ def test_a_snippet_does_what_the_readme_says(
 
 
 def test_every_runner_has_a_snippet_of_its_own() -> None:
-    codes = [snippet.code for snippet in snippets("README.md")]
+    codes = [snippet.code for snippet in SNIPPETS]
     assert {words: sum(words in code for code in codes) for words in RUNNERS} == dict.fromkeys(
         RUNNERS, 1
     )
@@ -164,5 +167,5 @@ def test_every_runner_has_a_snippet_of_its_own() -> None:
 
 def test_the_commands_that_its_prose_names_exist() -> None:
     targets = re.findall(r"^([\w-]+):", (ROOT / "Makefile").read_text(), re.MULTILINE)
-    assert set(re.findall(r"`make ([\w-]+)", README)) <= set(targets)
-    assert set(re.findall(r"`weightrelay (\w+)", README)) <= set(VERBS)
+    assert set(re.findall(r"`make ([\w-]+)", PROSE)) <= set(targets)
+    assert set(re.findall(r"`weightrelay (\w+)", PROSE)) <= set(VERBS)
