@@ -51,6 +51,8 @@ def box_of(unit: dict[str, str], host: Path) -> Box:
     state = f"/var/lib/{unit['StateDirectory']}"
     mounts: list[object] = ["--ro-bind", host / "etc", "/etc/weightrelay", "--dir", "/var/lib"]
     mounts += ["--bind", host / "state", state, "--bind", host / "shm", "/dev/shm"]
+    (host / "passwd").write_text(f"{unit['User']}:x:{USER}:{USER}::/:/bin/false\n")  # as sysusers
+    mounts += ["--ro-bind", host / "passwd", "/etc/passwd"]
     for path in unit["InaccessiblePaths"].split():
         mounts += ["--perms", "0", "--tmpfs", path.lstrip("-")]
     return Box("rollout-7.lab", mounts, dict([unit["Environment"].split("=")]))
