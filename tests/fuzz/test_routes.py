@@ -95,7 +95,7 @@ class Fleet:
         for name in (STORE, RELAY, WORKER):
             held = {path.name for path in self.local.data_dir(name).iterdir()}
             history = set() if name == WORKER else {"history", "history.partial"}
-            owner = {"cluster"} if "relay" in name else set()
+            owner = {"cluster", "workers", "workers.partial"} if "relay" in name else set()
             assert held <= {"attempts", "partial", "seen", "seen.partial", *history, *owner}
         assert {path.name for path in (self.local.dir / "data").iterdir()} == set(self.local.names)
         self.trainer.assert_served(self.trainer.publish().number)

@@ -89,7 +89,7 @@ def _preferred(folder: Path) -> Checkpoint | None:
         return sharded
     # An unsharded save deletes the older shards but not their index. The other way round, the
     # older file stays, and transformers would take it while vLLM would take the shards.
-    if any(shard.exists() for shard in sharded.shards):
+    if set(sharded.shards) & set(folder.glob("*")):
         raise BadConfig(
             f"{folder} holds both {WEIGHTS_FILE} and an index of other shards: delete the older"
         )
@@ -100,7 +100,7 @@ def _named_by_config(folder: Path) -> str | None:
     with suppress(OSError, msgspec.DecodeError, UnicodeError, RecursionError):
         if (path := folder / "config.json").is_file():
             name = msgspec.json.decode(path.read_bytes(), type=_Config).transformers_weights
-            if name and (Path(name).is_absolute() or ".." in Path(name).parts):
+            if name and (not name.isprintable() or name[0] == "/" or ".." in Path(name).parts):
                 raise Corrupt(f"{path} names weights outside its folder: correct it")
             return name
     return None
@@ -214,7 +214,9 @@ def _is_among_ranks(folder: Path) -> bool:
 
 def _target_of(path: Path) -> Path:
     """One step only, since a link in Hugging Face's cache leads on to a blob with no name."""
-    return (path.parent / path.readlink() if path.is_symlink() else path).absolute()
+    with suppress(OSError):  # It is no link, or its opening will say what is wrong.
+        return (path.parent / path.readlink()).absolute()
+    return path.absolute()
 
 
 def _safetensors_in(folder: Path) -> list[Path]:
