@@ -181,6 +181,13 @@ class TestReplies:
             assert count > 1 and choice["text"] == "".join(WORDS[index // 2 :][:count])
             assert choice["prompt_logprobs"] == [None]
 
+    def test_a_beam_search_does_not_hold_up_a_swap(self, lab: Lab) -> None:
+        body = {"prompt": EURO, "use_beam_search": True, "n": 2, "ignore_eos": True}
+        assert lab.post("/completions", **body, max_tokens=3)["choices"][0]["text"] == EURO
+        body["max_tokens"] = 1500
+        with pytest.raises(openai.InternalServerError, match="cut this beam search"):
+            lab.run(lambda it: it.post("/completions", body=body, cast_to=object), swapping=True)
+
     def test_a_prompt_that_vllm_would_repeat_is_refused(self, lab: Lab) -> None:
         *half, last = lab.tokenizer.encode("STOP " + EURO)
         ends_with_it = {"role": "assistant", "content": "STOP \ufffd"}

@@ -61,18 +61,22 @@ def test_a_whole_chat_reply_is_streamed_as_a_chunk() -> None:
 
 
 @pytest.mark.parametrize(
-    ("delays_s", "answered"),
+    ("delays_s", "busy_s", "answered"),
     [
-        ([2.9], [True]),
-        ([3.1], [False]),
-        ([2, 4, 7.5], [True, True, False]),
-        ([2, 4, 6, 7.9, 8.1], [True, True, True, True, False]),
+        ([2.9], 0, [True]),
+        ([3.1], 0, [False]),
+        ([2, 4, 7.5], 0, [True, True, False]),
+        ([20, 28], 20, [True, False]),
+        ([44, 46], 99, [True, False]),
     ],
-    ids=["in time", "silent", "falls silent", "one by one, for too long"],
+    ids=["in time", "silent", "falls silent", "busy", "busy for too long"],
 )
-def test_after_a_cut_the_engine_is_waited_for_while_it_answers(
-    delays_s: list[float], answered: list[bool]
+def test_after_a_cut_the_engine_is_waited_for_while_it_answers_or_is_busy(
+    delays_s: list[float], busy_s: float, answered: list[bool]
 ) -> None:
+    def worked_s() -> float:
+        return min(loop.time() - began_s, 60 + busy_s)
+
     async def cut_one(gateway: Gateway, delay_s: float) -> bool:
         async def generate() -> AsyncGenerator[Json, None]:
             await request.cut.wait()
@@ -87,12 +91,13 @@ def test_after_a_cut_the_engine_is_waited_for_while_it_answers(
         return reply.is_complete
 
     async def run() -> list[bool]:
-        gateway = Gateway(Mock(), Mock(), Mock())
+        gateway = Gateway(Mock(worked_s=worked_s), Mock(), Mock())
         return await asyncio.gather(*(cut_one(gateway, it) for it in delays_s))
 
     (world := World(seed=1)).outside.rate = 1.0
     running = (loop := Loop(world, world.outside)).create_task(run())
-    world.run(100)
+    began_s = loop.time()
+    world.run(200)
     asyncio._set_running_loop(None)
     loop.close()
     assert running.result() == answered

@@ -182,6 +182,15 @@ class StallingEngine(Protocol):
         """As of the last `holds`. The worker then takes no new request, but cuts none."""
 
 
+@runtime_checkable
+class MeteredEngine(Protocol):
+    """An engine may have this method too, if it can be slow to make the replies of a cut."""
+
+    def worked_s(self) -> float:
+        """The processor time of the thread that makes replies. While it is busy, the worker waits
+        for longer than 3 s."""
+
+
 @dataclass(frozen=True, slots=True)
 class Setup:
     """What an engine is made from: `[engine]` in cluster.toml, for one worker."""

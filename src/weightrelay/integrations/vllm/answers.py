@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import AsyncGenerator
-from typing import Any
+from typing import Any, NoReturn
 
 import aiohttp
 import msgspec
@@ -10,6 +10,7 @@ import msgspec
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.streams import aborting, check_sizes, posting, read_chunks
 from weightrelay.integrations.vllm.gate import ABORT, END_TOKEN, IS_SPLIT, TOKEN_HEADER
+from weightrelay.runtime.tasks import first_of
 from weightrelay.worker.engine import UNFINISHED, Json, Request
 
 _NAME = "vLLM"
@@ -42,6 +43,10 @@ class Exchange:
 
     async def generate(self) -> AsyncGenerator[Json, None]:
         await self._check_prompts()
+        if self._body.get("use_beam_search"):
+            search = self._call(self._route, self._body | {"stream": False, "stream_options": None})
+            yield await first_of(search, self._fail_at_cut())
+            return
         try:
             async with (
                 aborting(self._request, self._abort),
@@ -86,6 +91,10 @@ class Exchange:
         await self._call(
             ABORT, {"names": [f"chatcmpl-{self._id}"] if self._request.is_chat else names}
         )
+
+    async def _fail_at_cut(self) -> NoReturn:
+        await self._request.cut.wait()
+        raise Unavailable("a swap has cut this beam search, which has no tokens before its end")
 
     async def _mark_unfinished_calls(self, choices: list[Json]) -> None:
         """vLLM says "tool_calls" of any whole choice in which it finds a call, even if it was cut

@@ -19,7 +19,7 @@ from weightrelay.config import EngineSettings
 from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.net.bodies import read_body
 from weightrelay.runtime.stopping import OpenRequests
-from weightrelay.worker.engine import Engine, Json, Load, Request, Route
+from weightrelay.worker.engine import Engine, Json, Load, MeteredEngine, Request, Route
 from weightrelay.worker.serving.admission import counted
 from weightrelay.worker.serving.loader import LONGEST_CUT_S, Loader, Turn, describe
 from weightrelay.worker.serving.replies import Stream, Whole, tag_of
@@ -36,6 +36,7 @@ _MOST_CHOICES = 1024
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
 # After a cut, for the engine to give its next answer to any request. It may give them one by one.
 _SILENCE_S = 3.0
+_BUSY_SHARE = 0.1  # of a processor. An engine that uses less is not at work on any answer.
 
 _Ids = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], msgspec.Meta(min_length=1)]
 
@@ -198,15 +199,20 @@ class Gateway:
         def cut() -> None:
             request.cut.set()
             reply.stop_waiting()
-            give_up_if_silent(loop.time())
+            give_up_if_silent(loop.time(), loop.time(), self._worked_s())
 
-        def give_up_if_silent(cut_at_s: float) -> None:
+        def give_up_if_silent(cut_at_s: float, heard_at_s: float, worked_s: float) -> None:
             nonlocal timer
-            due_s = min(max(cut_at_s, self._answered_at_s) + _SILENCE_S, cut_at_s + LONGEST_CUT_S)
+            if self._worked_s() - worked_s > _BUSY_SHARE * _SILENCE_S:
+                heard_at_s = loop.time()
+            heard_at_s = max(heard_at_s, self._answered_at_s)
+            due_s = min(heard_at_s + _SILENCE_S, cut_at_s + LONGEST_CUT_S)
             if turn.unsound or loop.time() >= due_s:
                 deadline.reschedule(0)
             else:
-                timer = loop.call_at(due_s, give_up_if_silent, cut_at_s)
+                timer = loop.call_at(
+                    due_s, give_up_if_silent, cut_at_s, heard_at_s, self._worked_s()
+                )
 
         async with asyncio.timeout(None) as deadline:
             turn.on_cut = cut
@@ -216,6 +222,9 @@ class Gateway:
                 turn.on_cut = lambda: None
                 if timer:
                     timer.cancel()
+
+    def _worked_s(self) -> float:
+        return self._engine.worked_s() if isinstance(self._engine, MeteredEngine) else 0.0
 
 
 async def _read(http: web.Request, take_room: Callable[[int], None]) -> bytes:

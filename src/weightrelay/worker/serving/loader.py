@@ -31,7 +31,8 @@ from weightrelay.worker.serving.preflight import Preflight, load_of
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
-LONGEST_CUT_S = 8.0  # for the engine to answer all the requests that were cut
+# For a busy engine to answer all the requests that were cut. With `drain_s`, under `pin_limit_s`.
+LONGEST_CUT_S = 45.0
 _STOP_S = LONGEST_CUT_S + 2.0  # for those to let go of it
 _RETRY_S, _LONGEST_RETRY_S = 0.25, 10.0
 _LEAST_CATCH_UP_S = 1.0
