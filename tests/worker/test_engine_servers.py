@@ -138,6 +138,16 @@ def test_no_request_may_take_the_top_logprobs_of_its_neighbours(tmp_path: Path) 
         asyncio.run(run())
 
 
+def test_a_stream_that_vllm_would_break_off_is_refused(tmp_path: Path) -> None:
+    async def run() -> None:
+        body = {"prompt": "a", "echo": True, "logprobs": 0, "n": 2, "stream": True}
+        engine = vllm_engine.VllmEngine(Setup("worker", "policy", {}, tmp_path))
+        await anext(engine.generate(Request("a", "completions", body)))
+
+    with pytest.raises(Rejected, match="leave out stream"):
+        asyncio.run(run())
+
+
 @pytest.mark.parametrize("option", ["kv_transfer_params", "ec_transfer_params"])
 def test_a_refused_option_is_refused_in_vllm_xargs_too(tmp_path: Path, option: str) -> None:
     async def run() -> None:

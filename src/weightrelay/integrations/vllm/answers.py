@@ -29,6 +29,9 @@ def check_options(body: Json) -> None:
     for option, harm in _REFUSED_OPTIONS.items():
         if body.get(option) or (isinstance(extras, dict) and extras.get(option)):
             raise Rejected(f"leave out {option}: {harm}")
+    scores_echo = "prompt" in body and body.get("echo") and body.get("logprobs") is not None
+    if scores_echo and body.get("stream") and (body.get("n") or 1) > 1:
+        raise Rejected("vLLM can't stream an echo's logprobs for several choices: leave out stream")
     check_sizes(body)
 
 
