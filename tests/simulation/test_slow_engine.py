@@ -161,3 +161,26 @@ def test_a_drain_is_whole_if_there_is_time(tmp_path: Path) -> None:
     worker = _Worker(tmp_path, load_s=1, build_s=0.1, maps_buffer=False)
     worker.longest_wait_s([60, 70.5])
     assert worker.cut_s[2] >= worker.served_s[2] + _SETTINGS.drain_s - worker.load_s
+
+
+@pytest.mark.parametrize("frozen_s", [61, 69.9])
+def test_an_engine_that_freezes_during_a_drain_is_reported_within_16_seconds(
+    tmp_path: Path, frozen_s: float
+) -> None:
+    """The drain ends long before the engine's answer is overdue."""
+
+    class Freezing(_Worker):
+        async def load(self, load: Load) -> None:
+            if load.version > 1:
+                troubles.append((self.world.now_s, self._loader._trouble))
+            await self.holds("")
+            await super().load(load)
+
+        async def holds(self, token: str) -> bool:
+            await asyncio.sleep(1000 if self.world.now_s >= frozen_s else 0)
+            return True
+
+    troubles: list[tuple[float, str | None]] = []
+    Freezing(tmp_path, load_s=1, build_s=0.1, maps_buffer=False).longest_wait_s([60])
+    [(at_s, trouble)] = troubles
+    assert at_s <= frozen_s + 16.01 and "does not answer" in str(trouble)

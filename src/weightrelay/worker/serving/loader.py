@@ -296,12 +296,21 @@ class Loader:
 
         async def serve_and_drain() -> None:
             await self._changes.until(is_over)
-            self._closed_at_s = self._closed_at_s or now_s()
-            limit_s = self._drain_limit_s()
-            await self._changes.until(lambda: not held.turns or self._trouble, limit_s)
+            await self._drain_for_load(held)
+            is_drained.set()
+            self._changes.announce()
 
-        await first_of(serve_and_drain(), self._watch(held.load))
-        began_s = self._closed_at_s or now_s()
+        # The watch has the last word, or an engine that froze in the drain would go unreported.
+        is_drained = asyncio.Event()
+        watch = first_of(self._watch(held.load, is_drained), self._until_trouble())
+        await gather_or_cancel(serve_and_drain(), watch)
+
+    async def _until_trouble(self) -> None:
+        await self._changes.until(lambda: self._trouble)
+
+    async def _drain_for_load(self, held: _Held) -> None:
+        self._closed_at_s = began_s = self._closed_at_s or now_s()
+        await self._changes.until(lambda: not held.turns or self._trouble, self._drain_limit_s())
         _cut(held)
         if not await self._changes.until(lambda: not held.turns, _STOP_S):
             logger.warning("the engine has not let go of %d requests", len(held.turns))
@@ -325,10 +334,12 @@ class Loader:
         spares_s = (_DUE_S - age_s - self._load_s for age_s in ages_s)
         return min((it for it in spares_s if it > 0), default=math.inf)
 
-    async def _watch(self, load: Load) -> None:
-        """Ends once the engine has lost it."""
-        while True:
-            await self._changes.until(lambda: self._is_suspect, _ASK_EVERY_S)
+    async def _watch(self, load: Load, is_drained: asyncio.Event) -> None:
+        """Ends once the engine has lost it, or has said after the drain that it has not."""
+        is_last = False
+        while not is_last:
+            await self._changes.until(lambda: self._is_suspect or is_drained.is_set(), _ASK_EVERY_S)
+            is_last = is_drained.is_set()
             self._is_suspect, why = False, "it has stopped or restarted"
             try:
                 async with asyncio.timeout(min(_ANSWER_S, self._settings.load_timeout_s)):
