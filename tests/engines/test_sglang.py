@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import json
 import shutil
 from collections.abc import Iterator
@@ -10,12 +11,15 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import openai
 import peft
 import pytest
 import torch
 import transformers
 from safetensors.torch import load_file
 
+import weightrelay
+from tests.cluster.kit import openai_options
 from tests.engines.contract import (
     MODEL,
     TOKENS,
@@ -31,8 +35,11 @@ from tests.engines.contract import (
 from tests.engines.models import EOS, edited, greedy, save, tiny_model
 from tests.engines.sglang_server import API_KEY, Server
 from tests.waiting import wait_until
+from weightrelay import segments
+from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import SglangEngine
+from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.adapter import CONFIG_TENSOR, padded
 from weightrelay.worker.engine import CheckingEngine, Json, Load, Setup
 
@@ -54,10 +61,13 @@ def started(folder: Path, *arguments: str, **environment: str) -> Iterator[Serve
         server.kill()
 
 
-def engine_for(server: Server, folder: Path) -> SglangEngine:
+def options_for(server: Server, folder: Path) -> Json:
     (key := folder.with_name("key")).write_text(API_KEY)
-    options = {"url": server.url, "model_dir": str(folder), "api_key_file": str(key)}
-    return SglangEngine(Setup("worker", MODEL, options, folder.parent))
+    return {"url": server.url, "model_dir": str(folder), "api_key_file": str(key)}
+
+
+def engine_for(server: Server, folder: Path) -> SglangEngine:
+    return SglangEngine(Setup("worker", MODEL, options_for(server, folder), folder.parent))
 
 
 @contextlib.contextmanager
@@ -104,14 +114,16 @@ def adapted(base: Path, folder: Path, seed: int = 0, **options: Any) -> tuple[An
     return model.eval(), edited(base, folder / "version", lambda it: it.update(own))
 
 
-def assert_has_logprobs_of(model: Any, driver: Driver, load: Load) -> list[float]:
+def logprobs_by(model: Any, prompt: list[int], made: list[int]) -> list[float]:
+    rows = model(torch.tensor([prompt + made])).logits[0, len(prompt) - 1 : -1]
+    return list(rows.log_softmax(-1)[range(len(made)), made].tolist())
+
+
+def assert_has_logprobs_of(model: Any, driver: Driver, load: Load) -> None:
     chat = [{"role": "user", "content": "long enough to be cached. " * 12}]
     reply = driver.ask(load, "chat/completions", messages=chat, logprobs=True, temperature=0.6)
-    prompt, made = prompt_ids(reply), ids(reply)
-    rows = model(torch.tensor([prompt + made])).logits[0, len(prompt) - 1 : -1]
-    expected: list[float] = rows.log_softmax(-1)[range(len(made)), made].tolist()
+    expected = logprobs_by(model, prompt_ids(reply), ids(reply))
     assert logprobs_of(reply) == pytest.approx(expected, abs=1e-3)
-    return expected
 
 
 @pytest.fixture(scope="module")
@@ -300,6 +312,50 @@ class TestSglang(Contract):
         with pytest.raises((BadConfig, BadWeights), match=why):
             check(driver, version)
         driver.assert_serves(held, base)
+
+    def test_rollouts_cross_a_lora_trainers_steps_through_a_worker(
+        self, root: Path, server: Server, tmp_path: Path
+    ) -> None:
+        model, _ = adapted(root / "1", tmp_path, target_modules="all-linear")
+        tokenizer = transformers.AutoTokenizer.from_pretrained(root / "1")
+        policies: dict[int, Any] = {}
+        engine = EngineSettings("sglang", options=options_for(server, root / "0"))
+        asked: Json = {"model": MODEL, "messages": HELLO, "logprobs": True, "ignore_eos": True}
+
+        def step() -> None:
+            for name, parameter in model.named_parameters():
+                if "lora_B" in name:
+                    parameter.data += 0.01 * torch.randn_like(parameter)
+            number = publisher.publish(model, files=root / "1").number
+            policies[number] = copy.deepcopy(model)
+            local.wait_for_version(number, timeout_s=120)
+
+        async def roll_out() -> list[segments.Rollout]:
+            options = openai_options(local, "us-worker-1", is_async=True)
+            async with openai.AsyncOpenAI(**options, max_retries=10) as client:
+                chats = (segments.chat(client, max_tokens=600, **asked) for _ in range(4))
+                running = asyncio.gather(*chats)
+                for _ in range(2):
+                    await asyncio.to_thread(wait_until, lambda: server.running() == 4, "all to run")
+                    await asyncio.to_thread(step)
+                return await running
+
+        settings = Settings(cutoff_s=6.0, drain_s=0.1)
+        with (
+            LocalCluster(tmp_path / "cluster", 1, 1, settings, relays=1, engine=engine) as local,
+            weightrelay.Publisher(local.config_path) as publisher,
+        ):
+            step()
+            rollouts = asyncio.run(roll_out())
+        for rollout in rollouts:
+            assert (rollout.finish_reason, len(rollout.token_ids)) == ("length", 600)
+            assert len(rollout.segments) > 1
+            assert rollout.text == tokenizer.decode(rollout.token_ids, skip_special_tokens=True)
+            before = rollout.prompt_token_ids
+            for it in rollout.segments:
+                expected = logprobs_by(policies[it.version], before, it.token_ids)
+                assert it.logprobs == pytest.approx(expected, abs=1e-3)
+                before = before + it.token_ids
 
     def test_what_sglang_would_ignore_fails_the_load(self, driver: Driver, tmp_path: Path) -> None:
         version = driver.subject.versions[0]

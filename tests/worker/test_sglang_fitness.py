@@ -81,6 +81,16 @@ def test_experts_that_the_model_would_skip_are_refused(tmp_path: Path) -> None:
         check(tmp_path, Model(PLAIN), PLAIN | {fused: ONES}, Fit(fused=[fused]))
 
 
+def test_weights_that_every_load_repacks_do_not_hide_a_skipped_tensor(tmp_path: Path) -> None:
+    class Repacking(Model):
+        async def post(self, *_: object) -> Json:
+            self.parameters["packed"] = np.array(self.loads)
+            return await super().post()
+
+    with pytest.raises(BadWeights, match=r"ignore lm_head\.weight"):
+        check(tmp_path, Repacking(PLAIN), PLAIN | {"lm_head.weight": ONES})
+
+
 def test_a_parameter_that_no_tensor_writes_is_refused(tmp_path: Path) -> None:
     constants = {"layers.0.v_norm.weight": ONES, "normalizer": ONES}
     check(tmp_path, Model(PLAIN | constants), PLAIN)
@@ -128,7 +138,7 @@ def test_each_kind_is_probed_once(tmp_path: Path) -> None:
     model: Any = Model(PLAIN)
     findings, loads = check(tmp_path, model, PLAIN), model.loads
     asyncio.run(Probe(model, str, tmp_path).extend(findings, load_of(PLAIN).layout.tensors))
-    assert model.loads == loads == 3
+    assert model.loads == loads == 4
 
 
 def test_a_server_that_restarts_in_a_probe_proves_nothing(tmp_path: Path) -> None:

@@ -84,3 +84,12 @@ def test_the_tokens_that_end_a_reply_are_read_from_each_file() -> None:
         "tokenizer_config.json": b'{"eos_token": {"content": "</s>"}}',
     }
     assert Folder(Path(), files, {"eos_token_id": 0}, Layout([])).end_tokens() >= {0, 1, 2, "</s>"}
+
+
+def test_model_dir_must_hold_what_the_server_was_started_on(tmp_path: Path) -> None:
+    folder = Folder(Path("model_dir"), {"config.json": b"{}"}, {}, Layout([]))
+    (tmp_path / "config.json").write_text("{}")
+    folder.check_is_the_servers({"model_path": str(tmp_path), "tokenizer_path": f"{tmp_path}/gone"})
+    (tmp_path / "config.json").write_text('{"rope_theta": 1}')
+    with pytest.raises(BadConfig, match="check model_dir"):
+        folder.check_is_the_servers({"model_path": str(tmp_path)})

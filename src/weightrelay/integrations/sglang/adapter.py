@@ -28,11 +28,14 @@ from weightrelay.weights.adapter import (
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json, Load
 
-# Each has been seen to give the logprobs of PEFT's model.
-_MODELS = (
-    *("LlamaForCausalLM", "MistralForCausalLM", "Phi3ForCausalLM"),
-    *("Qwen2ForCausalLM", "Qwen3ForCausalLM", "Qwen3MoeForCausalLM"),
-)
+# The blocks in which each model has been seen to give the logprobs of PEFT's.
+_BLOCKS: dict[object, tuple[str, ...]] = {
+    **{
+        f"{it}ForCausalLM": ("self_attn", "mlp")
+        for it in ("Gemma3", "Llama", "Mistral", "Phi3", "Qwen2", "Qwen3")
+    },
+    **{f"{it}ForCausalLM": ("self_attn",) for it in ("Mixtral", "Qwen3Moe")},
+}
 _GROUPS = {
     "qkv_proj": ("q_proj", "k_proj", "v_proj"),
     "o_proj": ("o_proj",),
@@ -40,7 +43,7 @@ _GROUPS = {
     "down_proj": ("down_proj",),
 }
 _GROUP_OF = {it: group for group, members in _GROUPS.items() for it in (group, *members)}
-_LAYER = re.compile(rf"(model\.layers\.\d+\.(?:self_attn|mlp))\.({'|'.join(_GROUP_OF)})")
+_LAYER = re.compile(rf"(model\.layers\.\d+\.(\w+))\.({'|'.join(_GROUP_OF)})")
 _NAME_PREFIX = "weightrelay-"
 _MERGE = "publish with merge_lora=True, or use another engine"
 
@@ -58,9 +61,13 @@ class Lora:
         if (adapter := Adapter.of(load.layout, load.data)) is None:
             return None
         adapter.check_is_plain("SGLang")
-        if (kind := (model.get("architectures") or [None])[0]) not in _MODELS:
+        if (kind := (model.get("architectures") or [None])[0]) not in _BLOCKS:
             raise BadWeights(f"SGLang is not known to apply an adapter to a {kind}: {_MERGE}")
-        paths = {path for layer in adapter.layers for path in _group_of(layer, load.layout)}
+        paths = {
+            path
+            for layer in adapter.layers
+            for path in _group_of(layer, _BLOCKS[kind], load.layout)
+        }
         ranks_and_scales = {adapter.rank_and_scale(it) for it in adapter.layers}
         if len(ranks_and_scales) > 1:
             raise BadWeights(f"SGLang would give all layers one rank and one alpha: {_MERGE}")
@@ -103,12 +110,14 @@ async def unload_adapters(server: Server) -> None:
             await server.post("/unload_lora_adapter", {"lora_name": model["id"]})
 
 
-def _group_of(layer: str, layout: Layout) -> list[str]:
-    if not (found := _LAYER.fullmatch(layer)) or f"{layer}.weight" not in layout.starts_bytes:
+def _group_of(layer: str, blocks: tuple[str, ...], layout: Layout) -> list[str]:
+    found = _LAYER.fullmatch(layer)
+    if not (found and found[2] in blocks and f"{layer}.weight" in layout.starts_bytes):
         raise BadWeights(
-            f"SGLang is known to adapt only attention and dense MLPs, and not {layer}: {_MERGE}"
+            f"SGLang is known to adapt only the projections of this model's {' and '.join(blocks)},"
+            f" and not {layer}: {_MERGE}"
         )
-    block, name = found.groups()
+    block, _, name = found.groups()
     return [layer] if name in _GROUPS else [f"{block}.{it}" for it in _GROUPS[_GROUP_OF[name]]]
 
 

@@ -143,6 +143,7 @@ class SglangEngine:
         await in_thread(None, folder.check_has_files_of, load)
         settings = await Settings.of(self._server)
         settings.check(is_quantized=bool(folder.quantized_by))
+        await in_thread(None, folder.check_is_the_servers, settings.told)
         last_hash = (await self._server.label()).partition(_BEFORE_HASH)[2]
         folder_hash = await in_thread(
             None, check_unchanged, folder.path, folder.files, last_hash, settings.told
@@ -152,7 +153,7 @@ class SglangEngine:
         dtype = dtype_for(base, settings.dtype(folder.config))
         fitness = Fitness(load, folder, await self._fit(folder, base), dtype)
         await in_thread(None, fitness.check_names)
-        if fitness.fit.unknown:
+        if fitness.fit.unknown or folder.quantized_by:
             folders_fit = await self._fit(folder, folder.layout)
             await in_thread(None, fitness.check_lacks_nothing_of_folder, folders_fit)
         findings = self._findings[*settings.launch, folder_hash]

@@ -72,9 +72,9 @@ class Fitness:
             )
 
     def check_lacks_nothing_of_folder(self, folders_fit: Fit) -> None:
-        """For a model that transformers doesn't have. The probe sees only whole kinds missing."""
+        """For what transformers can't tell: a model that it lacks, and a quantized one's scales."""
         own = [it.name for it in self.folder.layout.tensors]
-        optional = {*folders_fit.spare, *self._with_tied_head(own).copies}
+        optional = {*folders_fit.spare, *folders_fit.copies, *self._with_tied_head(own).copies}
         if lacking := sorted({*own} - optional - self.load.layout.starts_bytes.keys()):
             raise refusal([f"{name} is missing" for name in lacking])
 

@@ -76,6 +76,18 @@ class Folder:
             ends.update(it for it in (end if isinstance(end, list) else [end]) if it is not None)
         return frozenset(ends)
 
+    def check_is_the_servers(self, server: Json) -> None:
+        """In a container its folder may have another path, which then tells nothing."""
+        for argument in ("model_path", "tokenizer_path"):
+            path = Path(server.get(argument) or "")
+            is_in_sight = path.is_absolute() and os.access(path, os.R_OK) and path.is_dir()
+            files = read_files(path) if is_in_sight else {}
+            if odd := sorted(name for name, it in files.items() if it != self.files.get(name)):
+                raise BadConfig(
+                    f"SGLang has read {path / odd[0]}, which {self.path} doesn't have: start it on"
+                    " that folder, or check model_dir"
+                )
+
     def check_has_files_of(self, load: Load) -> None:
         carried = load.read_files()
         # One that carries all that a server needs means, by leaving out a file, to have none.

@@ -67,11 +67,12 @@ class Probe:
 
     async def _try(self, findings: Findings, block: list[Tensor]) -> None:
         marks, moved = dict[str, float](), dict[str, set[tuple[int, str]]]()
-        last = await self._load(block, marks)
+        first, last = await self._load(block, marks), await self._load(block, marks)
+        restless = _moved(first, last)  # Each load may repack weights that it didn't bring.
         for tensor in block:
             marks[tensor.name] = _MARK
             before, last = last, await self._load(block, marks)
-            moved[tensor.name] = _moved(before, last)
+            moved[tensor.name] = _moved(before, last) - restless
         small = {it.name for it in block if math.prod(it.shape) <= _MOST_WIDE_ELEMENTS}
         widened = [replace(it, dtype=DTYPES["F32"]) if it.name in small else it for it in block]
         finely = _moved(last, await self._load(widened, marks | dict.fromkeys(small, _FINER_MARK)))

@@ -1,0 +1,74 @@
+# SGLang: asking the server what it loads, and passing on its own replies
+
+All of this ran on SGLang 0.5.23 on a busy CPU, with tiny models. Nothing ran on a GPU.
+
+## Does the server run the version?
+
+**The problem.** SGLang skips names that it doesn't know, and casts whatever it takes. We compared a
+version with the server's folder, which is usually an export of that version. So a Qwen3-MoE with
+fused experts was served without any experts, with logprobs off by 3.6. And a list of names said
+which tensors stay in FP32, so ERNIE 4.5's router bias was rounded under the exact tag.
+
+| Reference | Catches | Misses |
+|---|---|---|
+| The server's folder | A later version that lacks a tensor | All that is wrong with the first. It also refused a trainer's versions after a release with spare layers. |
+| transformers' model of `config.json` | Missing, stray and misshapen tensors, one expert's too | What transformers has and SGLang ignores: Cohere2's untied head, Llama's `mlp_bias`. All rounding. |
+| A list of architectures that keep a bias in FP32 (not built) | That bias | Every other tensor, and the next release of SGLang |
+| Logprobs against transformers' (not built) | Large faults | Rounding. It also needs the model in the worker's memory. |
+| The server's own checksums, before and after a made-up tensor | What is skipped, rounded, or never written, by kind | One layer's missing tensor, and quantized tensors |
+
+We use the second and the last, since each covers the other's gap. The folder still counts for a
+model that transformers lacks, and for a quantized one's scales.
+
+`/weights_checker` can also fill the model with random numbers, which would show at once what a
+load leaves unwritten. We didn't use that: it also overwrites constants that no load restores.
+
+The probe loads a block's tensors together, since DeepSeek's loader writes `q_a_proj` only with
+`kv_a_proj_with_mqa`. It loads each block twice before it changes anything, in case every load
+repacks other weights.
+
+**What it found.** It passed Llama, Mistral, Mixtral, Phi-3, Qwen2 (also on two ranks), Qwen3, both
+their mixtures, Qwen2.5-VL, Gemma 2 and 3, OLMo 2, GPT-2, GLM-4 MoE, DeepSeek-V3 and ERNIE 4.5, with 9
+to 31 kinds each. It saw GLM's and DeepSeek's router bias kept in FP32, and ERNIE's rounded. It
+refused the fused experts, Cohere2's head and Llama's MLP biases. GPT-OSS, Qwen3-Next and Idefics3
+did not start here, and no quantized model was tried.
+
+**What it costs.** A worker's first load took 6 to 10 s, with the process that builds transformers'
+model, and later ones 0.1 to 0.3 s. The worker now needs transformers. Each step of the probe has
+SGLang hash its whole model, which was not measured at a real size. Pipeline parallelism is refused,
+since by reading only the first stage would answer.
+
+## Replies
+
+**The problem.** The worker streamed for every client, so as to have the tokens so far at a cut, and
+rebuilt whole replies. SGLang's streams repeat text, hold it back, and have no ids in a chat. Five
+rounds of mending still left three known issues. Our wrong guess was that its whole replies were
+right: it decodes those in steps of 50 tokens too, and a stock server gave 145 characters for 98.
+
+Now the server must decode once, the worker always asks for a whole reply, and a cut is SGLang's own
+abort. A whole reply carries `weight_version`, so the second request that proved each stream's tag
+is gone too. Two checks stay: an abort's last step may hide the reply's end, and only logprobs show
+a draw from logits that are NaN.
+
+Eight clients crossed 24 swaps of full weights and adapters, two kills of the server and a pause of
+13 s. All 728 choices were right: 629 had the text of their ids, and logprobs within 6e-6 of their
+version's model, and 99 were cut before their first token. None of the 157 other cut ones had reached its end.
+
+**What it costs.** A stream comes at once, and a request whose server dies loses its tokens.
+
+## LoRA
+
+The adapter is loaded under a name that only its load has, and each request names it. So a step that
+keeps the base leaves `weight_version` alone. Setting that by a call of its own could have labelled
+a server that had just been restarted.
+
+Our wrong guess was that loaders skip the adapter's tensors in the version's file. Llama's, Qwen2's
+and Qwen3-MoE's do, but Qwen3's killed the server. So a new base is copied into a file of its own,
+which needs room for one more copy. Loading it in parts would need less, but SGLang repacks weights
+after each part.
+
+SGLang drops a `k_proj` that has no `q_proj`, and ignores rsLoRA and ranks by layer. The worker fills
+such groups with zeros, folds rsLoRA into alpha, and refuses the rest. In FP32, eight architectures
+then matched the live PEFT model's logprobs within 1e-3. The tests' launcher has to switch off
+pinned memory for that, which SGLang's LoRA asks for even on a CPU. Adapters on experts need Triton,
+and Gemma 2 and Qwen2-MoE made no token here, so all those are refused.
