@@ -183,7 +183,7 @@ def test_a_warm_up_that_vllm_refuses_fails_no_load(
         said = AsyncMock(return_value="too many logprobs")
         return contextlib.nullcontext(Mock(status=200 if route == gate.LOAD else 400, text=said))
 
-    monkeypatch.setattr(vllm_engine, "Model", Mock())
+    monkeypatch.setattr(vllm_engine.VllmEngine, "_model_of", AsyncMock(return_value=(Mock(), None)))
     engine = vllm_engine.VllmEngine(Setup("worker", "policy", {"self_check": False}, tmp_path))
     server = engine._server = Mock(is_warm=False, session=Mock(post=post))
     monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
@@ -194,7 +194,7 @@ def test_a_warm_up_that_vllm_refuses_fails_no_load(
 def test_a_vllm_that_is_busy_right_after_a_load_holds_that_load(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(vllm_engine, "Model", Mock())
+    monkeypatch.setattr(vllm_engine.VllmEngine, "_model_of", AsyncMock(return_value=(Mock(), None)))
     monkeypatch.setattr(vllm_server, "_ANSWER_S", 0.01)
     monkeypatch.setattr(vllm_server.Server, "_start", AsyncMock())
     monkeypatch.setattr(vllm_server.Server, "_ask", lambda _: asyncio.sleep(1000))
@@ -220,7 +220,7 @@ def test_a_load_is_waited_for_only_while_vllm_takes_tensors(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, tensor_count: int
 ) -> None:
     """Each is taken between two of the worker's looks, and then the server freezes."""
-    monkeypatch.setattr(vllm_engine, "Model", Mock())
+    monkeypatch.setattr(vllm_engine.VllmEngine, "_model_of", AsyncMock(return_value=(Mock(), None)))
     monkeypatch.setattr(vllm_engine, "_LEAST_LOAD_STEP_S", 0, raising=False)
     monkeypatch.setattr(vllm_engine, "_LOOK_S", 0.001, raising=False)
     times_ns = [*range(tensor_count), *[tensor_count] * 1000]

@@ -121,17 +121,22 @@ async def ask_python(
     return printed.splitlines()[-1]
 
 
-def fit_of(config: Json, shapes: Shapes) -> Fit:
+def blank_model(config: Json) -> Any:
+    """It has no memory."""
     import torch
     import transformers
 
+    kind = getattr(transformers, config["architectures"][0])
+    with tempfile.NamedTemporaryFile("w", buffering=1) as file:  # `from_dict` reads less.
+        print(json.dumps(config), file=file)
+        settings = kind.config_class.from_json_file(file.name)
+    with torch.device("meta"):
+        return kind(settings)
+
+
+def fit_of(config: Json, shapes: Shapes) -> Fit:
     try:
-        kind = getattr(transformers, config["architectures"][0])
-        with tempfile.NamedTemporaryFile("w", buffering=1) as file:  # `from_dict` reads less.
-            print(json.dumps(config), file=file)
-            settings = kind.config_class.from_json_file(file.name)
-        with torch.device("meta"):
-            model = kind(settings)
+        model = blank_model(config)
     except Exception as error:  # transformers may raise anything.
         why = " ".join(f"{type(error).__name__}: {error}".split())[:300]
         return Fit(unknown=why, spare=_spare(shapes, config))

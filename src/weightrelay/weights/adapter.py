@@ -11,6 +11,7 @@ with its adapter.
 import math
 import re
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -31,6 +32,7 @@ ADAPTER_FILE = "adapter_model.safetensors"
 # A setting of our own. It says that the trainer adds LoRA to parameters, such as experts, in FP32.
 PARAMETERS_DTYPE = "target_parameters_dtype"
 
+_THREADS = 8
 _FACTOR = re.compile(rf"{re.escape(PREFIX)}(.+)\.lora_(?:[AB]\.weight|embedding_[AB])")
 # With any other, PEFT changes the base as it loads the adapter.
 _PLAIN_STARTS = (True, False, "gaussian", "eva", "orthogonal")
@@ -84,12 +86,13 @@ def base_hash(layout: Layout, chunk_hashes: bytes) -> str:
 def base_hash_of_data(layout: Layout, data: memoryview) -> str:
     """An engine that keeps its copy of a base across versions takes this once it has the copy, and
     compares it with each later `base_hash`. So a copy of damaged memory is never kept."""
-    return _hash_base(layout, lambda it: hash_chunk(data[it.in_data]))
+    with ThreadPoolExecutor(_THREADS) as pool:
+        return _hash_base(layout, lambda it: hash_chunk(data[it.in_data]), pool.map)
 
 
-def _hash_base(layout: Layout, hash_of: Callable[[Chunk], bytes]) -> str:
+def _hash_base(layout: Layout, hash_of: Callable[[Chunk], bytes], each: Any = map) -> str:
     chunks = (it for it in layout.weights.chunks if not is_adapter(it.tensor.name))
-    return hash_weights(base_of(layout), b"".join(map(hash_of, chunks)))
+    return hash_weights(base_of(layout), b"".join(each(hash_of, chunks)))
 
 
 @dataclass(frozen=True)

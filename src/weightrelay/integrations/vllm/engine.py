@@ -6,15 +6,18 @@ is killed at once: so no load finishes late, or reads a buffer that the worker h
 
 import asyncio
 import contextlib
+import secrets
 from collections.abc import AsyncGenerator
+from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable, WeightRelayError
 from weightrelay.integrations.fit import Fit
 from weightrelay.integrations.streams import broken_as_unavailable, complaint
+from weightrelay.integrations.vllm.adapter import model_for, write
 from weightrelay.integrations.vllm.answers import Exchange, check_options
-from weightrelay.integrations.vllm.fitness import Model, start_failure
+from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, UNFIT
 from weightrelay.integrations.vllm.self_check import (
     USUAL_PROMPT,
@@ -27,6 +30,7 @@ from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
 _NAME = "vLLM"
@@ -45,9 +49,11 @@ class VllmEngine:
         self._fits: tuple[object, list[Fit]] = None, []  # the last: of what, and theirs
         self._self_check = SelfCheck(self._options, setup.data_dir / "vllm" / "checked")
         self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
+        self._obstacle: tuple[object, str | None] = None, None  # to LoRA, likewise
+        self._folder = setup.data_dir / "vllm"
 
     async def check(self, load: Load) -> None:
-        model = await in_thread(None, Model.of, load, self._options)
+        model, _ = await self._model_of(load)
         if (loaded := self._loaded) is None:
             return
         if (outlines := [model.outline, loaded.outline])[0] != outlines[1]:
@@ -59,17 +65,21 @@ class VllmEngine:
         new, old = ((it.files, it.dtype) for it in (model, loaded))
         if new != old:  # The server would be stopped for it.
             if self._trial[0] != (new, old):
-                folder = self._setup.data_dir / "vllm" / "trial"
+                folder = self._folder / "trial"
                 self._trial = (new, old), await start_failure(model, loaded, self._options, folder)
             if why := self._trial[1]:
                 raise BadConfig(f"vLLM can't start on its files: {why}")
 
     async def load(self, load: Load) -> None:
-        model = await in_thread(None, Model.of, load, self._options)
+        model, adapter = await self._model_of(load)
         if await self._self_check.is_due(model, load):
-            await self._compare_with_fresh(model, load)
+            # It compares the base alone, so it must not go by a token that a request may name.
+            await self._compare_with_fresh(model, replace(load, token=secrets.token_hex(16)))
         server = await self._server_for(model)
-        await self._fill(server, load)
+        if adapter:
+            await self._fill_with(adapter, model, server, load)
+        else:
+            await self._fill(server, load)
         self._loaded = model
         if not server.is_warm:
             await self._warm_up(load.token)
@@ -86,6 +96,9 @@ class VllmEngine:
     async def holds(self, token: str) -> bool:
         return self._server is not None and await self._server.held() == token
 
+    def worked_s(self) -> float:
+        return self._server.worked_s() if self._server else 0.0
+
     def is_stalled(self) -> bool:
         return self._server is not None and self._server.is_stalled
 
@@ -93,9 +106,36 @@ class VllmEngine:
         if self._server is not None:
             await self._server.close()
 
-    async def _fill(self, server: Server, load: Load) -> None:
+    async def _model_of(self, load: Load) -> tuple[Model, Adapter | None]:
+        model = await in_thread(None, Model.of, load, self._options)
+        if (adapter := await in_thread(None, Adapter.of, load.layout, load.data)) is None:
+            return model, None
+        if self._obstacle[0] != (asked := (model.config, model.dtype)):
+            why = await ask_vllm("adapter_trial", model, self._options, self._folder / "trial")
+            self._obstacle = asked, why
+            if why:
+                logger.warning("%s, so each adapter must be added to the base, in FP32", why)
+        return await in_thread(None, model_for, adapter, model, self._obstacle[1]), adapter
+
+    async def _fill_with(self, adapter: Adapter, model: Model, server: Server, load: Load) -> None:
+        folder, is_apart = (self._folder / "adapter").absolute(), bool(model.arguments)
+        await in_thread(None, write, adapter, model.dtype, folder)
+        wanted = await in_thread(None, base_hash, load.layout, load.chunk_hashes)
+        keeps_base = is_apart and server.base_hash == wanted
+        await self._fill(server, load, {"folder": str(folder), "is_apart": is_apart}, keeps_base)
+        if keeps_base:
+            server.base_hash = wanted
+        elif is_apart:
+            server.base_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
+
+    async def _fill(
+        self, server: Server, load: Load, adapter: Json | None = None, keeps_base: bool = False
+    ) -> None:
+        server.base_hash = None
+        order: Json = {"token": load.token, "path": str(load.path.absolute())}
+        order |= {"adapter": adapter, "keeps_base": keeps_base}
         try:
-            unfit = await first_of(_order(server, load), self._fail_if_frozen(load.path.parent))
+            unfit = await first_of(_order(server, order), self._fail_if_frozen(load.path.parent))
         except BaseException:
             server.kill()
             raise
@@ -107,7 +147,7 @@ class VllmEngine:
         """A device has room for one server. The fresh one goes first where that saves a start, but
         the other says better why a version doesn't fit, and its start may outlast this call."""
         fresh, server = None, self._server
-        if not (server and server.running and server.is_for(model.files, model.dtype)):
+        if not (server and server.running and server.is_for(*self._needs_of(model))):
             with contextlib.suppress(WeightRelayError):
                 fresh = await self._ask_fresh(model, load)
         await self._fill(server := await self._server_for(model), decoy := decoy_for(load))
@@ -124,7 +164,7 @@ class VllmEngine:
     async def _ask_fresh(self, model: Model, load: Load) -> Answer:
         logger.info("to check vLLM's reload, a server first starts on version %d", load.version)
         await self.close()
-        server = Server(self._setup, self._options, model.files, model.dtype, load.path)
+        server = Server(self._setup, *self._needs_of(model), load.path)
         try:
             await server.started()
             await self._fill(server, load)
@@ -165,17 +205,19 @@ class VllmEngine:
 
     async def _server_for(self, model: Model) -> Server:
         """vLLM takes its configuration, tokenizer and dtype once: new ones need a new server."""
-        server, wanted = self._server, (model.files, model.dtype)
+        server, wanted = self._server, self._needs_of(model)
         if server is None or not server.is_for(*wanted) or await server.has_failed():
             await self.close()
-            server = self._server = Server(self._setup, self._options, *wanted)
+            server = self._server = Server(self._setup, *wanted)
         await server.started()
         return server
 
+    def _needs_of(self, model: Model) -> tuple[Options, dict[str, bytes], str]:
+        return model.server_options(self._options), model.files, model.dtype
 
-async def _order(server: Server, load: Load) -> str | None:
+
+async def _order(server: Server, order: Json) -> str | None:
     """Returns why the weights don't fit, if they don't."""
-    order = {"token": load.token, "path": str(load.path.absolute())}
     with broken_as_unavailable(_NAME):
         async with server.session.post(LOAD, json=order) as reply:
             if reply.status not in (200, UNFIT):

@@ -7,12 +7,15 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, Self
 
+import msgspec
+
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.fit import Fit, ask_python, fit_in, refusal, shapes_in
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.tokenizer import check_has_tokenizer
 from weightrelay.integrations.vllm.server import Options, model_arguments
 from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.adapter import base_of
 from weightrelay.weights.difference import Difference
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Load
@@ -28,8 +31,10 @@ class Model:
 
     files: dict[str, bytes]
     config: Json
-    layout: Layout
+    layout: Layout  # without its adapter
     dtype: str  # that vLLM is to compute in
+    is_dtype_given: bool = False  # by the operator
+    arguments: tuple[str, ...] = ()  # that its server needs beyond the operator's
 
     @classmethod
     def of(cls, load: Load, options: Options) -> Self:
@@ -56,7 +61,11 @@ class Model:
             check_has_tokenizer(files, files.__getitem__)
         if all("lora_" in tensor.name for tensor in load.layout.tensors):
             raise BadWeights("it is only a LoRA adapter: publish it with its base")
-        return cls(files, config, load.layout, dtype_for(load.layout, _given_dtype(options)))
+        dtype = dtype_for(load.layout, given := _given_dtype(options))
+        return cls(files, config, base_of(load.layout), dtype, given not in (None, "auto"))
+
+    def server_options(self, options: Options) -> Options:
+        return msgspec.structs.replace(options, arguments=[*self.arguments, *options.arguments])
 
     @property
     def outline(self) -> object:
@@ -97,14 +106,17 @@ class Model:
 
 async def start_failure(model: Model, loaded: Model, options: Options, folder: Path) -> str | None:
     """Why no server would start on it. A step that fails for `loaded` too is the trial's fault."""
+    passed, why = await ask_vllm("trial", model, options, folder)
+    is_its_own = why and (await ask_vllm("trial", loaded, options, folder))[0] > passed
+    return str(why) if is_its_own else None
 
-    async def tried(it: Model) -> Any:
-        arguments = await in_thread(None, model_arguments, options, it.files, it.dtype, folder)
-        command = ["-m", "weightrelay.integrations.vllm.trial", *arguments]
-        return json.loads(await ask_python(options.python, command, None, options.environment))
 
-    passed, why = await tried(model)
-    return str(why) if why and (await tried(loaded))[0] > passed else None
+async def ask_vllm(module: str, model: Model, options: Options, folder: Path) -> Any:
+    """Runs one of this package's modules with the arguments of that model's server."""
+    given = model.server_options(options), model.files, model.dtype, folder
+    arguments = await in_thread(None, model_arguments, *given)
+    command = ["-m", f"weightrelay.integrations.vllm.{module}", *arguments]
+    return json.loads(await ask_python(options.python, command, None, options.environment))
 
 
 def _given_dtype(options: Options) -> str | None:

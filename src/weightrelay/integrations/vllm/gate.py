@@ -72,6 +72,7 @@ class Gate:
         elif scope["path"] == LOAD:
             order = json.loads(await _body(receive))
             async with self._loading:
+                _route_to(order.get("adapter"), scope["app"].state.openai_serving_models)
                 status, text = await self._load_unless_it_dies(_engine(scope), order)
                 await _reply(send, status, text)
         else:
@@ -118,7 +119,7 @@ class Gate:
 
     async def _load_unless_it_dies(self, engine: Any, order: Message) -> tuple[int, str]:
         """vLLM never answers a call that was waiting for its core when that died."""
-        loading = asyncio.create_task(self._load(engine, order["path"], order["token"]))
+        loading = asyncio.create_task(self._load(engine, **order))
         try:
             while not (await asyncio.wait([loading], timeout=_POLL_S))[0]:
                 if self._has_died(engine):
@@ -129,7 +130,7 @@ class Gate:
         finally:
             loading.cancel()
 
-    async def _load(self, engine: Any, path: str, token: str) -> tuple[int, str]:
+    async def _load(self, engine: Any, path: str, token: str, **more: object) -> tuple[int, str]:
         had_served, self._token = bool(self._token), ""
         config = engine.vllm_config
         # vLLM takes a connector that can't drop its cache for one that has.
@@ -153,7 +154,7 @@ class Gate:
             if not self._ranks:
                 pids = await engine.collective_rpc("weightrelay_pid")
                 self._ranks = list(filter(_lives_in_our_group, pids))
-            faults = await engine.collective_rpc("weightrelay_load", args=(path,))
+            faults = await engine.collective_rpc("weightrelay_load", args=(path,), kwargs=more)
             if fault := next(filter(None, faults), None):
                 return UNFIT, fault
             await engine.resume_generation()
@@ -166,6 +167,16 @@ class Gate:
 
 def _engine(scope: Message) -> Any:
     return scope["app"].state.engine_client
+
+
+def _route_to(adapter: Message | None, models: Any) -> None:
+    """vLLM picks a request's adapter by its `model`, and would take these for the bare base."""
+    models.lora_requests.clear()
+    if adapter and adapter["is_apart"]:
+        from weightrelay.integrations.vllm.adapter_rank import request_for  # It imports vLLM.
+
+        request = request_for(name := models.model_name(), adapter["folder"])
+        models.lora_requests.update(dict.fromkeys([name, "", None], request))
 
 
 def _lives_in_our_group(pid: int) -> bool:

@@ -39,12 +39,20 @@ from vllm.utils.torch_utils import set_default_torch_dtype
 
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, fit_of
+from weightrelay.integrations.vllm.adapter_rank import (
+    Unfit,
+    replace_adapter,
+    with_adapter,
+    without_lora,
+)
 from weightrelay.integrations.vllm.defaults import Defaults
 from weightrelay.integrations.vllm.leftovers import Leftovers
 from weightrelay.integrations.vllm.reads import Reads, Watch
 from weightrelay.integrations.vllm.server import HALVED, START_ON
 from weightrelay.integrations.vllm.settings import unsound_setting
+from weightrelay.weights.adapter import is_adapter
 from weightrelay.weights.difference import some_of
+from weightrelay.worker.engine import Json
 
 # The CPU build uses AMX without first asking Linux for it, and dies of an illegal instruction.
 if torch.cpu._is_amx_tile_supported():
@@ -59,29 +67,47 @@ class Rank:
     def weightrelay_pid(self) -> int:
         return os.getpid()
 
-    def weightrelay_load(self: Any, path: str) -> str:
+    def weightrelay_load(
+        self: Any, path: str, adapter: Json | None = None, keeps_base: bool = False
+    ) -> str:
         """Says what is wrong with the weights, if anything. If it raises, the model is broken."""
         if why := unsound_setting(self.vllm_config):
             return why
         if self.load_config.load_format == START_ON:
             return "" if path == os.environ[START_ON] else "this server takes no other weights"
-        if self.weightrelay_reloader is None:
-            self.weightrelay_reloader = _Reloader(self.get_model(), self.model_config)
-        faults = ["another rank has failed"]
+        apart = adapter["folder"] if adapter and adapter["is_apart"] else None
+        added = adapter["folder"] if adapter and not apart else None
+        faults, unplaced = ["another rank has failed"], set[str]()
         try:
             with set_current_vllm_config(self.vllm_config):
-                tensors, folder = tensors_in(path.removesuffix(HALVED)), Path(path).parent
-                faults = self.weightrelay_reloader.load(tensors, folder, path.endswith(HALVED))
+                found = [] if keeps_base else self.weightrelay_load_base(path, added)
+                if apart and not found:
+                    unplaced = replace_adapter(self, apart)
             self.synchronize_device()
+            faults = found
+        except Unfit as error:
+            faults = [str(error)]
         finally:  # With data parallelism, only the first engine's answers reach the caller.
-            every = _of_all_ranks(some_of(faults))
+            every, unplaced_by_rank = zip(*_of_all_ranks((some_of(faults), unplaced)), strict=True)
+        if nowhere := sorted(set.intersection(*unplaced_by_rank)):
+            return f"it takes no LoRA on {some_of(nowhere)}: use the transformers engine"
         return some_of(faults) or next(filter(None, every), "")
+
+    def weightrelay_load_base(self: Any, path: str, added: str | None) -> list[str]:
+        tensors = tensors_in(path.removesuffix(HALVED))
+        if added:
+            tensors = with_adapter(tensors, added, _described(self.model_config))
+        with without_lora(model := self.get_model()):
+            if self.weightrelay_reloader is None:
+                self.weightrelay_reloader = _Reloader(model, self.model_config)
+            reloader: _Reloader = self.weightrelay_reloader
+            return reloader.load(tensors, Path(path).parent, path.endswith(HALVED))
 
 
 def tensors_in(path: str) -> dict[str, Any]:
-    """Views of the file's mapping, which goes with the last of them."""
+    """The base's. They are views of the file's mapping, which goes with the last of them."""
     with safe_open(path, "pt") as file:
-        return {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
+        return {it: file.get_tensor(it) for it in file.keys() if not is_adapter(it)}  # noqa: SIM118
 
 
 @register_model_loader(START_ON)

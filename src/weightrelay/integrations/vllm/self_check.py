@@ -46,7 +46,8 @@ class SelfCheck:
         if not self._software:
             command = ["-c", _PACKAGES]
             self._software = await ask_python(options.python, command, None, options.environment)
-        setup = json.dumps([model.config, model.dtype, options.arguments, options.environment])
+        arguments = model.server_options(options).arguments
+        setup = json.dumps([model.config, model.dtype, arguments, options.environment])
         self._mark = self._folder / hash_chunk(self._software + setup.encode()).hex()
         if self._failure[0] == (self._mark, load.hash):
             raise BadConfig(self._failure[1])

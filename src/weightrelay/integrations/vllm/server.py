@@ -74,6 +74,7 @@ class Server:
         self.is_warm = self.is_stalled = False
         self._setup = setup
         self._options = options
+        self.base_hash: str | None = None  # of its weights, if an adapter is computed beside them
         self._folder = setup.data_dir / "vllm"
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._log_path = self._folder / "server.log"
@@ -99,8 +100,8 @@ class Server:
             return False
         return not os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
 
-    def is_for(self, files: dict[str, bytes], dtype: str) -> bool:
-        return (files, dtype) == (self._files, self._dtype)
+    def is_for(self, options: Options, files: dict[str, bytes], dtype: str) -> bool:
+        return (options, files, dtype) == (self._options, self._files, self._dtype)
 
     async def started(self) -> None:
         """The start goes on if this is cancelled: it may well outlast several versions."""
@@ -142,6 +143,9 @@ class Server:
                     answer = await reply.text() if reply.status in (200, STALLED) else None
         finally:
             self.last_held = answer
+
+    def worked_s(self) -> float:
+        return self._loop_ticks() / os.sysconf("SC_CLK_TCK")
 
     def _loop_ticks(self) -> int:
         """The processor time of its main thread."""
@@ -221,7 +225,7 @@ def model_arguments(
     """For vLLM's command line. It writes the files into that folder, if they are the model's."""
     if "config.json" in files or not options.model_dir:
         shutil.rmtree(folder, ignore_errors=True)
-        folder.mkdir()
+        folder.mkdir(parents=True)
         write_files(folder, files)
         model_dir = str(folder.absolute())
     else:

@@ -1,0 +1,63 @@
+# LoRA is served as it is trained
+
+The publisher used to add the adapter to the base and round the sum to BF16. The trainer computes with the two apart, and an RL step moves a
+weight by far less than half of BF16's spacing. So workers served nearly the base, under a hash that was right. LoRA on experts, GPT-2 and Falcon was refused.
+Everything here ran on a CPU, with PEFT 0.22, transformers 5.19 and vLLM 0.32.
+
+## Apart or merged
+
+One Llama layer of width 2048 (30M weights with BF16 values), rank 8 on every projection (229k factors), AdamW at 1e-5 on random tokens.
+"Share" is the projection of the served update on the true one, and "error" the norm of their difference over the true one's. Bytes are `Version.size_bytes` of one more step.
+
+| | Share after 10 steps | Error | Bytes | Share after 100 | Error | Bytes |
+|---|---|---|---|---|---|---|
+| Merged into BF16, as before | 8% | 0.97 | 143 kB | 23% | 0.92 | 148 kB |
+| Merged into FP32 | 100% | 0.0002 | 39 MB | 100% | 0.00007 | 38 MB |
+| **Apart, in FP32** | 100% | 0 | 568 kB | 100% | 0 | 538 kB |
+| Apart, cast to BF16 | 100% | 0.0024 | 113 kB | 100% | 0.0024 | 87 kB |
+
+A wrong guess was that the adapter would be the smaller delta. The merged one is a quarter of its size, because it leaves out 92% of the update.
+Merging stays, on request. Its sum is now made in FP64 on the CPU, a chunk at a time, since a product on the device obeys the trainer's TF32 setting. What that costs a large model was not measured.
+
+## Where the adapter's configuration goes
+
+| Option | Verdict |
+|---|---|
+| A small file, as `config.json` is | The hash leaves files out, so two alphas would share a hash. Files are also inherited by the next version, dropped by `files={}`, and restart vLLM when they change. |
+| No configuration, with the scale multiplied into B | The version would not hold the trainer's bits. |
+| **A tensor of bytes among the weights** | It is hashed, and comes and goes with its adapter. Readers see one odd tensor. |
+
+The first two were not built. The configuration is made from the live layers, since `peft_config` knows nothing of `set_scale`, and would make a loader run PiSSA on the base again.
+It names every layer in full: given `gate_proj`, PEFT would adapt a mixture's experts too.
+
+## Dtypes
+
+At first `dtype=` cast the adapter too. That is harmless while B starts from zero, as in the table. But an adapter that was trained before has factors near 0.02, where BF16's
+spacing is 1.2e-4, as large as ten RL steps. So the adapter keeps its dtype unless it is named, and the callback names it only under autocast, which makes the same cast.
+
+vLLM holds factors in the base's dtype. Refusing FP32 factors would refuse PEFT's default, and rounding them brings the blur back. So each is split as `high + low`, and
+`[A_high; A_low; A_high]` with `[B_high, B_high, B_low]` is one adapter of thrice the rank. Its weights are within 2^-16 of the trainer's, and PEFT's logprobs with it within 1e-4.
+An exact split would take nine times the rank. The cost in tokens a second was not measured.
+
+PEFT adds LoRA to experts as `W + BA` in W's dtype at each forward pass. An engine in BF16 would thus round away what an FP32 trainer keeps, even with the adapter apart.
+The configuration therefore says when the trainer did so in FP32. PEFT warns that it doesn't know that setting.
+
+## vLLM
+
+| Tried on a stock server | Result |
+|---|---|
+| Qwen2, every projection, FP32 | Logprobs within 6e-6 of PEFT's, where the base is off by 4.1 |
+| Qwen3-MoE, attention only, with the experts left out of `--lora-target-modules` | It dies at the first step: with LoRA on, experts always take the Triton kernel. |
+| GPT-2 and Falcon | Their models have no LoRA. With `--model-impl transformers`, neither starts. |
+
+For the last two rows the rank adds the adapter to the base in FP32 as it loads. Forward hooks of our own were not built: they would not survive compilation, and would repeat vLLM's sharding.
+
+vLLM picks an adapter by a request's `model`, so the adapter is registered under the served name, and under no name. It has one id and one path for all loads.
+With an id for each load, a request that was still with the tokenizer could have brought an old adapter back. The pause of each load drops the prefix cache.
+vLLM skips factors that it has no layer for, so the ranks compare notes. Loaders go by paths that LoRA layers lengthen, so those layers are taken out while a base loads.
+
+## Keeping the base
+
+The manifest's chunk hashes give the base's hash without reading it. Comparing two manifests would not be safe: if memory had rotted before the engine took its copy, every later step would keep
+that copy. So the engine hashes the bytes once, after it has copied them, and keeps the base only while later manifests agree with that. A base that is trained too pays for this hash at each step.
+Through a real worker, a tiny Qwen2 on vLLM was served 0.7 s after each publish, and 54 s after the first adapter, which restarts the server and runs the self-check.

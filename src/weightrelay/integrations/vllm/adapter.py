@@ -1,0 +1,51 @@
+"""The worker's side of serving a LoRA adapter with vLLM. `adapter_rank` is the server's.
+
+vLLM computes the adapter apart where it can. Where it can't, the server runs in FP32 and adds the
+adapter to its own copy of the base, which loses no more than its arithmetic does.
+See journal/lora.md.
+"""
+
+import re
+import shutil
+from dataclasses import replace
+from pathlib import Path
+
+from weightrelay.errors import BadConfig
+from weightrelay.integrations.factors import in_dtype, is_experts, target_of, terms_in
+from weightrelay.integrations.vllm.fitness import Model
+from weightrelay.weights.adapter import Adapter
+
+TARGETS = "weightrelay_targets"  # in the configuration: the weight that each layer's factors adapt
+_RANKS = (8, 16, 32, 64, 128, 256, 320, 512)  # that vLLM can make room for
+# vLLM takes factors for these, but computes from the layers' weights and so leaves them out.
+_BYPASSED = re.compile(r"(^|\.)(kv_b_proj|conv1d|conv|dt_proj)$")
+
+
+def model_for(adapter: Adapter, model: Model, obstacle: str | None) -> Model:
+    """With what its server needs. `obstacle` is why vLLM has no LoRA for this model, if so."""
+    adapter.check_is_plain("vLLM")
+    rank = adapter.most_rank * terms_in(model.dtype, adapter)
+    if bypassed := next(filter(_BYPASSED.search, adapter.layers), None):
+        obstacle = f"vLLM would leave out the LoRA on {bypassed}"
+    if rank > _RANKS[-1]:
+        obstacle = f"vLLM has room for a rank of {_RANKS[-1]}, and this adapter needs {rank}"
+    if obstacle is None:
+        room = min(it for it in _RANKS if it >= rank)
+        mixed = ["--enable-mixed-moe-lora-format"] * any(map(is_experts, adapter.layers))
+        return replace(model, arguments=("--enable-lora", "--max-lora-rank", str(room), *mixed))
+    if model.dtype != "float32" and model.is_dtype_given:
+        raise BadConfig(
+            f"{obstacle}, and adding the adapter to {model.dtype} weights would round small updates"
+            " away: leave out vLLM's --dtype, or use the transformers engine"
+        )
+    return replace(model, dtype="float32")
+
+
+def write(adapter: Adapter, dtype: str, folder: Path) -> None:
+    """As a PEFT folder. It blocks."""
+    targets = {layer: target_of(adapter, layer) for layer in adapter.layers}
+    # vLLM takes only the scale from this, and each rank from the factors' shapes.
+    config = {"peft_type": "LORA", "r": 1, "lora_alpha": 1, "target_modules": [], TARGETS: targets}
+    shutil.rmtree(folder, ignore_errors=True)  # A rank may have the last one mapped.
+    folder.mkdir(parents=True)
+    replace(in_dtype(dtype, adapter), config=config).write(folder)

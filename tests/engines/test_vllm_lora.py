@@ -1,0 +1,136 @@
+"""LoRA on real vLLM, against the live PEFT model."""
+
+import asyncio
+import contextlib
+import copy
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.engines import models
+from tests.engines import vllm_kit as kit
+from tests.engines.adapters import (
+    base_model,
+    error_of,
+    logprobs_of,
+    rollout,
+    train,
+    version_of,
+    with_lora,
+)
+from tests.engines.contract import MODEL, Driver, Subject
+from weightrelay.errors import BadConfig, BadWeights
+from weightrelay.integrations.vllm.adapter import model_for
+from weightrelay.integrations.vllm.engine import VllmEngine
+from weightrelay.integrations.vllm.fitness import Model
+from weightrelay.weights.adapter import Adapter
+from weightrelay.worker.engine import Setup
+
+
+@contextlib.contextmanager
+def serving(folder: Path, *arguments: str, **more: Any) -> Iterator[Driver]:
+    setup = Setup(
+        "worker", MODEL, kit.options("--enforce-eager", *arguments) | more, folder / "data"
+    )
+    with asyncio.Runner() as runner:
+        subject = Subject(lambda: VllmEngine(setup), (folder, folder), models.greedy)
+        driver = Driver(subject, runner, folder)
+        try:
+            yield driver
+        finally:
+            driver.run(driver.engine.close())
+
+
+def llama(seed: int = 1) -> Any:
+    return base_model("llama", seed, attention_bias=True)
+
+
+class TestApart:
+    @pytest.fixture(scope="class")
+    @classmethod
+    def driver(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Driver]:
+        with serving(
+            tmp_path_factory.mktemp("vllm"), "--dtype=float32", "--block-size=32"
+        ) as driver:
+            yield driver
+
+    @pytest.mark.parametrize(
+        "options",
+        [
+            {},
+            {"use_rslora": True, "rank_pattern": {"k_proj": 2}, "alpha_pattern": {"up_proj": 3}},
+            {"target_modules": ["v_proj", "up_proj"], "modules_to_save": ["norm"], "bias": "all"},
+            {"target_modules": ["embed_tokens", "lm_head"]},
+        ],
+        ids=["all-linear", "patterns", "trained base", "embeddings"],
+    )
+    def test_each_step_has_the_trainers_logprobs(
+        self, driver: Driver, tmp_path: Path, options: dict[str, Any]
+    ) -> None:
+        """The prompt fills a block of the prefix cache."""
+        model = with_lora(llama(), **options)
+        for step in range(2):
+            load = driver.load(version_of(train(model, 0.01), tmp_path / str(step)))
+            assert error_of(driver, load, model) < 1e-3
+            assert {it["model"] for it in driver.ask(load)} == {MODEL}
+
+    def test_a_small_update_arrives(self, driver: Driver, tmp_path: Path) -> None:
+        earlier = copy.deepcopy(model := with_lora(llama()))
+        version = version_of(train(model, 1e-4), tmp_path / "m", "bfloat16")
+        tokens, served = rollout(driver, driver.load(version))
+        before, after = logprobs_of(earlier, tokens), logprobs_of(model, tokens)
+        assert (served - after).norm() < 0.05 * (after - before).norm()
+
+    def test_an_unchanged_base_is_not_read_again(self, driver: Driver, tmp_path: Path) -> None:
+        driver.load(version_of(model := with_lora(llama()), tmp_path / "0"))
+        load = driver.offer(version_of(train(model, 0.01), tmp_path / "1"))
+        load.path.unlink()  # The ranks read the base from there.
+        driver.run(driver.engine.load(load))
+        assert error_of(driver, load, model) < 1e-3
+
+    def test_a_copy_of_damaged_memory_is_not_kept(self, driver: Driver, tmp_path: Path) -> None:
+        version = version_of(model := with_lora(llama(2)), tmp_path / "m")
+        rotten = driver.offer(version)
+        with rotten.path.open("r+b") as file:
+            file.seek(rotten.layout.starts_bytes["model.norm.weight"] - len(rotten.data), 2)
+            file.write(bytes(512))
+        driver.run(driver.engine.load(rotten))
+        assert error_of(driver, rotten, model) > 0.01
+        assert error_of(driver, driver.load(version), model) < 1e-3
+
+    def test_factors_that_it_would_skip_are_refused(self, driver: Driver, tmp_path: Path) -> None:
+        def misplace(tensors: dict[str, Any]) -> None:
+            for name in [it for it in tensors if "layers.1.mlp.up_proj.lora_" in it]:
+                tensors[name.replace("layers.1", "layers.7")] = tensors.pop(name)
+
+        whole = version_of(model := with_lora(llama()), tmp_path / "m")
+        with pytest.raises(BadWeights, match=r"no LoRA on model\.layers\.7"):
+            driver.load(models.edited(whole, tmp_path / "odd", misplace))
+        assert error_of(driver, driver.load(whole), model) < 1e-3
+
+    def test_dora_is_refused_before_a_load(self, driver: Driver, tmp_path: Path) -> None:
+        load = driver.offer(version_of(with_lora(llama(), use_dora=True), tmp_path / "m"))
+        with pytest.raises(BadWeights, match="use_dora"):
+            driver.run(driver.engine.check(load))  # type: ignore[attr-defined]
+
+    def test_room_is_made_for_its_rank(self, driver: Driver, tmp_path: Path) -> None:
+        load = driver.offer(version_of(with_lora(llama(), r=16), tmp_path / "m"))
+        adapter = Adapter.of(load.layout, load.data)
+        assert adapter
+        for dtype, room in ("float32", "16"), ("bfloat16", "64"):
+            model = Model({}, {}, adapter.base, dtype, is_dtype_given=True)
+            assert model_for(adapter, model, None).arguments[-1] == room
+        with pytest.raises(BadConfig, match="no kernel, and adding"):
+            model_for(adapter, model, "no kernel")
+
+
+def test_where_vllm_has_no_lora_it_is_added_in_fp32(tmp_path: Path) -> None:
+    model = with_lora(base_model("qwen3_moe"))
+    with serving(tmp_path) as driver:
+        for step in range(2):
+            load = driver.load(version_of(train(model, 0.01), tmp_path / str(step), "bfloat16"))
+            assert error_of(driver, load, model) < 1e-3
+        with model.disable_adapter():
+            assert error_of(driver, driver.load(version_of(model, tmp_path / "bare")), model) < 1e-3
