@@ -69,6 +69,8 @@ after each part.
 
 SGLang drops a `k_proj` that has no `q_proj`, and ignores rsLoRA and ranks by layer. The worker fills
 such groups with zeros, folds rsLoRA into alpha, and refuses the rest. In FP32, eight architectures
-then matched the live PEFT model's logprobs within 1e-3. The tests' launcher has to switch off
-pinned memory for that, which SGLang's LoRA asks for even on a CPU. Adapters on experts need Triton,
-and Gemma 2 and Qwen2-MoE made no token here, so all those are refused.
+then matched the live PEFT model's logprobs within 1e-3. A Qwen3 in BF16 with FP32 factors, served at
+three times the rank, was off by 0.017 on average, where the bare base is off by 0.31. The tests'
+launcher has to switch off pinned memory for all that, which SGLang's LoRA asks for even on a CPU.
+By reading, adapters on experts need Triton. Gemma 2 and Qwen2-MoE made no token here. So all those
+are refused.

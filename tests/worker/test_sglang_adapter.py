@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+from ml_dtypes import bfloat16
 
 from tests.worker.test_sglang_fitness import load_of
 from weightrelay.errors import BadConfig, BadWeights
@@ -15,15 +16,17 @@ from weightrelay.worker.engine import Json
 SERVER = {"enable_lora": True, "max_lora_rank": 2, "lora_target_modules": ["q_proj", "down_proj"]}
 
 
-def lora_of(model: str, layer: str, server: Json = SERVER, rank: int = 2) -> Lora | None:
+def lora_of(
+    model: str, layer: str, server: Json = SERVER, rank: int = 2, dtype: str = "float32"
+) -> Lora | None:
     config = json.dumps({"peft_type": "LORA", "r": 2, "lora_alpha": 4}).encode()
     others = (f"self_attn.{it}_proj" for it in "qkv")
     arrays: Json = {f"model.layers.0.{it}.weight": np.ones((4, 8), "f4") for it in (layer, *others)}
     arrays[CONFIG_TENSOR] = np.frombuffer(config, "u1")
     for factor, shape in ("A", (rank, 8)), ("B", (4, rank)):
-        arrays[f"{PREFIX}model.layers.0.{layer}.lora_{factor}.weight"] = np.ones(shape, "f4")
+        arrays[f"{PREFIX}model.layers.0.{layer}.lora_{factor}.weight"] = np.full(shape, 1 / 3, "f4")
     (load := load_of(arrays)).token = "a"
-    return Lora.of(load, {"architectures": [model]}, Settings(server))
+    return Lora.of(load, {"architectures": [model]}, Settings(server), dtype)
 
 
 def test_a_part_of_a_group_is_filled_with_zeros() -> None:
@@ -58,3 +61,16 @@ def test_a_server_without_room_for_the_adapter_is_told_its_arguments(server: Jso
 def test_factors_of_another_rank_than_their_configurations_are_refused() -> None:
     with pytest.raises(BadWeights, match="don't fit"):
         lora_of("LlamaForCausalLM", "mlp.down_proj", rank=3)
+
+
+def test_fp32_factors_are_not_rounded_to_the_servers_dtype() -> None:
+    with pytest.raises(BadConfig, match="--max-lora-rank 6"):
+        lora_of("LlamaForCausalLM", "mlp.down_proj", dtype="bfloat16")
+    server = SERVER | {"max_lora_rank": 6}
+    lora = lora_of("LlamaForCausalLM", "mlp.down_proj", server, dtype="bfloat16")
+    assert lora
+    a, b = (
+        np.frombuffer(lora.data[it.name], bfloat16).reshape(it.shape).astype("f4")
+        for it in lora.layout.tensors
+    )
+    assert lora.config["lora_alpha"] / lora.config["r"] * b @ a == pytest.approx(4 / 9, rel=1e-4)

@@ -129,11 +129,6 @@ def test_a_scale_is_trusted_only_in_a_quantized_model(tmp_path: Path) -> None:
         check(tmp_path, model, given)
 
 
-def test_an_adapter_is_not_rounded(tmp_path: Path) -> None:
-    with pytest.raises(BadWeights, match="round the adapter to bfloat16"):
-        check(tmp_path, Model(PLAIN), PLAIN | {"base_model.model.up.lora_A.weight": THIRDS})
-
-
 def test_each_kind_is_probed_once(tmp_path: Path) -> None:
     model: Any = Model(PLAIN)
     findings, loads = check(tmp_path, model, PLAIN), model.loads

@@ -13,6 +13,7 @@ from typing import Self
 import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights
+from weightrelay.integrations.factors import in_dtype, terms_in
 from weightrelay.integrations.sglang.scratch import scratch_in, write_tensors
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import Settings
@@ -45,7 +46,7 @@ _GROUPS = {
 _GROUP_OF = {it: group for group, members in _GROUPS.items() for it in (group, *members)}
 _LAYER = re.compile(rf"(model\.layers\.\d+\.(\w+))\.({'|'.join(_GROUP_OF)})")
 _NAME_PREFIX = "weightrelay-"
-_MERGE = "publish with merge_lora=True, or use another engine"
+_MERGE = "use another engine, or publish with merge_lora=True and the dtype float32"
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,7 +57,7 @@ class Lora:
     data: dict[str, memoryview]  # of those that aren't zeros
 
     @classmethod
-    def of(cls, load: Load, model: Json, settings: Settings) -> Self | None:
+    def of(cls, load: Load, model: Json, settings: Settings, dtype: str) -> Self | None:
         """None for a plain model. Raises unless this server would apply all of the adapter."""
         if (adapter := Adapter.of(load.layout, load.data)) is None:
             return None
@@ -68,6 +69,8 @@ class Lora:
             for layer in adapter.layers
             for path in _group_of(layer, _BLOCKS[kind], load.layout)
         }
+        if terms_in(dtype, adapter) > 1:  # SGLang would round the factors to its own dtype.
+            adapter = in_dtype(dtype, adapter)
         ranks_and_scales = {adapter.rank_and_scale(it) for it in adapter.layers}
         if len(ranks_and_scales) > 1:
             raise BadWeights(f"SGLang would give all layers one rank and one alpha: {_MERGE}")
@@ -122,7 +125,8 @@ def _group_of(layer: str, blocks: tuple[str, ...], layout: Layout) -> list[str]:
 
 
 def _filled(adapter: Adapter, version: Layout, paths: set[str], rank: int) -> Layout:
-    shapes, dtype = {it.name: it.shape for it in version.tensors}, adapter.layout.tensors[0].dtype
+    shapes = {it.name: it.shape for it in (*version.tensors, *adapter.layout.tensors)}
+    dtype = adapter.layout.tensors[0].dtype
     wanted: dict[str, tuple[int, ...]] = {}
     for path in paths:
         outputs, inputs = shapes[f"{path}.weight"]

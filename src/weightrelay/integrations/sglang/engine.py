@@ -148,9 +148,9 @@ class SglangEngine:
         folder_hash = await in_thread(
             None, check_unchanged, folder.path, folder.files, last_hash, settings.told
         )
-        lora = await in_thread(None, Lora.of, load, folder.config, settings)
         base = await in_thread(None, base_of, load.layout)
         dtype = dtype_for(base, settings.dtype(folder.config))
+        lora = await in_thread(None, Lora.of, load, folder.config, settings, dtype)
         fitness = Fitness(load, folder, await self._fit(folder, base), dtype)
         await in_thread(None, fitness.check_names)
         if fitness.fit.unknown or folder.quantized_by:

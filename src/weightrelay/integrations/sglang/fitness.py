@@ -14,7 +14,7 @@ from weightrelay.integrations.fit import Fit, check_copies, refusal
 from weightrelay.integrations.precision import beyond
 from weightrelay.integrations.sglang.folder import Folder
 from weightrelay.integrations.sglang.probe import Findings, kind_of
-from weightrelay.weights.adapter import base_of, is_adapter
+from weightrelay.weights.adapter import base_of
 from weightrelay.weights.difference import some_of
 from weightrelay.weights.layout import Tensor
 from weightrelay.worker.engine import Load
@@ -103,10 +103,6 @@ class Fitness:
     def _check_unrounded(self, findings: Findings, kinds: dict[str, str]) -> None:
         beyond_fp32 = set(beyond("float32", self.load))
         for tensor in beyond(self.dtype, self.load):
-            if is_adapter(tensor.name):
-                raise BadWeights(
-                    f"SGLang would round the adapter to {self.dtype}: publish it with that dtype"
-                )
             kind = kinds.get(tensor.name)
             is_narrowed = kind and findings.writes.get(kind) and kind not in findings.wide
             if is_narrowed or (kind and tensor in beyond_fp32):
