@@ -26,12 +26,6 @@ groups:
         annotations:
           summary: The trainer can't publish, as too many stores or members of etcd are out, or the bucket is.
           action: Start those that `weightrelay status` shows out. If etcd is lost, restore the log.
-      - alert: WeightrelayPublishFailing
-        expr: increase(weightrelay_publish_failures_total[10m]) > 1.5
-        labels: {severity: warning}
-        annotations:
-          summary: The trainer's publish has raised more than once in ten minutes.
-          action: Read the error in the trainer's log. It says what to change.
       - alert: WeightrelayDiskRotting
         expr: increase(weightrelay_damaged_files_total[1h]) > 0
         labels: {severity: warning}
@@ -99,7 +93,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Over a tenth of the workers in {{ $labels.region }} are stale or silent.
-          action: Look at its relays and its link in `weightrelay status`.
+          action: Look at its relays and its link in `weightrelay status`, and `forget` workers that are gone.
       # A keyframe and an engine's load may take minutes, and with no version no worker can start.
       # One that crashes again and again is silent in between, but too briefly for RegionStale.
       - alert: WeightrelayRegionNotStarting
@@ -140,7 +134,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Some workers are late or silent, or a region is short of a relay.
-          action: "`weightrelay status` names them, and what each is waiting for."
+          action: "`weightrelay status` names them, and what each is waiting for. `forget` any that are gone."
       - alert: WeightrelayVersionsSlow
         expr: weightrelay_fleet_time_to_fleet_seconds > 30
         for: 5m
@@ -223,14 +217,17 @@ groups:
           summary: The engine on {{ $labels.node }} keeps failing to load, or losing what it loaded.
           action: The worker's log has the engine's error.
 
-  - name: What the promises rest on
+  - name: 11. The version is what the trainer gave
     rules:
-      - alert: WeightrelayNoNewVersion
-        expr: weightrelay_fleet_head_age_seconds > 15 * 60
+      - alert: WeightrelayPublishFailing
+        expr: increase(weightrelay_publish_failures_total[10m]) > 1.5
         labels: {severity: warning}
         annotations:
-          summary: Nothing has been published for a quarter of an hour.
-          action: Look at the trainer. Between runs, silence this.
+          summary: The trainer's publish has raised more than once in ten minutes.
+          action: Read the error in the trainer's log. It says what to change.
+
+  - name: 12. It can be run and secured
+    rules:
       - alert: WeightrelayUnexpectedError
         # The second half is for an error that came before the node's first scrape.
         expr: |
@@ -241,6 +238,15 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has met a bug in weightrelay, and has carried on."
           action: Find `unexpected error` in its log, and report the traceback.
+
+  - name: What the promises rest on
+    rules:
+      - alert: WeightrelayNoNewVersion
+        expr: weightrelay_fleet_head_age_seconds > 15 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: Nothing has been published for a quarter of an hour.
+          action: Look at the trainer. Between runs, silence this.
       - alert: WeightrelayMonitorDown
         expr: absent(weightrelay_fleet_promise_at_risk)
         for: 2m
