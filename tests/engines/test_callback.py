@@ -19,7 +19,7 @@ import trl
 from safetensors.torch import load_file
 
 import weightrelay
-from tests.cluster.kit import QUICK, pieces_stuck
+from tests.cluster.kit import QUICK, cli, pieces_stuck
 from tests.conftest import Launch
 from tests.engines import training
 from tests.engines.training import make_trainer, shrunk, tiny_experts, tiny_model, with_lora
@@ -401,3 +401,20 @@ def test_another_model_needs_new_layout(launch: Launch, tmp_path: Path) -> None:
     callback = PublishCallback(local.config_path, new_layout=True)
     make_trainer(tiny_model(), tmp_path, [callback], max_steps=1).train()
     assert served(local, callback)[0] == 3
+
+
+def test_a_restart_after_a_rollback_trains_only_with_its_number(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local = launch(regions=0, settings=QUICK)
+
+    def train(**options: Any) -> weightrelay.Version | None:
+        callback = PublishCallback(local.config_path, dtype="bfloat16", **options)
+        make_trainer(tiny_model(), tmp_path, [callback], max_steps=1).train()
+        return callback.version
+
+    train()
+    assert "as version 3" in cli("rollback", 1, "--config", local.config_path).stdout
+    with pytest.raises(weightrelay.Fenced, match="after_rollback=3"):
+        train()
+    assert (version := train(after_rollback=3)) and version.number > 3 and version.step == 1

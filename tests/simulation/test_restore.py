@@ -25,7 +25,7 @@ from weightrelay.publisher.previous import Options
 from weightrelay.publisher.restore import restore
 from weightrelay.publisher.rollback import roll_back, unhold
 from weightrelay.publisher.session import Session
-from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.storage.stores import Stores
 from weightrelay.store.durable import take_stock
 from weightrelay.store.node import Store
@@ -336,16 +336,16 @@ def test_a_restore_does_not_give_up_every_version_for_a_keyframe_that_was_never_
 
 
 def _restore_beside_a_keyframe_that_one_store_holds(fleet: RealFleet) -> None:
-    write = DiskBlobStore._write
+    write = DiskFiles.write
 
-    def with_room_on_one(blobs: DiskBlobStore, item: Item, *args: Any) -> None:
+    def with_room_on_one(files: DiskFiles, item: Item, *args: Any) -> None:
         if is_compacted(item) and fleet.world.current.name in (SECOND, THIRD):
             raise NoSpace("full")
-        write(blobs, item, *args)
+        write(files, item, *args)
 
     _stop_training(fleet)
     _train_until(fleet, lambda: True, keyframe=True)
-    with patch.object(DiskBlobStore, "_write", with_room_on_one):
+    with patch.object(DiskFiles, "write", with_room_on_one):
         _train_until(fleet, lambda: fleet.ledger.state.compacting)
         assert list(fleet._folder(FIRST).glob("attempts/*/k*"))
         head = fleet.ledger.head
