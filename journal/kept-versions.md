@@ -37,10 +37,12 @@ Publishing for ever in bounded room and keeping the last 20 versions conflict on
 the last 20 need only the second, so the first may go just when the third needs its room. Below that room we now stop, and `prune` is the operator's choice. The cost is that
 a diverging run stops sooner on small disks: 20 deltas of a quarter of a keyframe need about 11 keyframes of room, where about 4 were enough to go on without them.
 
-That sum has no slack, which showed two more ways to stop for good:
+That sum has no slack, which showed three more ways to stop for good:
 
 - A compaction named the head. One that began 4 versions late needed room for 44 deltas. It now names the version 20 after the last keyframe, or 19 before the head if that is later.
 - A keyframe's size is guessed from the last one's, and deltas may fill the disk to the last byte around it. So they leave it 2% more.
+- Large deltas bring a compaction forward, and a third keyframe may then fit where the deltas until the next release don't: with deltas of a twelfth of a keyframe, at the head 29.
+  So an early compaction is left out if the disks have the promised room and no more. Smaller disks still make it, or `prune` would have no newer keyframe to keep.
 
 ## A slow compaction
 

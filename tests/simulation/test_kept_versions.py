@@ -25,7 +25,7 @@ def _leave_the_promised_room(fleet: Paced) -> None:
     fleet.lag_s(fleet.publish())
     delta_bytes = fleet.used_bytes(STORES[0]) - before_bytes
     keyframe_bytes = before_bytes - (fleet.ledger.head - 2) * delta_bytes
-    limit_bytes = int(1.01 * 2 * (keyframe_bytes + _EVERY * delta_bytes))
+    limit_bytes = int(1.01 * 2 * (keyframe_bytes + fleet.shape.keyframe_every * delta_bytes))
     fleet.limits_bytes |= dict.fromkeys(STORES, limit_bytes)
 
 
@@ -66,6 +66,22 @@ def test_a_slow_compaction_holds_publishing_back_and_costs_no_version(
     oldest, refusals = _apart(_publish_in_the_promised_room, stores, piece_s, late)
     assert oldest > 2 * _EVERY
     assert bool(refusals) == (piece_s > Settings().publish_timeout_s)
+
+
+class _Dense(Paced):
+    changed = 0.5
+
+
+def _publish_large_deltas_in_the_promised_room(every: int) -> tuple[int, int]:
+    with _started(_Dense, keyframe_every=every) as fleet:
+        _leave_the_promised_room(fleet)
+        fleet.publish(3 * every)
+        return fleet.times_without_room, fleet.ledger.state.oldest_kept
+
+
+def test_keyframes_that_large_deltas_bring_forward_do_not_use_up_the_promised_room() -> None:
+    refusals, oldest = _apart(_publish_large_deltas_in_the_promised_room, 10)
+    assert not refusals and oldest > 10
 
 
 def _publish_a_keyframe(fleet: Paced) -> int:

@@ -40,6 +40,7 @@ class Paced(Crowd):
     """Its trainer publishes only when it is told to."""
 
     elements = 8192
+    changed = 0.02
     orders = 1
     times_without_room = 0
     piece_s = link_free_s = 0.0
@@ -66,7 +67,7 @@ class Paced(Crowd):
         while True:
             while not self.orders:
                 await asyncio.sleep(0.05)
-            stepped = bits ^ (draws.random(bits.shape) < 0.02)
+            stepped = bits ^ (draws.random(bits.shape) < self.changed)
             arrays = dict(zip(self.tensors, stepped.view(ml_dtypes.bfloat16), strict=True))
             draw = self.ledger.offered({name: array.tobytes() for name, array in arrays.items()})
             try:

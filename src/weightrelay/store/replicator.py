@@ -203,7 +203,8 @@ class Replicator:
         every = self._settings.keyframe_every
         if expire_ended_chains(state, every) != state:
             await self._log.change(partial(expire_ended_chains, every=every))
-        if state.head and (version := version_to_compact(state, every)):
+        version = version_to_compact(state, every)
+        if state.head and version and not await self._would_crowd_out_deltas(state, version):
             head, epoch = await named_manifest(self._cache, state.head), state.epoch
             entry = (await manifests_after(self._cache, version - 1, head))[0].entry
             # A restore may have left that version out of the chain.
@@ -213,6 +214,23 @@ class Replicator:
             state = await self._reader.read()
         if state.compacting and not state.is_older_chain_pinned:
             await self._compacting.join(state.compacting, partial(self._make_keyframe, state))
+
+    async def _would_crowd_out_deltas(self, state: LogState, version: int) -> bool:
+        """An early keyframe releases nothing for `keyframe_every` versions, so disks with room for
+        just two keyframes and their deltas must do without. Smaller ones will fill up either way,
+        and then need a newer keyframe for `prune` to keep."""
+        assert state.head is not None
+        newest, every, files = state.keyframes[-1], self._settings.keyframe_every, self._blobs.files
+        if version >= newest.version + every:
+            return False
+        chain_bytes = state.head.total_bytes - newest.entry.total_bytes
+        size_bytes = newest.size_bytes + every * chain_bytes // (state.version - newest.version)
+        if files.used_bytes + files.free_bytes() < 2 * size_bytes:
+            return False
+        with contextlib.suppress(NoSpace):
+            await self._stores.check_room(size_bytes)
+            return False
+        return True
 
     async def _make_keyframe(self, state: LogState) -> None:
         assert state.compacting is not None
