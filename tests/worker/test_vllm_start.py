@@ -1,10 +1,15 @@
 """What a failed start of vLLM is blamed on."""
 
+import asyncio
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
-from weightrelay.integrations.vllm.server import first_error
+from weightrelay.errors import Unavailable
+from weightrelay.integrations.vllm.self_check import probe
+from weightrelay.integrations.vllm.server import Options, Server, first_error
+from weightrelay.worker.engine import Setup
 
 WARNING = (
     "(APIServer pid=7) WARNING 01-08 12:00:00 [system_utils.py:312] Found ulimit of 4096 and failed"
@@ -28,6 +33,7 @@ LATER = "(APIServer pid=7) RuntimeError: Engine core initialization failed."
             "pydantic_core.ValidationError: 1 error Value error, too long",
         ),
         (["usage: launch.py", "launch.py: error: no --such"], "launch.py: error: no --such"),
+        (["!!! Segfault encountered !!!", LATER], "!!! Segfault encountered !!!"),
         ([], "it gave no error"),
     ],
 )
@@ -35,3 +41,19 @@ def test_it_is_the_first_error_and_no_warning(tmp_path: Path, lines: list[str], 
     earlier = "OSError: of another start\n"
     (log := tmp_path / "server.log").write_text(earlier + "\n".join([WARNING, *lines]))
     assert first_error(log, len(earlier)) == cause
+
+
+def test_a_death_at_the_first_step_is_explained_too(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def run() -> None:
+        server = Server(Setup("worker", "policy", {}, tmp_path), Options(), {}, "bfloat16")
+        (tmp_path / "vllm/server.log").write_text(f"{WARNING}\n{RANK}RuntimeError: no kernel")
+        try:
+            await probe(server, "token")
+        finally:
+            await server.close()
+
+    monkeypatch.setattr(Server, "_start", AsyncMock())
+    with pytest.raises(Unavailable, match="first steps: RuntimeError: no kernel"):
+        asyncio.run(run())

@@ -86,8 +86,9 @@ async def probe(server: Server, token: str) -> Answer:
     }
     headers = {TOKEN_HEADER: token}
     try:
-        async with posting("vLLM", server.session, "/v1/completions", body, headers) as reply:
-            [choice] = (await reply.json())["choices"]
+        with server.first_steps():
+            async with posting("vLLM", server.session, "/v1/completions", body, headers) as reply:
+                [choice] = (await reply.json())["choices"]
     except Rejected as error:
         raise BadConfig(f"vLLM refuses the request that checks its reload: {error}") from None
     prompt = [it["logprob"] for row in choice["prompt_logprobs"][1:] for it in row.values()]

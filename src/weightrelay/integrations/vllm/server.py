@@ -13,6 +13,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from collections.abc import Iterator
 from itertools import takewhile
 from pathlib import Path
 from typing import BinaryIO
@@ -33,7 +34,7 @@ _POLL_S = 0.1
 _ANSWER_S = 10.0
 _LOG_PREFIX = re.compile(r"^(\(.*? pid=\d+\) )*(\[rank\d+\]: )?(ERROR .*?\[\S+:\d+\] )?")
 _ASIDE = re.compile(r"(DEBUG|INFO|WARNING) |\S+ \w*Warning: ")
-_CAUSE = re.compile(r"[\w.]*\w(Error|Exception)(: |$)|\S+: error: ")  # Python's, or argparse's
+_CAUSE = re.compile(r"[\w.]*\w(Error|Exception)(: |$)|\S+: error: |!+ Segfault")
 # The loader of a server that reads weights as it starts, and their path in its environment.
 START_ON = "weightrelay_start_on"
 HALVED = "?halved"  # after a load's path: a rank then loads half of each value
@@ -78,6 +79,7 @@ class Server:
         self._folder = setup.data_dir / "vllm"
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._log_path = self._folder / "server.log"
+        self._logged_bytes = 0  # by earlier servers
         # A socket's name may have only 107 bytes. The server inherits this descriptor.
         self._folder_fd = os.open(self._folder, os.O_PATH)
         self._socket = f"/proc/self/fd/{self._folder_fd}/socket"
@@ -106,6 +108,17 @@ class Server:
     async def started(self) -> None:
         """The start goes on if this is cancelled: it may well outlast several versions."""
         await asyncio.shield(self._starting)
+
+    @contextlib.contextmanager
+    def first_steps(self) -> Iterator[None]:
+        """Some kernels fail only once they run, and vLLM's reply then doesn't say how."""
+        try:
+            yield
+        except Unavailable as error:
+            raise Unavailable(f"vLLM failed at its first steps: {self._cause()}: {error}") from None
+
+    def _cause(self) -> str:
+        return f"{first_error(self._log_path, self._logged_bytes)} (see {self._log_path})"
 
     async def has_failed(self) -> bool:
         """It waits for a busy server's own answer: a load would wait far longer on a hung one."""
@@ -179,12 +192,11 @@ class Server:
             async with asyncio.timeout(self._options.start_timeout_s):
                 with self._log_path.open("ab") as log:
                     await _lock(log)
-                    logged_bytes = log.seek(0, os.SEEK_END)
+                    self._logged_bytes = log.seek(0, os.SEEK_END)
                     self._spawn(log)
                 while await self.held() is None:
                     if not self.running:
-                        cause = first_error(self._log_path, logged_bytes)
-                        raise Unavailable(f"vLLM died at its start: {cause} (see {self._log_path})")
+                        raise Unavailable(f"vLLM died at its start: {self._cause()}")
                     await asyncio.sleep(_POLL_S)
         except TimeoutError:
             self.kill()
@@ -257,7 +269,7 @@ def first_error(path: Path, offset: int) -> str:
     for at, line in enumerate(lines):
         if _CAUSE.match(line):
             # One without a message is told by its line of code. pydantic's goes on, indented.
-            before = [] if ": " in line else lines[at - 1 : at]
+            before = [] if " " in line else lines[at - 1 : at]
             after = takewhile(lambda it: it.startswith(" "), lines[at + 1 :])
             return " ".join(" ".join([line, *before, *after]).split())[:400]
     return lines[-1].strip()[-400:] if lines else "it gave no error"
