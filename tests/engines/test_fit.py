@@ -66,7 +66,7 @@ def test_a_layer_for_drafts_is_spare_only_if_the_configuration_has_it(
     glm: tuple[Json, Shapes],
 ) -> None:
     config, shapes = glm
-    assert fit_of(config, shapes | DRAFT) == Fit(spare=[*DRAFT])
+    assert fit_of(config, shapes | DRAFT) == Fit(spare=[*DRAFT], placeless=[*DRAFT])
     assert fit_of(config | {"num_nextn_predict_layers": 0}, shapes | DRAFT) == Fit(stray=[*DRAFT])
     assert fit_of(config | {"architectures": ["Unheard"]}, shapes | DRAFT).spare == [*DRAFT]
 
@@ -93,7 +93,8 @@ def test_a_tied_head_is_a_copy_and_the_base_s_prefix_may_be_left_out(tmp_path: P
     config, shapes = release(tmp_path, "gpt2")
     bare = {name.removeprefix("transformer."): shape for name, shape in shapes.items()}
     fit = fit_of(config, bare | {"lm_head.weight": (300, 256), "h.0.attn.bias": (1, 1, 8, 8)})
-    assert fit == Fit(copies={"lm_head.weight": "wte.weight"}, spare=["h.0.attn.bias"])
+    mask = ["h.0.attn.bias"]
+    assert fit == Fit(copies={"lm_head.weight": "wte.weight"}, spare=mask, placeless=mask)
 
 
 def test_a_quantized_weight_may_come_in_parts_of_any_shape(glm: tuple[Json, Shapes]) -> None:
