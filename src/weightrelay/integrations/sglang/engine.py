@@ -79,6 +79,7 @@ class _Held:
 
 class SglangEngine:
     maps_buffer = False
+    takes_adapters = True
 
     def __init__(self, setup: Setup) -> None:
         self._options = setup.options_as(Options)
