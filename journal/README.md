@@ -22,6 +22,9 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [last-store](last-store.md): when one store may vouch for the log alone
 - [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
 - [trainers](trainers.md): taking weights as trainers have them
+- [policy](policy.md): which module is the policy, new steps from ranks, and a resumed trainer's rollouts
+- [lora](lora.md): an adapter beside its base, in place of a merge
+- [folders](folders.md): which files are the model, and whether a copy is finished
 - [files](files.md): carrying the configuration and tokenizer
 - [disks](disks.md): sharing a small disk between publishing and compaction
 - [groups](groups.md): why there are three stores, at any size
@@ -48,13 +51,20 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 
 - [pins](pins.md): two buffers, long rollouts, and 30 seconds
 - [buffers](buffers.md): allocating and freeing them without a stall, in room for only two
+- [layout-while-joining](layout-while-joining.md): keeping what a worker has gathered when the layout changes
 - [gateway](gateway.md): what becomes of running rollouts at a swap
 - [vllm](vllm.md), and the other [engines](engines.md): loading them so that a tag can't be wrong
+- [replies](replies.md): why the gateway stopped rebuilding replies, and how long a cut waits
+- [engine-fit](engine-fit.md): telling that an engine's model is the version
+- [vllm-self-check](vllm-self-check.md): checking vLLM's reload against a fresh server
+- [sglang](sglang.md): a probe tells what SGLang skips or rounds
 - [example](example.md): online RL on a small real model
 
 **Running it**
 
 - [status](status.md): how the fleet reports on itself
+- [silent-workers](silent-workers.md): remembering workers that fall silent, and hearsay
+- [protocol-number](protocol-number.md): how two releases refuse each other
 - [metrics](metrics.md): metrics, alerts and logs
 - [page](page.md): the monitor's page
 - [deploy](deploy.md): joining, stopping and checking a host
@@ -79,6 +89,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 
 **Trying to break it**
 
+- [ci](ci.md): CI in lanes, on cores of their own
 - [checker](checker.md): holding recorded histories to the promises
 - [faults](faults.md): the campaign, on real processes
 - [audit](audit.md): every promise checked from outside, run by run
