@@ -21,6 +21,7 @@ from weightrelay import segments
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
+from weightrelay.weights.adapter import CONFIG_TENSOR
 
 # The client warns of the completions route, which every engine has and RL depends on.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -459,6 +460,22 @@ def test_an_unfit_version_that_comes_during_a_drain_does_not_displace_a_fit_one(
                 wait_until(lambda at=version: lab.status()["buffer_version"] == at)  # type: ignore[misc]
         wait_until(lambda: "skipping version 3" in str(lab.status()["delay"]))
         assert lab.assert_sound([lab.ask()]) == 2
+
+
+def test_an_engine_that_knows_no_adapters_never_serves_a_bare_base(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL)) as lab:
+        lab.trainer.publisher.publish(
+            {**lab.trainer.synth.tensors, CONFIG_TENSOR: np.ones(8, "u1")}
+        )
+        wait_until(lambda: "takes_adapters" in lab.local.log_path(WORKER).read_text())
+        assert lab.assert_sound([lab.ask()]) == 1
+        lab.local.kill(WORKER)
+        lab.local.start(WORKER)
+        wait_until(lambda: "takes_adapters" in (lab.status()["reason"] or ""))
+        with pytest.raises(openai.InternalServerError, match="takes_adapters"):
+            lab.ask()
 
 
 def test_a_version_that_the_engine_may_yet_skip_is_given_to_no_reader(

@@ -255,6 +255,12 @@ def test_a_variant_that_computes_otherwise_is_refused() -> None:
         published(with_lora(base_model(), alora_invocation_tokens=[41], task_type="CAUSAL_LM"))
 
 
+def assert_loads_as(folder: Path, model: Any) -> None:
+    with warnings.catch_warnings(action="ignore"):  # PEFT doesn't know one setting.
+        loaded = transformers.AutoModelForCausalLM.from_pretrained(folder)
+    torch.testing.assert_close(logprobs_of(loaded, PROMPT), logprobs_of(model, PROMPT))
+
+
 def test_from_the_trainer_to_a_client_and_a_folder(launch: Launch, tmp_path: Path) -> None:
     local = launch(engine=EngineSettings("transformers", options={"threads": 1}))
     model, files = PLAIN["router"](), save(base_model("qwen3_moe"), tmp_path / "start")
@@ -277,6 +283,8 @@ def test_from_the_trainer_to_a_client_and_a_folder(launch: Launch, tmp_path: Pat
             [choice] = reply.model_dump()["choices"]
             expected = logprobs_of(model, choice["token_ids"]).tolist()
             assert choice["logprobs"]["token_logprobs"] == pytest.approx(expected, abs=1e-4)
+        with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+            assert_loads_as(weights.folder, model)
         command("export", "--folder", "-o", folder := tmp_path / "exported")
         with pytest.raises(BadWeights, match="new_layout"):
             publisher.publish(model, merge_lora=True)
@@ -284,9 +292,7 @@ def test_from_the_trainer_to_a_client_and_a_folder(launch: Launch, tmp_path: Pat
         command("export", "--folder", "-o", tmp_path / "merged")
     assert not list((tmp_path / "merged").glob("adapter*"))
     for each in (folder, tmp_path / "merged"):
-        with warnings.catch_warnings(action="ignore"):  # PEFT doesn't know one setting.
-            loaded = transformers.AutoModelForCausalLM.from_pretrained(each)
-        torch.testing.assert_close(logprobs_of(loaded, PROMPT), logprobs_of(model, PROMPT))
+        assert_loads_as(each, model)
     command("publish", folder, "--new-layout")
     local.wait_for_version(4, timeout_s=300)
     assert local.status("us-worker-1")["hash"] == version.hash

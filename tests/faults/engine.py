@@ -20,7 +20,7 @@ class FrailEngine(StandinEngine):
     what it does in `loading` and `running`. `hang-check-N` keeps it from telling. With
     `stall` it says that it is stalled."""
 
-    maps_buffer = False
+    maps_buffer = takes_adapters = False
 
     def __init__(self, setup: Setup) -> None:
         super().__init__(setup)

@@ -6,13 +6,17 @@ tensors. So a thread unmaps each buffer once its file is gone, even if the progr
 """
 
 import contextlib
+import mmap
 import os
 import pwd
 import select
+import shutil
 import socket
 import struct
+import tempfile
 import threading
 import time
+import weakref
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -26,10 +30,12 @@ import numpy.typing as npt
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Corrupt, PinRevoked, Stale
 from weightrelay.release import PROTOCOL, mismatch
+from weightrelay.weights.adapter import CONFIG_TENSOR, Adapter
 from weightrelay.weights.arrays import as_array
-from weightrelay.weights.folder import files_in
+from weightrelay.weights.folder import files_in, write_files
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import decode_header, header_size_bytes
+from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, Greeting, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 from weightrelay.worker.unlisted import default_name
@@ -48,9 +54,29 @@ class Weights:
         self.labels = grant.labels  # as they were published, with the step as "step"
         self.path = path  # a safetensors file that any engine can map
         self.tensors = tensors  # read-only views of that file
-        self.folder = path.with_suffix("")  # it again, with the small files, as Hugging Face has it
+        self._folder = path.with_suffix("")
         self._file_names = grant.file_names
         self._link = link
+
+    @cached_property
+    def folder(self) -> Path:
+        """That file again, with the small files, as Hugging Face has it. Ask while it is pinned.
+
+        Loaders look for a LoRA adapter in files of its own. So with one, this is a temporary folder
+        that has a copy of the adapter, and it lasts as long as this object.
+        """
+        if CONFIG_TENSOR not in self.tensors:
+            return self._folder
+        folder = Path(tempfile.mkdtemp(prefix="weightrelay-"))
+        weakref.finalize(self, shutil.rmtree, folder, ignore_errors=True)
+        (folder / WEIGHTS_FILE).symlink_to(self.path)
+        write_files(folder, self.files)
+        with self.path.open("rb") as file:
+            whole = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        header = decode_header(bytes(whole[: header_size_bytes(whole)]))
+        if adapter := Adapter.of(header.layout, whole[len(header.encoded) :]):
+            adapter.write(folder)
+        return folder
 
     @cached_property
     def files(self) -> dict[str, bytes]:
@@ -59,7 +85,7 @@ class Weights:
         Raises PinRevoked if one has gone, after a revocation or because someone deleted it.
         """
         try:
-            return files_in(self.folder, self._file_names)
+            return files_in(self._folder, self._file_names)
         except FileNotFoundError as error:
             raise PinRevoked(
                 f"{error.filename} of version {self.version} has been deleted: take a new pin"

@@ -18,7 +18,8 @@ from typing import Any, Literal, Protocol, TypeVar, runtime_checkable
 
 import msgspec
 
-from weightrelay.errors import BadConfig, Unavailable
+from weightrelay.errors import BadConfig, BadWeights, Unavailable
+from weightrelay.weights.adapter import has_adapter
 from weightrelay.weights.folder import files_in
 from weightrelay.weights.layout import Layout
 
@@ -159,6 +160,16 @@ class Engine(Protocol):
 
     async def close(self) -> None:
         """The worker is stopping. Ends any process that the engine started."""
+
+
+def check_takes(engine: Engine, layout: Layout) -> None:
+    """An engine says `takes_adapters = True` if it applies or refuses a version's LoRA adapter: see
+    `weights.adapter`. Any other would serve the bare base."""
+    if has_adapter(layout) and not getattr(engine, "takes_adapters", False):
+        raise BadWeights(
+            "it has a LoRA adapter, and this engine doesn't say takes_adapters: use one that does,"
+            " or publish with merge_lora=True"
+        )
 
 
 @runtime_checkable

@@ -40,6 +40,7 @@ class _Chat(_Options):
 
 class StandinEngine:
     maps_buffer = True
+    takes_adapters = True  # Its tokens depend on every byte.
 
     def __init__(self, setup: Setup) -> None:
         self._load: Load | None = None

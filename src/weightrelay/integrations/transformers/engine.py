@@ -30,6 +30,8 @@ _Mail = tuple[Choice, Step] | Unavailable | None  # None is a cut.
 
 
 class TransformersEngine:
+    takes_adapters = True
+
     def __init__(self, setup: Setup) -> None:
         if not all(map(importlib.util.find_spec, ("torch", "transformers"))):
             raise BadConfig("this engine needs more: pip install torch 'transformers>=5'")

@@ -40,6 +40,7 @@ _LEAST_LOAD_STEP_S = 60.0  # Whoever lowers `step_timeout_s` has short steps of 
 
 class VllmEngine:
     maps_buffer = False
+    takes_adapters = True
 
     def __init__(self, setup: Setup) -> None:
         self._setup = setup

@@ -24,7 +24,7 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
-from weightrelay.worker.engine import Engine, Load, StallingEngine
+from weightrelay.worker.engine import Engine, Load, StallingEngine, check_takes
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.preflight import Preflight, load_of
@@ -258,6 +258,7 @@ class Loader:
         try:
             async with asyncio.timeout(self._settings.load_timeout_s):
                 await in_thread(None, load.undo_writes)  # Or they would hide this version's bits.
+                check_takes(self._engine, load.layout)
                 await self._engine.load(load)
         except Exception as error:  # An engine's bug must not end the worker, which feeds others.
             why = describe(error)

@@ -18,7 +18,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.worker.buffers import Buffers, Pin
-from weightrelay.worker.engine import CheckingEngine, Engine, Load
+from weightrelay.worker.engine import CheckingEngine, Engine, Load, check_takes
 from weightrelay.worker.serving.rollouts import step_of
 
 
@@ -84,9 +84,10 @@ class Preflight:
 
     async def _ask(self, pin: Pin) -> str | None:
         """Why the version won't load, if the engine can tell."""
-        if not isinstance(self._engine, CheckingEngine):
-            return None
         try:
+            check_takes(self._engine, pin.buffer.layout)
+            if not isinstance(self._engine, CheckingEngine):
+                return None
             async with asyncio.timeout(self._timeout_s):
                 await in_thread(None, (load := load_of(pin)).undo_writes)
                 await self._engine.check(load)
