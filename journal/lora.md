@@ -50,7 +50,10 @@ The configuration therefore says when the trainer did so in FP32. PEFT warns tha
 | Qwen3-MoE, attention only, with the experts left out of `--lora-target-modules` | It dies at the first step: with LoRA on, experts always take the Triton kernel. |
 | GPT-2 and Falcon | Their models have no LoRA. With `--model-impl transformers`, neither starts. |
 
-For the last two rows the rank adds the adapter to the base in FP32 as it loads. Forward hooks of our own were not built: they would not survive compilation, and would repeat vLLM's sharding.
+Through our own engine, 10 more dense architectures were within 2e-5 in FP32, as was Llama on two ranks. GLM-4's `gate_up_proj` and GPTBigCode's `c_attn` have no place in vLLM.
+GPT-NeoX was once off by 4.0, which looked like a misplaced adapter. It was off without one too: the test's configuration had a stray `num_key_value_heads`.
+
+For such layers, and for the last two rows, the rank adds the adapter to the base in FP32 as it loads. Forward hooks of our own were not built: they would not survive compilation, and would repeat vLLM's sharding.
 
 vLLM picks an adapter by a request's `model`, so the adapter is registered under the served name, and under no name. It has one id and one path for all loads.
 With an id for each load, a request that was still with the tokenizer could have brought an old adapter back. The pause of each load drops the prefix cache.

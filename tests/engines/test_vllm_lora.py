@@ -134,3 +134,10 @@ def test_where_vllm_has_no_lora_it_is_added_in_fp32(tmp_path: Path) -> None:
             assert error_of(driver, load, model) < 1e-3
         with model.disable_adapter():
             assert error_of(driver, driver.load(version_of(model, tmp_path / "bare")), model) < 1e-3
+
+
+def test_so_it_is_where_vllm_turns_out_to_have_no_place_for_it(tmp_path: Path) -> None:
+    model = with_lora(base_model("glm4", pad_token_id=0))
+    with serving(tmp_path) as driver:
+        load = driver.load(version_of(model, tmp_path / "m", "bfloat16"))
+        assert error_of(driver, load, model) < 1e-3

@@ -16,6 +16,7 @@ from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.weights.adapter import Adapter
 
 TARGETS = "weightrelay_targets"  # in the configuration: the weight that each layer's factors adapt
+NO_PLACE = "it takes no LoRA on"  # How a rank begins that refusal.
 _RANKS = (8, 16, 32, 64, 128, 256, 320, 512)  # that vLLM can make room for
 # vLLM takes factors for these, but computes from the layers' weights and so leaves them out.
 _BYPASSED = re.compile(r"(^|\.)(kv_b_proj|conv1d|conv|dt_proj)$")
@@ -39,6 +40,12 @@ def model_for(adapter: Adapter, model: Model, obstacle: str | None) -> Model:
             " away: leave out vLLM's --dtype, or use the transformers engine"
         )
     return replace(model, dtype="float32")
+
+
+def lacks_a_place(adapter: Adapter, error: Exception) -> bool:
+    """Whether vLLM refused layers that the base does have, so that adding to those would do."""
+    weights = (f"{layer}.weight" for layer in adapter.layers)
+    return NO_PLACE in str(error) and all(it in adapter.base.starts_bytes for it in weights)
 
 
 def write(adapter: Adapter, dtype: str, folder: Path) -> None:

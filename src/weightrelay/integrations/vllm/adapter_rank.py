@@ -14,7 +14,7 @@ from vllm.lora.request import LoRARequest
 from vllm.lora.utils import parse_fine_tuned_lora_name
 
 from weightrelay.integrations.fit import blank_model
-from weightrelay.integrations.vllm.adapter import TARGETS
+from weightrelay.integrations.vllm.adapter import NO_PLACE, TARGETS
 from weightrelay.weights.adapter import ADAPTER_FILE, CONFIG_FILE, PREFIX
 
 
@@ -35,7 +35,7 @@ def replace_adapter(worker: Any, folder: str) -> set[str]:
         worker.add_lora(request)
     except (ValueError, RuntimeError, AssertionError) as error:
         why = str(error)[-250:]  # It begins with all the names that it knows.
-        raise Unfit(f"it doesn't take the adapter ({why}): use the transformers engine") from error
+        raise Unfit(f"{NO_PLACE} these ({why}): use the transformers engine") from error
     model = worker.get_model()
     manager, mapper = model.lora_manager, getattr(model, "hf_to_vllm_mapper", None)
     places = {*manager.modules, *(it for parts in manager.packed_modules.values() for it in parts)}

@@ -15,7 +15,7 @@ from typing import NoReturn
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable, WeightRelayError
 from weightrelay.integrations.fit import Fit
 from weightrelay.integrations.streams import broken_as_unavailable, complaint
-from weightrelay.integrations.vllm.adapter import model_for, write
+from weightrelay.integrations.vllm.adapter import lacks_a_place, model_for, write
 from weightrelay.integrations.vllm.answers import Exchange, check_options
 from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, UNFIT
@@ -51,6 +51,7 @@ class VllmEngine:
         self._self_check = SelfCheck(self._options, setup.data_dir / "vllm" / "checked")
         self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
         self._obstacle: tuple[object, str | None] = None, None  # to LoRA, likewise
+        self._placeless: object = None  # the last configuration and layers that it refused
         self._folder = setup.data_dir / "vllm"
 
     async def check(self, load: Load) -> None:
@@ -77,10 +78,18 @@ class VllmEngine:
             # It compares the base alone, so it must not go by a token that a request may name.
             await self._compare_with_fresh(model, replace(load, token=secrets.token_hex(16)))
         server = await self._server_for(model)
-        if adapter:
-            await self._fill_with(adapter, model, server, load)
-        else:
+        if adapter is None:
             await self._fill(server, load)
+        else:
+            try:
+                await self._fill_with(adapter, model, server, load)
+            except BadWeights as error:
+                if not (model.arguments and lacks_a_place(adapter, error)):
+                    raise
+                logger.warning("%s. The adapter must be added to the base, in FP32", error)
+                self._placeless = model.config, adapter.layers
+                await self.load(load)
+                return
         self._loaded = model
         if not server.is_warm:
             await self._warm_up(load.token)
@@ -116,7 +125,10 @@ class VllmEngine:
             self._obstacle = asked, why
             if why:
                 logger.warning("%s, so each adapter must be added to the base, in FP32", why)
-        return await in_thread(None, model_for, adapter, model, self._obstacle[1]), adapter
+        why = self._obstacle[1]
+        if self._placeless == (model.config, adapter.layers):
+            why = "vLLM takes no LoRA on some of these layers"
+        return await in_thread(None, model_for, adapter, model, why), adapter
 
     async def _fill_with(self, adapter: Adapter, model: Model, server: Server, load: Load) -> None:
         folder, is_apart = (self._folder / "adapter").absolute(), bool(model.arguments)

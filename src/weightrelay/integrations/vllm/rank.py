@@ -39,6 +39,7 @@ from vllm.utils.torch_utils import set_default_torch_dtype
 
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, fit_of
+from weightrelay.integrations.vllm.adapter import NO_PLACE
 from weightrelay.integrations.vllm.adapter_rank import (
     Unfit,
     replace_adapter,
@@ -90,7 +91,7 @@ class Rank:
         finally:  # With data parallelism, only the first engine's answers reach the caller.
             every, unplaced_by_rank = zip(*_of_all_ranks((some_of(faults), unplaced)), strict=True)
         if nowhere := sorted(set.intersection(*unplaced_by_rank)):
-            return f"it takes no LoRA on {some_of(nowhere)}: use the transformers engine"
+            return f"{NO_PLACE} {some_of(nowhere)}: use the transformers engine"
         return some_of(faults) or next(filter(None, every), "")
 
     def weightrelay_load_base(self: Any, path: str, added: str | None) -> list[str]:
