@@ -57,6 +57,13 @@ def with_a_head_added(model: Any) -> Any:
     return model
 
 
+def with_its_blocks_compiled(model: Any) -> Any:
+    for index, block in enumerate(model.model.layers):
+        model.model.layers[index] = torch.compile(block, backend="eager")
+    model.model = torch.compile(model.model, backend="eager")
+    return model
+
+
 WRAPPERS: dict[str, Callable[[Any], Any]] = {
     "alone": lambda it: holding(net=it),
     "value head": WithValueHead,
@@ -64,6 +71,8 @@ WRAPPERS: dict[str, Callable[[Any], Any]] = {
     "a model itself": ActorCritic,
     "critic": lambda it: holding(value_model=tiny_model().model, policy=it),
     "reference": lambda it: holding(ref_model=tiny_model(), model=it),
+    "actor and critic": lambda it: holding(actor_critic=WithValueHead(it), model_ref=tiny_model()),
+    "compiled parts": with_its_blocks_compiled,
     "second names": lambda it: holding(trunk=it.get_decoder(), lm=it, head=it.lm_head),
     "nested": lambda it: torch.compile(
         torch.nn.DataParallel(holding(a=WithValueHead(torch.compile(it, backend="eager")))),
@@ -87,12 +96,28 @@ def test_a_multimodal_model_is_one_policy(tmp_path: Path) -> None:
     assert published(WithValueHead(model)) == bits_of(load_file(folder / "model.safetensors"))
 
 
+def test_a_models_own_value_embeddings_are_not_taken_for_a_value_head() -> None:
+    model = tiny_model(tie_word_embeddings=False)
+    model.value_embeds = torch.nn.Embedding(101, 64)
+    assert published(model) == bits_of(model.state_dict())
+
+
+@pytest.mark.xfail(strict=True, reason="No version can say that rotary frequencies are rounded.")
+def test_a_model_whose_rotary_frequencies_are_rounded_is_refused() -> None:
+    with pytest.raises(BadWeights, match="inv_freq"):
+        published(tiny_model().to(torch.bfloat16))
+
+
 def test_a_policy_that_is_unclear_is_refused() -> None:
-    head = torch.nn.Linear(64, 101)
+    head, frozen = torch.nn.Linear(64, 101), tiny_model().requires_grad_(False)
     for wrapper, words in [
         (holding(a=tiny_model(), b=tiny_model()), "holds the models a, b"),
         (holding(reward_model=tiny_model()), "holds the models reward_model"),
-        (holding(sft=tiny_model().requires_grad_(False), actor_critic=tiny_model()), "is frozen"),
+        (holding(sft=tiny_model().requires_grad_(False), critic=tiny_model()), "is frozen"),
+        (holding(sft=frozen, actor_critic=tiny_model()), "holds the models sft, actor_critic"),
+        (holding(old=tiny_model(), lm_with_value_head=tiny_model()), "holds the models old, lm_"),
+        (holding(actor_critic=holding(lm=frozen, projector=head)), "has actor_critic.projector"),
+        (holding(lm=tiny_model(), value_proj=head), "it has value_proj.weight"),
         (holding(lm=tiny_model(), projector=head), "it has projector.weight"),
         (holding(trunk=tiny_model().model, v_head=head), "it has v_head.weight"),
     ]:

@@ -18,10 +18,13 @@ from weightrelay.weights.difference import some_of
 # What torch.compile, activation checkpointing and FSDP1 call the module that they wrap.
 WRAPPED = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 PARALLEL = (torch.nn.parallel.DistributedDataParallel, torch.nn.DataParallel)
-# A value head, a critic, a reward model, a reference model or a teacher.
-_TRAINERS_OWN = re.compile(
-    r"(^|[._])(v_?head|vf|values?(head)?|critic|rewards?|ref|reference|teacher)([._\d]|$)"
-)
+# A value head, a critic, a reward model, a reference model or a teacher. But `value_embeds` and
+# `value_proj` are parts of a policy.
+_ROLES = r"(v_?head|vf|values?(_?(head|model|net|network|function|fn))?(?!_[a-z])|critic|rewards?"
+_ROLES += r"|ref|reference|teacher)([._\d]|$)"
+_TRAINERS_OWN = re.compile(rf"(^|[._]){_ROLES}")
+# A model that generates may be the policy, as in `actor_critic`, unless a role leads its name.
+_ANOTHER_MODEL = re.compile(rf"(^|\.)(_|model_|policy_(?=ref))?{_ROLES}")
 
 
 class Policy(NamedTuple):
@@ -35,7 +38,7 @@ def find_policy(root: Any) -> Policy:
     modules = dict(root.named_modules(remove_duplicate=False))
     if not (models := _outermost_models(modules)):
         return Policy(root, "", None)
-    candidates = {path: it for path, it in models.items() if not is_trainers_own(path)}
+    candidates = {path: it for path, it in models.items() if _may_be_policy(path, it)}
     if len(set(candidates.values())) != 1:
         raise _unclear(root, f"it holds the models {some_of(list(models))}")
     path, model = next(iter(candidates.items()))
@@ -46,13 +49,25 @@ def find_policy(root: Any) -> Policy:
         path = path.rpartition(".")[0]
     others = _tensors_outside(root, modules[path]) if path else []
     # Without a head of its own, the model would not give the policy's logits.
-    if unknown := [it for it in others if not (is_trainers_own(it) and model.can_generate())]:
+    spare = {it for it in others if is_trainers_own(_apart_from(path, it)) and model.can_generate()}
+    if unknown := [it for it in others if it not in spare]:
         raise _unclear(root, f"beside {path!r} it has {some_of(unknown)}")
     return Policy(modules[path], path, model)
 
 
 def is_trainers_own(path: str) -> bool:
     return bool(_TRAINERS_OWN.search(path.lower()))
+
+
+def _may_be_policy(path: str, model: Any) -> bool:
+    return not (_ANOTHER_MODEL if model.can_generate() else _TRAINERS_OWN).search(path.lower())
+
+
+def _apart_from(path: str, name: str) -> str:
+    """The modules that hold the policy too say nothing of a tensor's role."""
+    while path and not name.startswith(f"{path}."):
+        path = path.rpartition(".")[0]
+    return name.removeprefix(path)
 
 
 def is_from_transformers(model: Any) -> bool:

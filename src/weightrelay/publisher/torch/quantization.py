@@ -97,4 +97,4 @@ def _is_derived(layer: Any) -> bool:
     if parametrize.is_parametrized(layer):
         steps = (step for steps in layer.parametrizations.values() for step in steps)
         return any(type(step).__name__ != "_WeightNorm" for step in steps)
-    return not any(layer.children()) and bool(prune.is_pruned(layer))
+    return not list(layer.children()) and bool(prune.is_pruned(layer))
