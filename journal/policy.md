@@ -62,10 +62,38 @@ enough only for clients that ask for a minimum version, since a worker may serve
 
 Only the last was built. It costs up to 3 empty deltas, each a pass over the weights, and 3 of the versions that are kept. The commits take 15 s at the default lease, as the floor's
 wait would. It looks back over 3 manifests and not only at the head, so that a trainer that dies between its repeats finishes them at its next start.
-`begins_run` is off in `publish`, where a call is expected to make one version, and a step may be any label.
+At first `begins_run` was the only way to ask for this, since a call is expected to make one version. The section on the independent try says why steps now ask for it too.
 
 ## Copies from a device
 
 A host tensor may be the target of a copy that a device has not made yet, and nothing in the tensor says so. So a publish waits for
 the current device and each one on which the process has held memory. Waiting for all would make a context on every GPU of the machine.
 This is tested with a fake of `torch.accelerator`, and has not run on a GPU.
+
+## What an independent try found
+
+The reference was the live model's logits against those of the published tensors, loaded by transformers, all on a CPU with tiny models.
+
+**These held.** About 190 architectures of transformers 5.19, built anew, and loaded inside a wrapper. Mixtral, gpt-oss and Qwen3-VL-MoE (square experts too) on 3 ranks of FSDP2 and of DDP,
+through real stores and `export`. Dequantised bitsandbytes, MXFP4 and FP8 models. TRL's SFT, DPO and RLOO trainers. FP4 with any strides. A handler's `close` at random moments.
+Youtu differs from its own `save_pretrained` by as much as from ours. ShieldGemma2 comes back with missing tensors, and a Mixtral in double-quantised NF4 differs by 0.004; neither was looked into.
+
+**A resumed trainer still got the abandoned run.** A trainer was killed, and the relays were frozen while another resumed. A real worker then answered from the abandoned run in four cases of five:
+a plain `publish`, a `submit`, `begins_run` without steps, and `begins_run` from a later checkpoint of another branch.
+
+| Option | Verdict |
+|---|---|
+| Leave it to `begins_run` | The default gives a wrong answer, and `submit` and verl have no such option. |
+| Repeat at every publisher's first call | Each `weightrelay publish` and each plain restart would take 4 versions and a lease. |
+| **Repeat where the steps show it, and with `begins_run` unless the weights are the head's** | A trainer that gives no steps and no option is left uncovered, as nothing shows that it went back. |
+
+The repeats moved from the caller's loop into rank 0's call, and are coded from the ranks' own copies. So `submit` still returns early, the trainer's tensors are read once, and the simulation runs the real loop.
+The first try of that hung on two ranks: messages are matched by topic within a call, and the second version's were dropped as duplicates. It also took a version that no store has any more for an abandoned one,
+and repeated the keyframe that replaces a lost chain. The cost is that steps which start again from 0 on a used cluster now take 4 versions, and so does a best model that is loaded at the end.
+The simulation's tier `resumes` checks each admission against the newest run, and catches its three planted bugs within 7 seeds.
+
+**The names chose the wrong model.** Beside `sft` or `old`, a policy called `actor_critic` or `policy_with_value` was taken for a critic, and the other model went out (logits off by 1.0 to 1.3).
+A model's own `value_embeds` was dropped as a value head (0.77). A model with a compiled part raised `TypeError`. All three are fixed.
+
+**Still open.** `model.to(torch.bfloat16)` rounds the rotary frequencies, by up to 5 radians at position 4,096, and no checkpoint holds them. A refusal would stop very many ordinary programs, so it is only documented.
+A model that was changed by hand (a wrapped head, fewer layers, the old `spectral_norm`) goes out under names that its configuration doesn't have, and is left to the engine's check.

@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 
 import weightrelay
-from tests.cluster.kit import QUICK, cli
+from tests.cluster.kit import QUICK, cli, served_by
 from tests.conftest import Launch
 from tests.ports import reserved_port
 from tests.waiting import wait_until
@@ -24,6 +24,7 @@ from weightrelay.config import Settings
 from weightrelay.errors import BadWeights, WeightRelayError
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Box, Lazy
 from weightrelay.weights.dtypes import DType
 
@@ -345,35 +346,78 @@ def test_ranks_must_give_a_new_step_for_new_weights(launch: Launch) -> None:
             publish(2 + rank, step=1)  # Rank 1 has skipped a call.
         with pytest.raises(BadWeights, match="rank 1 update 3"):
             publish(2 + rank, labels={"update": 2 + rank})
+        # An earlier step is a resume, which takes 4 versions.
         return [*numbers, publish(4, step=0), publish(5, labels={"update": 5})]
 
-    assert on_two_ranks(launch(regions=0, settings=QUICK), train) == [[1, 2, 3, 4]] * 2
+    assert on_two_ranks(launch(regions=0, settings=QUICK), train) == [[1, 2, 6, 7]] * 2
 
 
-def test_a_worker_that_lags_serves_nothing_that_a_new_run_has_abandoned(launch: Launch) -> None:
-    local = launch(settings=QUICK)
+RESUMES: dict[str, Callable[[weightrelay.Publisher, Any], weightrelay.Version]] = {
+    "publish": lambda it, weights: it.publish(weights, step=1),
+    "submit": lambda it, weights: it.submit(weights, step=2).result(),
+    "keyframe": lambda it, weights: it.publish(weights, step=1, keyframe=True),
+    "another branch": lambda it, weights: it.publish(weights, step=50, begins_run=True),
+    "no step": lambda it, weights: it.publish(weights, labels={"update": "a"}, begins_run=True),
+}
+
+
+@pytest.mark.parametrize("resume", RESUMES.values(), ids=RESUMES)
+def test_a_worker_that_lags_serves_nothing_that_a_new_run_has_abandoned(
+    launch: Launch, resume: Callable[[weightrelay.Publisher, Any], weightrelay.Version]
+) -> None:
+    local, rng = launch(settings=QUICK), np.random.default_rng(0)
+    steps = rng.random((2, 900, 1000), np.float32)  # A chunk lies across the ranks' rows.
     with weightrelay.Publisher(local.config_path) as publisher:
-        for step in 1, 2:
-            abandoned = publisher.publish({"w": np.full(4, step)}, step=step)
+        kept, abandoned = (publisher.publish({"w": steps[i]}, step=i + 1) for i in range(2))
     local.wait_for_version(abandoned.number)
     attachment = weightrelay.attach(local.config_path, "us-worker-1")
 
-    def resume(publisher: weightrelay.Publisher, rank: int) -> weightrelay.Version:
-        return publisher.publish({"w": np.full(4, 1)}, step=1, begins_run=True)
+    def train(publisher: weightrelay.Publisher, rank: int) -> weightrelay.Version:
+        rows = weightrelay.Rows(np.split(steps[0], 2)[rank], start=450 * rank, total=900)
+        return resume(publisher, {"w": rows})
 
     local.pause("us-worker-1")
-    first, same = on_two_ranks(local, resume)
+    first, same = on_two_ranks(local, train)
     local.resume("us-worker-1")
     with suppress(weightrelay.Stale), attachment.pin() as weights:
         assert weights.hash == first.hash
     assert first == same
-    assert (first.number, first.step) == (abandoned.number + MAX_BEHIND + 1, 1)
+    assert (first.number, first.hash) == (abandoned.number + MAX_BEHIND + 1, kept.hash)
     assert first.run > abandoned.run
-    # With nothing abandoned, it is an ordinary publish.
+    assert served_by(local, "us-worker-1", first.number) == (first.number, steps[0].tobytes())
+
+
+def test_a_resume_that_fails_among_its_repeats_is_uncertain_and_the_next_call_ends_it(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    local, recall, failed = launch(regions=0, settings=QUICK), Share.recall, set[Share]()
     with weightrelay.Publisher(local.config_path) as publisher:
-        for number, step in enumerate([1, 2], first.number + 1):
-            version = publisher.publish({"w": np.full(4, step)}, step=step, begins_run=True)
-            assert version.number == number
+        publisher.publish({"w": np.full(4, 9)}, step=9)
+
+    async def failing_once(share: Share, order: Any) -> Any:
+        if order.head.version == 2 and share._group.rank and not failed:
+            failed.add(share)
+            raise weightrelay.Unavailable("the stores are out of this rank's reach")
+        return await recall(share, order)
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> int:
+        with pytest.raises(weightrelay.Uncertain, match="out of this rank's reach"):
+            publisher.publish({"w": np.full(4, 1)}, step=1)
+        return publisher.publish({"w": np.full(4, 2)}, step=2).number
+
+    monkeypatch.setattr(Share, "recall", failing_once)
+    assert on_two_ranks(local, train) == [2 + MAX_BEHIND] * 2
+
+
+def test_a_resume_that_abandons_nothing_is_an_ordinary_publish(launch: Launch) -> None:
+    config = launch(regions=0, settings=QUICK).config_path
+    with weightrelay.Publisher(config) as publisher:
+        for step in 1, 2:
+            publisher.publish({"w": np.full(4, step)}, step=step)
+    for number, (step, begins_run) in enumerate([(2, True), (2, False), (3, False)], 3):
+        with weightrelay.Publisher(config) as publisher:
+            version = publisher.publish({"w": np.full(4, step)}, step=step, begins_run=begins_run)
+        assert (version.number, version.step) == (number, step)
 
 
 @pytest.mark.parametrize("call", ["publish", "submit"])

@@ -213,7 +213,8 @@ def test_the_best_model_is_published_last_if_it_is_loaded(launch: Launch, tmp_pa
     # The highest loss counts as best, which is that of the first step.
     options |= {"load_best_model_at_end": True, "greater_is_better": True}
     make_trainer(model, tmp_path, [callback], **options).train()
-    assert served(local, callback) == (3, "1", saved(model, tmp_path))
+    # It is repeated until no worker serves step 3.
+    assert served(local, callback) == (3 + MAX_BEHIND, "1", saved(model, tmp_path))
 
 
 def test_a_best_step_that_was_never_saved_labels_nothing(launch: Launch, tmp_path: Path) -> None:
@@ -400,7 +401,7 @@ def test_another_model_needs_new_layout(launch: Launch, tmp_path: Path) -> None:
         make_trainer(tiny_model(), tmp_path, [PublishCallback(local.config_path)]).train()
     callback = PublishCallback(local.config_path, new_layout=True)
     make_trainer(tiny_model(), tmp_path, [callback], max_steps=1).train()
-    assert served(local, callback)[0] == 3
+    assert served(local, callback)[0] == 3 + MAX_BEHIND  # No worker may serve the other model.
 
 
 def test_a_restart_after_a_rollback_trains_only_with_its_number(

@@ -16,12 +16,14 @@ class Alternating:
         self._publisher = publisher
         self._submits = True
 
-    def publish(self, weights: Mapping[str, Any], step: int | None = None) -> weightrelay.Version:
+    def publish(self, weights: Mapping[str, Any], update: int | None = None) -> weightrelay.Version:
+        """Ranks must name each update. It is no `step`, since every new trainer counts anew."""
+        labels = None if update is None else {"update": str(update)}
         self._submits = not self._submits
         if not self._submits:
-            return self._publisher.publish(weights, step=step)
+            return self._publisher.publish(weights, labels=labels)
         lent = copy.deepcopy(weights)
-        future = self._publisher.submit(lent, step=step)
+        future = self._publisher.submit(lent, labels=labels)
         for value in lent.values():
             np.asarray(value.array if isinstance(value, weightrelay.Rows) else value)[...] = 0
         return future.result()

@@ -19,14 +19,14 @@ STARTED = "started a rank as process"
 class Sharded:
     def __init__(self, publisher: weightrelay.Publisher, pipes: list[Connection]) -> None:
         self._publisher = Alternating(publisher)
-        self._pipes, self._steps = pipes, itertools.count()
+        self._pipes, self._updates = pipes, itertools.count()
 
     def publish(self, arrays: dict[str, Any]) -> weightrelay.Version:
-        count, step = 1 + len(self._pipes), next(self._steps)
+        count, update = 1 + len(self._pipes), next(self._updates)
         for rank, pipe in enumerate(self._pipes, 1):
             with contextlib.suppress(OSError):  # That a rank is dead is for the publisher to find.
-                pipe.send((_shard(arrays, rank, count), step))
-        return self._publisher.publish(_shard(arrays, 0, count), step)
+                pipe.send((_shard(arrays, rank, count), update))
+        return self._publisher.publish(_shard(arrays, 0, count), update)
 
 
 @contextlib.contextmanager
@@ -67,6 +67,6 @@ def _follow(config: Path, ranks: weightrelay.Ranks, pipe: Connection) -> None:
     ):
         alternating = Alternating(publisher)
         while True:
-            shard, step = pipe.recv()
+            shard, update = pipe.recv()
             with contextlib.suppress(weightrelay.WeightRelayError):
-                alternating.publish(shard, step)
+                alternating.publish(shard, update)

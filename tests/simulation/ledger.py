@@ -182,6 +182,9 @@ class Ledger:
     def _draw(self, entry: Entry) -> str:
         return self.manifest(entry.attempt).labels["draw"]
 
+    def draw_of(self, version: int) -> str:
+        return self._draw(self._committed[version])
+
     def _check_commit(self, old: LogState, new: LogState) -> None:
         assert new.head is not None
         self.counts["commits"] += 1

@@ -14,7 +14,7 @@ from tests.simulation.runs import run
 
 _ROOT = Path(__file__).parents[2]
 _MOST_SCHEDULES = {"protocol": 20_000, "roles": 600, "service": 200, "ambush": 200}
-_MOST_SCHEDULES |= {"crowd": 200, "peer": 200, "hostile": 100, "amnesia": 100}
+_MOST_SCHEDULES |= {"crowd": 200, "peer": 200, "hostile": 100, "amnesia": 100, "resumes": 100}
 
 
 class Mutation(NamedTuple):
@@ -145,6 +145,12 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "subscriber.announced.pop(message.series, None)", "pass"),
     ("a worker that is behind waits to stall", "service", "worker/swarm/stalls.py",
      "and is_urgent\n", "and False\n"),
+    ("a resumed trainer repeats its weights once too seldom", "resumes", "publisher/resuming.py",
+     "last + MAX_BEHIND + 1", "last + MAX_BEHIND"),
+    ("steps that go back begin no run", "resumes", "publisher/resuming.py",
+     "= begins_run or goes_back", "= begins_run"),
+    ("begins_run is not heeded", "resumes", "publisher/resuming.py",
+     "= begins_run or goes_back", "= goes_back"),
 ]]
 # fmt: on
 

@@ -60,6 +60,7 @@ from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.restore import restore
 from weightrelay.publisher.tensors import Arrays
+from weightrelay.publisher.version import Version
 from weightrelay.relay.node import Relay
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
@@ -434,7 +435,7 @@ class RealFleet(Fleet):
         weights = Arrays({name: array.view(self._dtype_of(name)) for name, array in bits.items()})
         try:
             options = Options({"draw": draw}, self.rng.random() < 0.04, new_layout=True)
-            version = await leader.publish(weights, options)
+            version = await self._call(leader, weights, options)
         except Uncertain:
             self.ledger.counts["uncertain publishes"] += 1
         except WeightRelayError as error:
@@ -452,6 +453,9 @@ class RealFleet(Fleet):
         with patch(f"{__name__}.restore", command):
             self.start(OPERATOR)
             assert self.world.run_until(lambda: not self.processes[OPERATOR].alive, 120)
+
+    async def _call(self, leader: Leader, weights: Arrays, options: Options) -> Version:
+        return await leader.publish(weights, options)
 
     async def _restore(self) -> None:
         while True:

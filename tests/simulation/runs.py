@@ -16,6 +16,7 @@ from functools import partial
 
 from tests.simulation.crowd import FALSE_ADVICE, PEER_LIES, SYBIL, Crowd, CrowdSchedule, worst_lag_s
 from tests.simulation.fleet import STORES, Shape
+from tests.simulation.resumes import Resumes
 from tests.simulation.roles import RealFleet
 from tests.simulation.schedule import Schedule
 from tests.simulation.sketch import SketchedFleet
@@ -41,6 +42,12 @@ def _protocol(world: World, shape: Shape) -> Counter[str]:
 
 def _roles(world: World, shape: Shape) -> Counter[str]:
     with RealFleet.running(world, shape) as fleet:
+        Schedule(fleet).storm()
+    return fleet.ledger.counts
+
+
+def _resumes(world: World, shape: Shape) -> Counter[str]:
+    with Resumes.running(world, shape) as fleet:
         Schedule(fleet).storm()
     return fleet.ledger.counts
 
@@ -153,6 +160,7 @@ def hostile(world: World, shape: Shape, how: str = "") -> Counter[str]:
 TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "protocol": _protocol,
     "roles": _roles,
+    "resumes": _resumes,
     "amnesia": _amnesia,
     "service": _service,
     "ambush": _ambush,

@@ -21,7 +21,6 @@ from weightrelay.errors import BadConfig, BadWeights, WeightRelayError
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher.casting import casts_to_fp16
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
@@ -181,20 +180,14 @@ class Publisher:
         A PEFT model goes out as its base and its adapter, or with `merge_lora` as their sum. The
         adapter too keeps its dtype, unless a pattern such as `"*lora_*"` names it.
 
-        `begins_run` is for the weights that a trainer starts or resumes from. Workers serve up to
-        3 versions behind, and those may be of steps that this trainer has abandoned. The weights
-        are then published up to 3 more times, so that after the call no worker serves such a one.
-        If it raises, they may have been published some of those times.
+        Workers serve up to 3 versions behind. If one of those has other weights of this step or a
+        later one, as after a resume, the weights are published up to 3 more times, so that after
+        the call no worker serves it. With `begins_run`, that is done whatever the steps say.
         """
         options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run)
         form = _Form(dtype, merge_lora)
-        for _ in range(1 + MAX_BEHIND):
-            version = self._submit(weights, form, files, options, lambda _: None).result()
-            if not version.follows_abandoned:
-                return version
-            options = replace(options, keyframe=False)
-        return replace(version, follows_abandoned=False)
+        return self._submit(weights, form, files, options, lambda _: None).result()
 
     def submit(
         self,

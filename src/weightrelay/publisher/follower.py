@@ -2,8 +2,9 @@
 
 from typing import NoReturn
 
+from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
-from weightrelay.errors import Unavailable, Uncertain
+from weightrelay.errors import Unavailable, Uncertain, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.publisher.previous import Options
@@ -32,7 +33,8 @@ class Follower:
         self._group = group
         self._stores = Stores(cluster, client)
         self._share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
-        self._has_uploaded = False  # Until then, rank 0 can't commit.
+        self._uploaded: Attempt | None = None  # Until then, rank 0 can't commit.
+        self._is_repeating = False  # a version of this call that is committed, after a resume
 
     async def open(self, _after_rollback: int | None) -> None:
         """The log is rank 0's business."""
@@ -42,25 +44,29 @@ class Follower:
         self._share.close()
 
     async def publish(self, tensors: Tensors, options: Options) -> Version:
-        self._has_uploaded = False
+        self._uploaded, self._is_repeating = None, False
         offer = Offer(options.moment, tensors.holdings, self._client.cluster.members_tag)
         try:
             return await first_of(self._group.ending(), self._obey(offer, tensors))
-        except Uncertain as error:
-            if self._has_uploaded:
+        except WeightRelayError as error:
+            is_uncertain = isinstance(error, Uncertain)
+            if self._is_repeating or (is_uncertain and self._uploaded):
                 raise Uncertain(f"the version may or may not be published: {error}") from None
-            raise Unavailable(str(error)) from None
+            if is_uncertain:
+                raise Unavailable(str(error)) from None
+            raise
 
     async def _obey(self, offer: Offer, tensors: Tensors) -> NoReturn:
         reply: Offer | Hashes | Ready | Uploaded = offer
         while True:
             await self._group.send(LEADER, messages.encode(reply))
             order = messages.decode(await self._group.receive(LEADER), Order).what
-            self._has_uploaded = False
+            uploaded, self._uploaded = self._uploaded, None
             if isinstance(order, Compare):
                 reply = await self._share.hash_replicas(order, tensors)
             elif isinstance(order, Recall):
+                self._is_repeating |= bool(order.head and order.head.attempt == uploaded)
                 reply = await self._share.recall(order)
             else:
                 reply = await self._share.upload(order.attempt, tensors)
-                self._has_uploaded = True
+                self._uploaded = order.attempt

@@ -1,16 +1,15 @@
 """The steps of a publish, as rank 0 takes them. It gives each order to itself too.
 
 compare replicas -> check against the last version -> plan who codes what -> recall the base
--> code and store the pieces -> the manifest -> commit
+-> code and store the pieces -> the manifest -> commit -> after a resume, the same again
 """
 
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import replace
 from typing import NoReturn, TypeVar
 
 from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
-from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain
+from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
@@ -32,6 +31,7 @@ from weightrelay.publisher.ranks.messages import (
     Uploaded,
 )
 from weightrelay.publisher.ranks.ownership import Holding, Plan, layout_of, make_plan
+from weightrelay.publisher.resuming import Resuming
 from weightrelay.publisher.session import Session
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
@@ -52,6 +52,7 @@ class Leader:
         self._session = Session(cluster, client)
         self._share = Share(self._session.stores, group, self._sign, threads, timeout_s)
         self._previous = Previous(self._session.stores.supply, timeout_s)
+        self._resuming = Resuming(self._session.stores.supply)
         self._offered: list[list[Holding]] = []  # the weights, by rank
         self._layout = Layout([])  # of those
         self._shared: list[list[Holding]] = []  # those that another rank has too
@@ -79,6 +80,22 @@ class Leader:
         holdings = [tensors.holdings, *self._offered[1:]]
         if holdings != self._holdings:
             self._holdings, self._plans = holdings, {}
+        version = await self._commit(state, tensors, options)
+        if version.number < self._resuming.safe_from:
+            logger.info("repeating version %d, until no worker serves an older run", version.number)
+        try:
+            while version.number < self._resuming.safe_from:  # It is coded from the ranks' bases.
+                self._session.restart_clock()
+                state = await self._session.begin()
+                version = await self._attempt(state, tensors, options, keyframe=False)
+        except WeightRelayError as error:
+            raise Uncertain(
+                f"version {version.number} is published, but workers may still serve a run that it"
+                f" abandons: publish again ({error})"
+            ) from None
+        return version
+
+    async def _commit(self, state: LogState, tensors: WithFiles, options: Options) -> Version:
         if not options.keyframe:
             try:
                 return await self._attempt(state, tensors, options, keyframe=False)
@@ -103,13 +120,13 @@ class Leader:
         async with self._session.attempting(state) as attempt:
             manifest, changed = await self._upload(attempt, tensors, base, options.labels)
             self._check_is_a_new_step(options.moment, manifest)
+            await self._resuming.note(state, manifest, options.begins_run)
         version = Version.of(manifest, changed)
         await self._session.finish(state, manifest, version.changed)
         self._previous.remember(manifest, tensors.contents)
         self._last = options.moment, manifest.entry
-        if options.begins_run:  # The weights may well be the head's, or far from them.
-            follows_abandoned = await self._previous.follows_abandoned(manifest)
-            return replace(version, follows_abandoned=follows_abandoned)
+        if options.begins_run or version.number <= self._resuming.safe_from:
+            return version  # The weights may well be the head's, or far from them.
         if base and (advice := _surprise(base, manifest, changed, self._share.has_head_layout)):
             logger.warning(
                 "version %d %s", version.number, advice, extra={"version": version.number}

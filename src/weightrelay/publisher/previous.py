@@ -10,11 +10,9 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Corrupt, Missing, Unavailable
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.ranks.ownership import layout_of
 from weightrelay.publisher.tensors import Tensors
-from weightrelay.publisher.version import step_in
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import map_bounded
@@ -48,9 +46,10 @@ class Options:
     # off since the old configuration may not describe the new tensors. Turn it on if you know that
     # it does, as after a change of dtype alone. See journal/mistakes.md.
     keep_files: bool = False
-    # Keeps rollouts from coming from a run that this trainer has abandoned. It is off since it may
-    # take 3 more versions and one `lease_s`, and only a trainer knows that a run begins. Turn it on
-    # for a trainer's first call, as `PublishCallback` does. See journal/policy.md.
+    # Keeps rollouts from coming from an abandoned run that the steps don't give away, as when there
+    # are none. It is off since it may take 3 more versions and one `lease_s`, even where nothing
+    # was abandoned. Turn it on for a trainer's first call, as `PublishCallback` does. See
+    # journal/policy.md.
     begins_run: bool = False
 
     @property
@@ -111,24 +110,6 @@ class Previous:
         """Raises what `files_for` would, and logs nothing."""
         if self._manifest and _keeps_files(self._manifest, layout, options):
             await self._fetch_files(self._manifest)
-
-    async def follows_abandoned(self, new: Manifest) -> bool:
-        """Whether a worker may still serve other weights of this version's step, or a later one's.
-
-        Where the versions before it can't be told, it may.
-        """
-        step, earlier = step_in(new.labels) or 0, new
-        while earlier.version > max(new.version - MAX_BEHIND, 1):
-            if earlier.base is None:
-                return True
-            try:
-                earlier = await named_manifest(self._supply, earlier.base)
-            except (Missing, Corrupt, Unavailable):
-                return True
-            at = step_in(earlier.labels)
-            if earlier.hash != new.hash and at is not None and at >= step:
-                return True
-        return False
 
     async def _fetch_manifest(self, head: Entry, options: Options) -> None:
         """A head that is lost must not stop the keyframe that would replace it."""

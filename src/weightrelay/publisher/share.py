@@ -87,12 +87,13 @@ class Share:
         uploaded = Uploaded(packer.stored, {}, 0)
 
         async def dispatch(task: Task) -> None:
+            topic = f"piece-{attempt.version}-{task.index}"  # A call may make several versions.
             async with outbox.take(task.index) as codings:
                 if task.packer == self._group.rank:
-                    await self._pack(packer, task, codings)
+                    await self._pack(packer, task, codings, topic)
                 else:
                     message = messages.encode(Codings(codings))
-                    await self._group.send(task.packer, message, f"piece-{task.index}")
+                    await self._group.send(task.packer, message, topic)
 
         # Every rank works in the order of the chunks, so the lowest unfinished one is never stuck.
         await gather_or_cancel(
@@ -102,10 +103,12 @@ class Share:
         self._holds = attempt
         return uploaded
 
-    async def _pack(self, packer: Packer, task: Task, codings: dict[int, list[bytes]]) -> None:
+    async def _pack(
+        self, packer: Packer, task: Task, codings: dict[int, list[bytes]], topic: str
+    ) -> None:
         """Joins this rank's codings and its helpers', and stores them."""
         for helper in task.helpers:
-            message = await self._group.receive(helper, f"piece-{task.index}")
+            message = await self._group.receive(helper, topic)
             codings |= messages.decode(message, Codings).by_first_chunk
         coded = {
             i: one for start in list(codings) for i, one in enumerate(codings.pop(start), start)

@@ -19,7 +19,6 @@ class Version:
     # As in a reply's tag. The run is higher for each new publisher, and after a failed publish.
     step: int | None = None
     run: int = 0
-    follows_abandoned: bool = False  # Only within a call that `begins_run`, which then goes on.
 
     @classmethod
     def of(cls, manifest: Manifest, changed: float) -> Self:
