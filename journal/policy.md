@@ -76,7 +76,8 @@ The reference was the live model's logits against those of the published tensors
 
 **These held.** About 190 architectures of transformers 5.19, built anew, and loaded inside a wrapper. Mixtral, gpt-oss and Qwen3-VL-MoE (square experts too) on 3 ranks of FSDP2 and of DDP,
 through real stores and `export`. Dequantised bitsandbytes, MXFP4 and FP8 models. TRL's SFT, DPO and RLOO trainers. FP4 with any strides. A handler's `close` at random moments.
-Youtu differs from its own `save_pretrained` by as much as from ours. ShieldGemma2 comes back with missing tensors, and a Mixtral in double-quantised NF4 differs by 0.004; neither was looked into.
+75 more were skipped, as no tiny model of them could be made and run. Youtu, ShieldGemma2 and a double-quantised NF4 model after a forward pass on a CPU do differ,
+but by as much after their own `save_pretrained`.
 
 **A resumed trainer still got the abandoned run.** A trainer was killed, and the relays were frozen while another resumed. A real worker then answered from the abandoned run in four cases of five:
 a plain `publish`, a `submit`, `begins_run` without steps, and `begins_run` from a later checkpoint of another branch.
@@ -90,7 +91,7 @@ a plain `publish`, a `submit`, `begins_run` without steps, and `begins_run` from
 The repeats moved from the caller's loop into rank 0's call, and are coded from the ranks' own copies. So `submit` still returns early, the trainer's tensors are read once, and the simulation runs the real loop.
 The first try of that hung on two ranks: messages are matched by topic within a call, and the second version's were dropped as duplicates. It also took a version that no store has any more for an abandoned one,
 and repeated the keyframe that replaces a lost chain. The cost is that steps which start again from 0 on a used cluster now take 4 versions, and so does a best model that is loaded at the end.
-The simulation's tier `resumes` checks each admission against the newest run, and catches its three planted bugs within 7 seeds.
+The simulation's tier `resumes` checks each admission against the newest run, and catches its three planted bugs at seeds 0, 4 and 40.
 
 **The names chose the wrong model.** Beside `sft` or `old`, a policy called `actor_critic` or `policy_with_value` was taken for a critic, and the other model went out (logits off by 1.0 to 1.3).
 A model's own `value_embeds` was dropped as a value head (0.77). A model with a compiled part raised `TypeError`. All three are fixed.
