@@ -4,6 +4,7 @@ import secrets
 import shutil
 import signal
 import tomllib
+from multiprocessing.connection import wait
 from pathlib import Path
 from typing import Annotated
 
@@ -80,8 +81,10 @@ def run(
     for process in processes:
         process.start()
     try:
-        for process in processes:
-            process.join()
+        while not any(it.exitcode for it in processes) and (
+            running := [it.sentinel for it in processes if it.is_alive()]
+        ):
+            wait(running)
     finally:
         for member, process in zip(members, processes, strict=True):
             process.terminate()

@@ -145,7 +145,7 @@ class Node:
     def now(self) -> float:
         return time.time() + self.offset_s
 
-    def mark(self, step: int, mark: str, **facts: object) -> None:
+    def mark(self, step: int, mark: str, /, **facts: object) -> None:
         append(self.record, Marked(self.name, step, mark, {"at": self.now(), **facts}))
 
     def gauges(self) -> dict[str, float]:
