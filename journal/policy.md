@@ -70,6 +70,13 @@ A host tensor may be the target of a copy that a device has not made yet, and no
 the current device and each one on which the process has held memory. Waiting for all would make a context on every GPU of the machine.
 This is tested with a fake of `torch.accelerator`, and has not run on a GPU.
 
+## Rounded rotary frequencies
+
+`model.to(torch.bfloat16)` rounds `inv_freq`, which no checkpoint holds, so the trainer and every engine differ by up to 5 radians at position 4,096. We could
+publish the frequencies (each engine builds its own tables, so each would need a patch), mend the trainer's model (a publish must not change it), or refuse. We refuse a
+buffer that is in 16 bits. We did not also refuse one that was cast back to FP32: that idiom mostly makes test models with BF16 values, and telling it needs the exact
+frequencies of each kind of rotary layer. It stays a known issue.
+
 ## What an independent try found
 
 The reference was the live model's logits against those of the published tensors, loaded by transformers, all on a CPU with tiny models.

@@ -22,7 +22,14 @@ import weightrelay
 from tests.cluster.kit import QUICK, cli, pieces_stuck
 from tests.conftest import Launch
 from tests.engines import training
-from tests.engines.training import make_trainer, shrunk, tiny_experts, tiny_model, with_lora
+from tests.engines.training import (
+    make_trainer,
+    shrunk,
+    tiny_experts,
+    tiny_model,
+    with_lora,
+    with_parameters_in,
+)
 from tests.publisher.reading import Bits, bits_of, published
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
@@ -166,7 +173,9 @@ def test_fp32_weights_go_out_as_the_trainer_computes_with_them(
         trainer.state.global_step = step
         callback.on_train_begin(trainer.args, trainer.state, None, model=model)
         callback.close()
-        assert served(local, callback)[2] == published(model.to(getattr(torch, dtype)))
+        assert served(local, callback)[2] == published(
+            with_parameters_in(getattr(torch, dtype), model)
+        )
         with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
             assert json.loads(weights.files["config.json"])["dtype"] == dtype
 
@@ -356,7 +365,7 @@ def test_what_must_stay_in_fp32_does_under_whatever_name_it_is_published() -> No
 
 
 def test_an_fp16_model_is_not_rounded_to_bf16_unasked(launch: Launch, tmp_path: Path) -> None:
-    local, model = launch(), tiny_model().half()
+    local, model = launch(), with_parameters_in(torch.float16, tiny_model())
     callback = PublishCallback(local.config_path)
     make_trainer(model, tmp_path, [callback], max_steps=1).train()
     assert {dtype for dtype, _, _ in served(local, callback)[2].values()} == {"float16"}

@@ -33,6 +33,7 @@ from tests.engines.adapters import (
 from tests.engines.contract import Driver
 from tests.engines.models import edited, save
 from tests.engines.test_transformers import model_in, subject_of
+from tests.engines.training import with_parameters_in
 from tests.publisher.reading import bits_of, published
 from weightrelay.config import EngineSettings
 from weightrelay.errors import BadConfig, BadWeights
@@ -168,7 +169,7 @@ def test_experts_are_not_served_more_coarsely_than_they_were_trained(
 
 
 def test_fp32_factors_over_a_bf16_base_stay_as_they_are(start: Start, tmp_path: Path) -> None:
-    model, driver = with_lora(base_model().bfloat16()), start()
+    model, driver = with_lora(with_parameters_in(torch.bfloat16, base_model())), start()
     driver.load(version_of(model, tmp_path / "m"))
     assert bits_of(model_in(driver).state_dict()) == bits_of(model.model.state_dict())
 

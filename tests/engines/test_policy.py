@@ -102,10 +102,19 @@ def test_a_models_own_value_embeddings_are_not_taken_for_a_value_head() -> None:
     assert published(model) == bits_of(model.state_dict())
 
 
-@pytest.mark.xfail(strict=True, reason="No version can say that rotary frequencies are rounded.")
-def test_a_model_whose_rotary_frequencies_are_rounded_is_refused() -> None:
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_a_model_whose_rotary_frequencies_are_rounded_is_refused(dtype: Any) -> None:
+    model = tiny_model(tie_word_embeddings=False).to(dtype)
     with pytest.raises(BadWeights, match="inv_freq"):
-        published(tiny_model().to(torch.bfloat16))
+        published(model)
+    model.model.rotary_emb = type(model.model.rotary_emb)(model.config).to(model.device)
+    assert published(model) == bits_of(model.state_dict())
+
+
+@pytest.mark.xfail(strict=True, reason="W26: only the frequencies' dtype is looked at")
+def test_so_is_one_that_was_then_cast_back() -> None:
+    with pytest.raises(BadWeights, match="inv_freq"):
+        published(tiny_model().bfloat16().float())
 
 
 def test_a_policy_that_is_unclear_is_refused() -> None:

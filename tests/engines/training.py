@@ -39,6 +39,13 @@ def tiny_model(kind: str = "llama", **options: Any) -> Any:
     return transformers.AutoModelForCausalLM.from_config(config)
 
 
+def with_parameters_in(dtype: Any, model: Any) -> Any:
+    """As `from_pretrained(dtype=...)` gives it. `to` would round the rotary frequencies too."""
+    for parameter in model.parameters():
+        parameter.data = parameter.data.to(dtype)
+    return model
+
+
 def tiny_experts() -> Any:
     return tiny_model("mixtral", num_local_experts=3)
 

@@ -55,6 +55,13 @@ def check_computes_with_its_state(model: Any) -> None:
                 f"{path!r} derives its weight by pruning or a parametrization, which an engine"
                 " would not: publish a copy of the model in which that is made permanent"
             )
+        for name, buffer in layer.named_buffers(path, recurse=False):
+            if name.endswith("inv_freq") and buffer.itemsize < 4:
+                raise BadWeights(
+                    f"a cast has rounded {name!r}, which engines compute anew in FP32, so they"
+                    " would see long texts otherwise: load the model with from_pretrained(dtype="
+                    "...) and don't cast it, or make that layer again from the model's config"
+                )
 
 
 def unused_scales(layers: dict[str, Any]) -> set[str]:
