@@ -13,7 +13,7 @@ from tests.codec import reference
 from tests.weights.files import read_with_safetensors
 from weightrelay.codec.chunk import Coding, decode_chunk
 from weightrelay.codec.piece import decode_piece, join_slices
-from weightrelay.files.deltafile import DeltaFile, hash_files, patch
+from weightrelay.files.deltafile import DeltaFile, diff, hash_files, patch
 from weightrelay.weights.dtypes import DTYPES
 
 GOLDEN = Path(__file__).parent / "golden"
@@ -51,6 +51,19 @@ def test_the_first_chunk_in_128_lanes_still_applies() -> None:
     assert (coded[0], coded[2] % 16) == (Coding.BY_CLASS, 0)
     decode_chunk(coded, memoryview(out), memoryview(out), DTYPES["BF16"])
     assert blake3(out).hexdigest(16) == "32ab38e7fa5f84db7494c8d438792af3"
+
+
+def test_the_first_delta_in_the_second_format_still_applies(tmp_path: Path) -> None:
+    assert (GOLDEN / "2.delta").read_bytes().startswith(b"WRD2")
+    patch(BASE, GOLDEN / "2.delta", tmp_path / "new")
+    assert (tmp_path / "new").read_bytes() == NEW.read_bytes()
+
+
+def test_a_new_delta_does_not_pass_for_the_first_format(tmp_path: Path) -> None:
+    """A reader of that format would blame a chunk in 128 lanes on the delta's maker."""
+    diff(BASE, NEW, tmp_path / "delta")
+    file = (tmp_path / "delta").read_bytes()
+    assert file[:4] == file[-4:] == b"WRD2"
 
 
 def unseal(sealed: bytes) -> bytes:

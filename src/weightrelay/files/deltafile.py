@@ -37,7 +37,8 @@ from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Layout
 
 T = TypeVar("T")
 
-MAGIC = b"WRD1"
+MAGIC = b"WRD2"
+_READABLE = (b"WRD1", MAGIC)  # They differ only in that WRD2 may have chunks in 128 lanes.
 _FOOTER = struct.Struct("<II4s")  # the manifest's size, the packed header's size, magic
 
 # No log numbers these versions. Constants make the same inputs give the same file.
@@ -161,9 +162,9 @@ class DeltaFile:
 
     def _read_end(self) -> tuple[Manifest, Header]:
         read, footer_start = self._file.read, self.size_bytes - _FOOTER.size
-        if read(0, len(MAGIC)) != MAGIC:
+        if (magic := read(0, len(MAGIC))) not in _READABLE:
             raise Corrupt("it is some other kind of file, or in a newer format")
-        if footer_start < 0 or not (footer := read(footer_start, _FOOTER.size)).endswith(MAGIC):
+        if footer_start < 0 or not (footer := read(footer_start, _FOOTER.size)).endswith(magic):
             raise Corrupt("it is cut short, or its end is damaged")
         manifest_bytes, header_bytes, _ = _FOOTER.unpack(footer)
         start = footer_start - header_bytes - manifest_bytes
