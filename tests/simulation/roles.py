@@ -9,6 +9,7 @@ import contextlib
 import errno
 import itertools
 import logging
+import math
 import os
 import secrets
 import tempfile
@@ -98,6 +99,8 @@ class RealFleet(Fleet):
         self.crossings = Counter[tuple[str, str]]()  # by region and item
         self.refusals: dict[str, str] = {}
         self.ambushed: list[str] = []  # Each freezes for good when it is next asked for a piece.
+        self.recrossed_s: float | None = None  # how late that piece came, if it was to cross a link
+        self._swallowed: dict[tuple[str, str], float] = {}  # when, by region and item
         for name in (*STORES, *self.relays, *self.workers):
             self._folder(name).mkdir(parents=True)
         self._make_mischief()
@@ -355,6 +358,8 @@ class RealFleet(Fleet):
                 self.ambushed.remove(end.name)
                 self.ledger.counts["faults"] += 1
                 end.process.freezes += 1
+                if crossing := self._crossing(end, message):
+                    self._swallowed[crossing], self.recrossed_s = self.world.now_s, math.inf
                 return []
             if end.other.name in self.starved:
                 return [Refusal(message.series, message.position)]
@@ -363,8 +368,14 @@ class RealFleet(Fleet):
         return self._tamper(end, message)
 
     def _count(self, end: Socket, block: Block) -> None:
-        if end.name in STORES and end.other.name in self.relays:
-            self.crossings[self.network.sites[end.other.name], str(item_in(block))] += 1
+        if crossing := self._crossing(end, block):
+            self.crossings[crossing] += 1
+            if crossing in self._swallowed:
+                self.recrossed_s = self.world.now_s - self._swallowed.pop(crossing)
+
+    def _crossing(self, end: Socket, block: Block) -> tuple[str, str] | None:
+        is_link = end.name in STORES and end.other.name in self.relays
+        return (self.network.sites[end.other.name], str(item_in(block))) if is_link else None
 
     def _tamper(self, end: Socket, message: object) -> Iterable[object]:
         if end.name not in self.liars:

@@ -24,6 +24,8 @@ from tests.simulation.world import World
 
 _PROTOCOL_BATCH = 100
 _PEER_DELAY_S, _RELAY_COPIES = 3.0, 4
+# A relay waits 2.5 s for a store, and then asks another. That must not take as long as a stall.
+_FROZEN_STORE_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -83,6 +85,10 @@ def _ambush(world: World, shape: Shape) -> Counter[str]:
         schedule.expect_service(fleet.workers)
     for worker, refusal in fleet.refusals.items():
         world.require(False, f"5: with {failed} frozen, {worker} refused {refusal}")
+    late_s = fleet.recrossed_s or 0.0
+    world.require(
+        late_s <= _FROZEN_STORE_S, f"6: {failed} froze, which cost a piece {late_s:.1f} s"
+    )
     return fleet.ledger.counts
 
 

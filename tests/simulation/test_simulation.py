@@ -39,6 +39,11 @@ def test_a_worker_that_long_rollouts_hold_back_does_not_stop_at_each_dense_delta
     assert [outcome.violation for outcome in run("ambush", range(29, 30), None, jobs=1)] == [None]
 
 
+def test_a_relay_that_waits_on_for_a_frozen_store_is_caught() -> None:
+    caught = hunt(next(it for it in MUTATIONS if "frozen store" in it.name), jobs=2)
+    assert caught and "froze, which cost a piece" in str(caught["violation"])
+
+
 def test_every_planted_bug_still_fits_the_code() -> None:
     package = Path(weightrelay.__file__).parent
     assert [m.name for m in MUTATIONS if (package / m.file).read_text().count(m.right) != 1] == []
