@@ -2,8 +2,8 @@
 
 import itertools
 import json
-import os
 import shutil
+import subprocess
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -123,6 +123,9 @@ def test_a_folder_s_only_model_may_have_another_name(folder: Path, name: str) ->
         ([A], "without their index"),
         (["value_head.safetensors", "pytorch_model.bin"], "as pytorch_model.bin"),
         (["consolidated.safetensors", "config.json"], "but no model.safetensors"),
+        (["model.fp16.safetensors", "config.json"], "but no model.safetensors"),
+        (["reward_model.safetensors", "config.json"], "but no model.safetensors"),
+        (["example-lora.safetensors", "model_index.json"], "a pipeline of several models"),
         (["model.safetensors", "adapter_model.bin"], "adapter"),
         (["__0_0.distcp", "__1_0.distcp"], "one rank's shard"),
         (["model_world_size_2_rank_0.pt"], "one rank's shard"),
@@ -208,12 +211,10 @@ def test_half_of_a_copy_over_an_older_checkpoint_is_refused(
         folder = copy(old, first, tmp_path / str(number), keeps_times=keeps_times)
         new = save(tmp_path / "new", A, B, index=INDEX, step=2)
         copy(new, second, folder, keeps_times=keeps_times)
-        # A copy that sets no times, skips a shard and then writes the index looks like a save.
-        if keeps_times or second != [A, INDEX]:
-            with pytest.raises(Corrupt, match="half copied"):
-                read(folder)
-            with pytest.raises(Corrupt, match="half copied"):
-                deltafile.diff(old, folder, tmp_path / "delta")
+        with pytest.raises(Corrupt, match="half copied"):
+            read(folder)
+        with pytest.raises(Corrupt, match="half copied"):
+            deltafile.diff(old, folder, tmp_path / "delta")
         with pytest.raises(Corrupt, match="has the hash"):
             read(folder, deltafile.hash_files(new))
 
@@ -223,11 +224,60 @@ def test_a_finished_copy_needs_one_step_at_most(tmp_path: Path, keeps_times: boo
     source = save(tmp_path / "source", A, B, index=INDEX)
     assert read(copy(source, [A, B, INDEX], tmp_path / "in order", keeps_times=keeps_times))
     folder = copy(source, [A, INDEX, B], tmp_path / "any", keeps_times=keeps_times)
-    with pytest.raises(Corrupt, match=f"`touch {folder / INDEX}`"):
-        read(folder)
     assert read(folder, deltafile.hash_files(source))
-    os.utime(folder / INDEX)
+    follow_the_advice(folder)
     assert read(folder)
+
+
+def follow_the_advice(folder: Path) -> None:
+    with pytest.raises(Corrupt, match=r"half copied.*`touch ") as refusal:
+        read(folder)
+    subprocess.run(str(refusal.value).split("`")[1], shell=True, check=True)
+
+
+@pytest.mark.parametrize("keeps_times", [True, False])
+def test_a_copy_in_the_directory_s_order_that_stops_after_the_index_is_refused(
+    tmp_path: Path, keeps_times: bool
+) -> None:
+    names = [f"model-{n}-of-11.safetensors" for n in range(1, 12)]
+    old, new = (save(tmp_path / str(step), *names, index=INDEX, step=step) for step in (1, 2))
+    assert read(old)
+    folder = copy(old, [*sorted(names), INDEX], tmp_path / "a copy", keeps_times=keeps_times)
+    assert read(folder)
+    copy(new, [names[4], names[10], INDEX], folder, keeps_times=keeps_times)
+    with pytest.raises(Corrupt, match="half copied"):
+        read(folder)
+    follow_the_advice(copy(new, [*reversed(names), INDEX], folder, keeps_times=keeps_times))
+    assert read(folder)
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_the_older_checkpoint_is_not_taken_for_one_with_more_shards_that_is_arriving(
+    folder: Path, is_sharded: bool
+) -> None:
+    names = [A, B] if is_sharded else ["model.safetensors"]
+    save(folder, *names, index=INDEX if is_sharded else None)
+    follow_the_advice(save(folder, "model-00001-of-00003.safetensors"))
+    assert read(folder) == names
+
+
+def test_links_of_which_only_some_lead_to_another_checkpoint_are_refused(folder: Path) -> None:
+    old, new = (save(folder.parent / str(step), A, B, index=INDEX, step=step) for step in (1, 2))
+    for name in (A, B, INDEX):
+        (save(folder) / name).symlink_to(new / name)
+    assert read(folder)
+    tick(folder)
+    (folder / A).unlink()
+    (folder / A).symlink_to(old / A)
+    with pytest.raises(Corrupt, match="half copied"):
+        read(folder)
+
+
+def test_shards_may_lie_in_a_subfolder(folder: Path) -> None:
+    save(folder, A)
+    save(folder / "mtp", B)
+    (folder / INDEX).write_text(json.dumps({"weight_map": {A: f"./{A}", B: f"mtp/{B}"}}))
+    assert read(folder) == [A, B]
 
 
 def into_the_cache(source: Path, name: str, commit: str) -> Path:

@@ -27,6 +27,10 @@ _NUMBERED = re.compile(r"[-_.]([0-9]+)[-_]of[-_]([0-9]+)(?![0-9])")
 _OF_A_RANK = re.compile(
     r"^shard-[0-9]+-model|\.distcp$|^consolidated\.[0-9]+\.|(?<![a-z])(rank|[tpem]p)[-_]?[0-9]+"
 )
+# What diffusers and AutoGPTQ write beside a config.json.
+_OTHER_USUAL = re.compile(
+    r"(diffusion_pytorch_model|gptq_model[-\w]*)\.safetensors(\.index\.json)?"
+)
 JOIN_ADVICE = (
     "join the shards with the tool that saved them (torch's is `consolidate_safetensors_files`),"
     " or publish from the trainer's ranks"
@@ -100,7 +104,7 @@ def _named_by_config(folder: Path) -> str | None:
     with suppress(OSError, msgspec.DecodeError, UnicodeError, RecursionError):
         if (path := folder / "config.json").is_file():
             name = msgspec.json.decode(path.read_bytes(), type=_Config).transformers_weights
-            if name and (not name.isprintable() or name[0] == "/" or ".." in Path(name).parts):
+            if name and not _is_inside(name):
                 raise Corrupt(f"{path} names weights outside its folder: correct it")
             return name
     return None
@@ -108,6 +112,8 @@ def _named_by_config(folder: Path) -> str | None:
 
 def _only_model(folder: Path) -> Checkpoint:
     """For a folder whose weights have none of the usual names."""
+    if (folder / "model_index.json").exists():
+        raise BadConfig(f"{folder} holds a pipeline of several models: name the folder of one")
     if pickles := _matching(folder, _PICKLES):
         raise BadConfig(
             f"{folder} holds its model as {pickles[0].name}: save it again as safetensors"
@@ -133,11 +139,11 @@ def _only_model(folder: Path) -> Checkpoint:
             f"{folder} holds {some_of([it.name for it in models])}, and no {_INDEX} says which are"
             " the model: save it with one, or name the file or index that has all of it"
         )
-    # Such as Mistral's own format or a value head, in a copy that the model has yet to reach.
-    if "model" not in models[0].name and (folder / "config.json").exists():
+    # Such as a variant, Mistral's format or a value head, in a copy that still lacks the model.
+    if not _OTHER_USUAL.fullmatch(models[0].name) and (folder / "config.json").exists():
         raise BadConfig(
             f"{folder} has a config.json but no {WEIGHTS_FILE}: wait for its writer, or if"
-            f" {models[0].name} is the model, name that file"
+            f" {models[0].name} is the model, rename it or name that file"
         )
     return _named(models[0])
 
@@ -178,9 +184,13 @@ def _indexed(path: Path) -> Checkpoint:
         raise Corrupt(f"{path} is malformed ({error}): save the model again") from None
     if not (names := set(index.weight_map.values())):
         raise Corrupt(f"{path} names no shard: save the model again")
-    if not all(name.isprintable() and Path(name).name == name for name in names):
+    if not all(map(_is_inside, names)):
         raise Corrupt(f"{path} names a file outside its folder: save the model again")
-    return Checkpoint([path.parent / name for name in sorted(names)], path, index)
+    return Checkpoint(sorted({path.parent / name for name in names}), path, index)
+
+
+def _is_inside(name: str) -> bool:
+    return name.isprintable() and not name.startswith("/") and ".." not in Path(name).parts
 
 
 def _is_numbered(path: Path) -> bool:

@@ -1,27 +1,64 @@
 """Whether a folder's shards are all of one checkpoint, as far as the file system shows.
 
 A save or a copy over an older checkpoint replaces the shards one by one, and all the while the
-folder looks whole. A save writes the index last, so a shard that came after the index may be the
-start of another checkpoint. A copy can set a file's mtime, but no tool can set its ctime.
+folder looks whole. A save writes the shards in order and then the index. `cp -r` and `tar` go in
+the directory's order, and if interrupted may have brought the index and only some shards. So only
+a save's order is trusted. A copy can set a file's mtime, but no tool can set its ctime.
 """
 
 import os
-from collections.abc import Mapping
+import re
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 
 Statuses = Mapping[Path, os.stat_result]
 
+_SHARD = re.compile(r"model-[0-9]+-of-[0-9]+\.safetensors")
 
-def late_shard(index: Path, indexed: os.stat_result, shards: Statuses) -> Path | None:
-    """One that may be of another checkpoint than the rest."""
+
+def out_of_order(index: Path, indexed: os.stat_result, shards: Statuses) -> str | None:
+    """Says why some shard may be of another checkpoint than the rest."""
     if len(shards) < 2 or _is_one_download({index: indexed, **shards}):
         return None
+    came_ns = {path: _came_ns(path, status) for path, status in shards.items()}
     for path, status in shards.items():
-        if status.st_ctime_ns > indexed.st_ctime_ns or status.st_mtime_ns > indexed.st_mtime_ns:
-            return path
+        if came_ns[path] > _came_ns(index, indexed) or status.st_mtime_ns > indexed.st_mtime_ns:
+            return f"{path.name} came after its index"
     # A copy that keeps times brings every shard after the index was first written.
     copied = [path for path, status in shards.items() if status.st_ctime_ns > indexed.st_mtime_ns]
-    return copied[0] if 0 < len(copied) < len(shards) else None
+    if 0 < len(copied) < len(shards):
+        return f"{copied[0].name} came after its index"
+    # A save counts 9 before 10, while rsync and a shell's * go by the alphabet.
+    inversions = [
+        [f"{a.name} came after {b.name}" for a, b in pairwise(order) if came_ns[a] > came_ns[b]]
+        for order in (sorted(shards, key=_numbers), sorted(shards))
+    ]
+    return inversions[0][0] if all(inversions) else None
+
+
+def newer_stray(last: Path, status: os.stat_result, left_out: Iterable[Path]) -> str | None:
+    """A checkpoint with another number of shards replaces nothing until its index comes. `last` is
+    the index or the only file of the one that is read."""
+    for path in left_out:
+        with suppress(OSError):  # It may have gone.
+            stray = path.stat()
+            is_newer = _SHARD.fullmatch(path.name) and stray.st_ctime_ns > status.st_ctime_ns
+            if is_newer and not _is_one_download({last: status, path: stray}):
+                return f"{path.name}, which is of another checkpoint, came after {last.name}"
+    return None
+
+
+def _came_ns(path: Path, status: os.stat_result) -> int:
+    """A link may have been pointed at an older file."""
+    with suppress(OSError):
+        return max(status.st_ctime_ns, path.lstat().st_ctime_ns)
+    return status.st_ctime_ns
+
+
+def _numbers(path: Path) -> list[int]:
+    return [int(digits) for digits in re.findall("[0-9]+", path.name)]
 
 
 def _is_one_download(files: Statuses) -> bool:

@@ -14,7 +14,7 @@ from typing import Self
 
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.files.checkpoint import JOIN_ADVICE, Checkpoint, check_lists, find_checkpoint
-from weightrelay.files.finished import late_shard
+from weightrelay.files.finished import newer_stray, out_of_order
 from weightrelay.runtime.host import is_open_for_writing
 from weightrelay.runtime.logging import logger
 from weightrelay.weights import adapter
@@ -82,6 +82,7 @@ class TensorFiles:
         checkpoint = find_checkpoint(self.path)
         self.index, self.shards = checkpoint.index_path, checkpoint.shards
         self.paths = [*self.shards, *filter(None, [self.index, checkpoint.adapter])]
+        self._left_out = [self.path / name for name in checkpoint.left_out]
         self._adapter_config = b""
         # Before the shards are opened, so that one that is replaced meanwhile is the newer.
         self._index_status = self.index.stat() if self.index else None
@@ -141,13 +142,16 @@ class TensorFiles:
 
     def _check_times(self) -> None:
         statuses = {file.path: file.status for file in self._shards}
-        index, indexed = self.index, self._index_status
-        if index and indexed and (late := late_shard(index, indexed, statuses)):
+        last = self.index or self.shards[0]
+        status = self._index_status or statuses[last]
+        doubt = out_of_order(last, status, statuses) or newer_stray(last, status, self._left_out)
+        if doubt:
+            folders = sorted({shlex.quote(str(it.parent)) for it in self.shards})
+            shards = " ".join(f"{folder}/*.safetensors" for folder in folders)
             raise Corrupt(
-                f"{self.path} may be half saved again or half copied, as {late.name} came after its"
-                " index: wait for its writer. If it is finished, say so by"
-                f" `touch {shlex.quote(str(index))}`, or prove it by --hash, with what"
-                " `weightrelay hash` prints for the original"
+                f"{self.path} may be half saved again or half copied, as {doubt}: wait for its"
+                f" writer. If it is finished, say so by `touch {shards} {shlex.quote(str(last))}`,"
+                " or prove it by --hash, with what `weightrelay hash` prints for the original"
             )
 
     def _add_adapter(self, path: Path, files: ExitStack) -> list[Tensor]:
