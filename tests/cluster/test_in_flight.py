@@ -6,6 +6,7 @@ import pytest
 
 from tests.cluster.kit import Train
 from tests.conftest import Launch
+from tests.waiting import wait_until
 from weightrelay.config import Settings, load_cluster, split_address
 from weightrelay.errors import Corrupt
 from weightrelay.local.launcher import LocalCluster
@@ -28,9 +29,10 @@ def test_a_relay_crosses_its_link_on_few_connections(launch: Launch, train: Trai
     local.kill("us-relay-2")
     trainer = train(local, size_bytes=40_000_000)
     trainer.assert_served(trainer.publish().number)
-    # One for pieces, one each for notifications and pending versions, and one to each store for the
-    # head.
-    assert 1 <= connections_to_stores(local, "us-relay-1") <= 6
+    # One to each store for pieces, one for notifications, and one for the head. A slow read of the
+    # head is hedged on two more until it is answered. Any that a burst left idle would stay 15 s.
+    assert 1 <= connections_to_stores(local, "us-relay-1") <= 5 + 2
+    wait_until(lambda: connections_to_stores(local, "us-relay-1") <= 5, "5 connections", 5)
 
 
 def test_sending_a_piece_makes_no_copy_of_it(launch: Launch) -> None:
