@@ -31,3 +31,18 @@ through if every shard is later than the index, to spare downloads. But then the
 **What it costs.** A finished copy whose index did not come last needs one step. Hugging Face's client always brings the small index first, so its own
 record of each file's commit is read instead. For the rest, `--copied` has given way to `--hash`, which is proof and reads the weights once more, and to
 `touch`, which unlike a flag in a script doesn't turn the check off for the next copy.
+
+## What an independent try found
+
+About 70 folders were made with `save_pretrained`, Hugging Face's client, accelerate, torch's checkpoints, `rsync`, `tar`, `cp` and `git lfs`, and compared with what transformers loads.
+
+- "Skips a shard and then writes the index" is no rarity. It is what an interrupted `cp -r` or `tar` does, since they go in the directory's order. But it does
+  leave a trace: a save writes the shards in order too. With that required, all 60 mixtures are refused. One that brought only the last shards and the index still passes.
+  The price is that a save by several writers at once needs the step too, and that `touch` must now cover the shards.
+- Two other ideas were not built. A file's birth time shows only the first copy over a folder, and none by `tar`. A limit on the gap between shards would depend on the copy's speed.
+- Links that were half pointed at an older checkpoint passed, since only their targets' times were read.
+- While a checkpoint with another number of shards arrived, the older one was published in its place.
+- `rsync` brings `config.json` and `model.fp16.safetensors` before `model.safetensors`, and the variant was taken for the model. So were `reward_model.safetensors` and a stray file in a diffusers pipeline.
+- Shards in a subfolder, which transformers loads, were refused as outside the folder.
+
+Left as they are: sibling folders named `ep1` and `ep2`, or `rank8` and `rank16`, are refused as ranks' shards. An index that leaves out a whole shard is believed, with a warning, as transformers believes it.

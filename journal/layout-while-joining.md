@@ -40,3 +40,9 @@ With real processes, 56 MB and a NIC that needs 53 s, a start across one added t
 - Each new layout costs a gathering worker one pass of `memmove` on one thread, and one of hashing. At 140 GB that should be about 20 s, which was not measured.
   A worker that follows the head by deltas pays nothing, since its active buffer is the base.
 - The small files, and the chunks under a header that grows, pass through the heap.
+
+## What an independent try found
+
+No fault. Three real workers followed 283 versions of 40 to 90 MB, in which tensors were added, dropped, renamed, swapped, reshaped, resized and given other dtypes. Meanwhile they were killed, wiped and
+paused, with pins held. For 88 of the versions, shared memory had room for only two of the largest recent version and 300 kB. All 755 pins had the right bytes and files.
+With a model of 400 MB, a start across three added tensors took 425 MB, and waking after three took 9 MB. A worker that is killed takes the whole model again, whether or not the layout has changed.

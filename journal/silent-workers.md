@@ -19,3 +19,8 @@ meanwhile reports those workers until they are forgotten.
 prove nothing, as all workers share a key. So such a row is still repeated, and still counts as a risk, but is marked. The liar can go on inventing workers in its own report.
 
 **Bounds.** A relay keeps 20,000 rows and as many copies. From 18,000 on, those that have left go at once, and at the limit the longest silent goes.
+
+## What an independent try found
+
+No fault. On real processes a frozen, unlisted worker stayed in `status` after both relays had crashed, and as hearsay after each had lost its disk in turn. So did one that froze
+soon after a goodbye and a new start. `forget` refused a running worker, and a forgotten one was listed again when it woke.

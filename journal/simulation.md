@@ -126,6 +126,8 @@ seed that the true code was then seen to pass. The slowest took 6,311 seeds. Two
   what each sketched worker takes the head to be, and caught it at seed 426.
 - Never giving up on a silent node matters only in mid-transfer. The `ambush` tier, which is `service`
   with a store or relay frozen as it is asked for a piece, caught it at seed 130 of the 200 allowed.
+  That was luck, since the lease caps the wait at 7.5 s and workers are still in time, and later it escaped. So the tier now also times the piece that the store owed a relay.
+  In ten seeds it came after 2.9 to 3.7 s, and with the bug after 6.4 to 8.7 s. The limit is 5 s.
 
 ## What it doesn't show
 

@@ -53,7 +53,8 @@ def newer_stray(last: Path, status: os.stat_result, left_out: Iterable[Path]) ->
 def _came_ns(path: Path, status: os.stat_result) -> int:
     """A link may have been pointed at an older file."""
     with suppress(OSError):
-        return max(status.st_ctime_ns, path.lstat().st_ctime_ns)
+        if path.is_symlink():
+            return max(status.st_ctime_ns, path.lstat().st_ctime_ns)
     return status.st_ctime_ns
 
 
