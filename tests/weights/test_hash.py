@@ -16,17 +16,19 @@ def test_the_hash_ignores_order_metadata_and_sharding(tmp_path: Path) -> None:
     expected = hash_files(write_tensors(tmp_path / "one", {"a": A, "b": B}))
     assert hash_files(write_tensors(tmp_path / "two", {"b": B, "a": A}, step="1")) == expected
     write_tensors(tmp_path / "model-1-of-2.safetensors", {"b": B})
-    with pytest.raises(Corrupt, match="1 of 2 shards"):
+    with pytest.raises(Corrupt, match="without their index"):
         hash_files(tmp_path)
     write_tensors(tmp_path / "model-2-of-2.safetensors", {"a": A})
+    index = tmp_path / "model.safetensors.index.json"
+    shards = {"b": "model-1-of-2.safetensors", "a": "model-2-of-2.safetensors"}
+    index.write_text(json.dumps({"weight_map": shards}))
     assert hash_files(tmp_path) == expected
 
     write_tensors(tmp_path / "consolidated.safetensors", {"a": A, "b": B})
+    assert hash_files(tmp_path) == expected
+    index.write_text(json.dumps({"weight_map": shards | {"a": "consolidated.safetensors"}}))
     with pytest.raises(Corrupt, match="is in both"):
         hash_files(tmp_path)
-    shards = {"b": "model-1-of-2.safetensors", "a": "model-2-of-2.safetensors"}
-    (tmp_path / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
-    assert hash_files(tmp_path) == expected
 
 
 def test_the_hash_covers_names_dtypes_shapes_and_every_bit(tmp_path: Path) -> None:
