@@ -273,6 +273,14 @@ def test_links_of_which_only_some_lead_to_another_checkpoint_are_refused(folder:
         read(folder)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W9: it looks like a save")
+def test_a_copy_of_only_the_last_shard_and_the_index_is_refused(folder: Path) -> None:
+    save(folder, A, B, index=INDEX)
+    new = save(folder.parent / "new", A, B, index=INDEX, step=2)
+    with pytest.raises(Corrupt, match="half copied"):
+        read(copy(new, [B, INDEX], folder, keeps_times=False))
+
+
 def test_shards_may_lie_in_a_subfolder(folder: Path) -> None:
     save(folder, A)
     save(folder / "mtp", B)
