@@ -3,8 +3,10 @@
 Its training and inference engines need GPUs, so small stand-ins give and take the tensors.
 """
 
+import asyncio
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -20,9 +22,12 @@ from verl.single_controller.base.decorator import Dispatch, register
 from verl.single_controller.ray import RayClassWithInitArgs, RayResourcePool, RayWorkerGroup
 from verl.utils.import_utils import import_external_libs
 from verl.workers.config import CheckpointEngineConfig, RolloutConfig
+from verl.workers.engine_workers import ActorRolloutRefWorker
 
 from tests.conftest import Launch
 from tests.publisher.reading import Bits, bits_of
+from weightrelay.errors import BadConfig
+from weightrelay.integrations.verl import RelayCheckpointEngine
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.publisher import Publisher
 
@@ -34,26 +39,42 @@ def weights_of(seed: int) -> dict[str, Any]:
     return state | {"bias": torch.randn(9), "count": torch.tensor(seed)}
 
 
-class Actor(Worker):  # type: ignore[misc]
-    """Calls the engine as verl's ActorRolloutRefWorker does."""
+class Trainer:
+    """One of verl's training engines. With LoRA that it doesn't merge, it gives the frozen base."""
 
-    def __init__(self, config: Any) -> None:
-        super().__init__()
-        torch.distributed.init_process_group("gloo")
-        import_external_libs(config.custom_backend_module)
-        options = {"is_master": self.rank == 0, **config.engine_kwargs[config.backend]}
-        self.engine = CheckpointEngineRegistry.new(config.backend, bucket_size=1, **options)
-        self.updates = 0
+    is_param_offload_enabled = False
 
-    @register(dispatch_mode=Dispatch.ONE_TO_ALL, blocking=False)  # type: ignore[untyped-decorator]
-    async def update_weights(self, global_steps: int, mode: str) -> Any:
+    def __init__(self, adapter_config: dict[str, Any] | None = None) -> None:
+        self.updates, self.adapter_config = 0, adapter_config
+
+    def get_per_tensor_param(self) -> tuple[Iterator[tuple[str, Any]], Any]:
         def gathered() -> Iterator[tuple[str, Any]]:
             for name, tensor in weights_of(self.updates).items():
                 yield name, tensor
                 tensor.zero_()  # Its memory goes to the next.
 
         self.updates += 1
-        return await self.engine.send_weights(gathered(), global_steps=global_steps)
+        return gathered(), self.adapter_config
+
+
+async def send(trainer: Trainer, engine: Any, global_steps: int) -> Any:
+    """By verl's own code, which decides what a checkpoint engine is given."""
+    worker = SimpleNamespace(actor=SimpleNamespace(engine=trainer), checkpoint_engine=engine)
+    return await ActorRolloutRefWorker.update_weights(worker, global_steps, mode="weightrelay")
+
+
+class Actor(Worker):  # type: ignore[misc]
+    def __init__(self, config: Any) -> None:
+        super().__init__()
+        torch.distributed.init_process_group("gloo")
+        import_external_libs(config.custom_backend_module)
+        options = {"is_master": self.rank == 0, **config.engine_kwargs[config.backend]}
+        self.engine = CheckpointEngineRegistry.new(config.backend, bucket_size=1, **options)
+        self.trainer = Trainer()
+
+    @register(dispatch_mode=Dispatch.ONE_TO_ALL, blocking=False)  # type: ignore[untyped-decorator]
+    async def update_weights(self, global_steps: int, mode: str) -> Any:
+        return await send(self.trainer, self.engine, global_steps)
 
     @register(dispatch_mode=Dispatch.DP_COMPUTE, blocking=False)  # type: ignore[untyped-decorator]
     def execute_checkpoint_engine(self, method: str, *args: Any, **kwargs: Any) -> Any:
@@ -127,3 +148,17 @@ def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
     with pytest.raises(Exception, match=r"has not come.*us-worker-1"):
         manager.wait_for_weight_update()
     manager.close()
+
+
+def test_the_bare_base_of_a_lora_model_is_never_published(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name, value in {"RANK": "0", "WORLD_SIZE": "1"}.items():
+        monkeypatch.setenv(name, value)
+    config = launch().config_path
+    engine = RelayCheckpointEngine(bucket_size=1, config=str(config))
+    engine.init_process_group("update")
+    with pytest.raises(BadConfig, match=r"frozen base.*lora\.merge=True.*rounds"):
+        asyncio.run(send(Trainer({"r": 8}), engine, global_steps=1))
+    with Publisher(config) as publisher:
+        assert publisher.publish({"first": torch.ones(1)}).number == 1

@@ -16,7 +16,7 @@ import torch
 from safetensors import safe_open
 from verl.checkpoint_engine import CheckpointEngine, CheckpointEngineRegistry
 
-from weightrelay.errors import PinRevoked, Stale, Unavailable
+from weightrelay.errors import BadConfig, PinRevoked, Stale, Unavailable
 from weightrelay.publisher import Publisher, Ranks, Rows
 from weightrelay.publisher.files import SmallFiles
 from weightrelay.publisher.previous import UPDATE_LABEL
@@ -33,6 +33,7 @@ Arguments = dict[str, list[Any]]  # of `init_process_group`, with a value for ea
 @CheckpointEngineRegistry.register("weightrelay")
 class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
     support_publish_weights = True  # The trainer needn't wait for the links.
+    send_weights_takes_engine = True  # Its tensors alone don't show that an adapter was left out.
 
     def __init__(
         self,
@@ -73,9 +74,15 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
     def finalize(self) -> None:
         """The publisher stays open, because it holds the base of the next delta."""
 
-    async def send_weights(
-        self, weights: Iterable[tuple[str, Any]], global_steps: int | None = None
-    ) -> dict[str, float]:
+    async def send_weights(self, engine: Any, global_steps: int | None = None) -> dict[str, float]:
+        weights, adapter_config = engine.get_per_tensor_param()
+        if adapter_config is not None:
+            raise BadConfig(
+                "verl gives a checkpoint engine only the frozen base of a LoRA model, so rollouts"
+                " would never see what it learns. Train all the weights, or use verl's naive"
+                " backend. With actor_rollout_ref.model.lora.merge=True verl sends their sum, but"
+                " in BF16, which rounds most of a small update away"
+            )
         ranks = Ranks.from_env()
         if self._publisher is None:
             self._publisher = await asyncio.to_thread(
