@@ -154,10 +154,11 @@ class TransformersEngine:
 
     def _try_out(self, load: Load) -> None:
         """A second model over the other buffer costs next to no memory."""
-        if self.policy is None or self.policy.fits(load):
+        if self.policy is None:
             return
         try:
-            self._build(load)
+            if not self.policy.fits(load):  # It raises if the adapter is malformed.
+                self._build(load)
         except WeightRelayError:
             if self.maps_buffer:
                 self.policy.copy_weights()
