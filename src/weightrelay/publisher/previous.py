@@ -18,6 +18,7 @@ from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import map_bounded
 from weightrelay.storage.chain import Supply, named_manifest
 from weightrelay.storage.stores import Stores
+from weightrelay.weights.adapter import CONFIG_TENSOR
 from weightrelay.weights.difference import Difference, some_of
 from weightrelay.weights.layout import Chunk, Layout
 
@@ -25,6 +26,10 @@ Files = dict[str, bytes]
 
 UPDATE_LABEL = "update"  # in place of a step, from a trainer that doesn't count them
 _CHUNKS_AT_ONCE = 4
+_WHY_NO_ADAPTER = (
+    " To keep the LoRA adapter, give the PEFT model itself and not its state dict, while its"
+    " adapter is neither disabled nor merged."
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,9 +83,10 @@ class Previous:
             return
         difference = Difference.between(self._manifest.layout.weights, layout)
         if difference.dropped or difference.reshaped or difference.retyped:
+            cause = _WHY_NO_ADAPTER if CONFIG_TENSOR in difference.dropped else ""
             raise BadWeights(
                 f"nothing was published: compared with version {self._manifest.version}, this"
-                f" {difference}. If that is meant, say new_layout=True (--new-layout)"
+                f" {difference}.{cause} If that is meant, say new_layout=True (--new-layout)"
             )
 
     async def files_for(self, layout: Layout, options: Options) -> Files:
