@@ -15,10 +15,12 @@ import peft
 import pytest
 import torch
 import transformers
+from safetensors.torch import load_file
 
 import weightrelay
 from tests.cluster.kit import openai_options
 from tests.conftest import Launch
+from tests.engines import training
 from tests.engines.adapters import (
     PROMPT,
     SEVEN,
@@ -37,6 +39,7 @@ from tests.engines.training import with_parameters_in
 from tests.publisher.reading import bits_of, published
 from weightrelay.config import EngineSettings
 from weightrelay.errors import BadConfig, BadWeights
+from weightrelay.integrations.callback import PublishCallback
 from weightrelay.integrations.factors import in_dtype
 from weightrelay.weights.adapter import CONFIG_TENSOR, PREFIX, Adapter, is_adapter
 
@@ -219,12 +222,24 @@ def test_an_adapter_that_does_not_fit_is_refused(
     driver.load(whole)
     with pytest.raises(BadWeights, match=complaint):
         driver.run(driver.engine.check(driver.offer(unfit)))  # type: ignore[attr-defined]
+    assert not driver.engine.maps_buffer  # Only then does the worker skip it, and serve on.
 
 
 def test_an_adapter_is_cast_only_by_name() -> None:
     model, name = with_lora(base_model()), f"{Q_PROJ}.lora_B.weight"
     assert published(model, "bfloat16")[name][0] == "float32"
     assert published(model, {"*lora_*": "bfloat16"})[name][0] == "bfloat16"
+
+
+def test_mixed_precision_rounds_no_update_of_dora(launch: Launch, tmp_path: Path) -> None:
+    local, model = launch(), training.with_lora(training.tiny_model(), use_dora=True)
+    callback = PublishCallback(local.config_path)
+    training.make_trainer(model, tmp_path, [callback], max_steps=1, bf16=True).train()
+    local.wait_for_version(callback.wait().number)
+    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+        served = bits_of(load_file(weights.path))
+    assert bits_of(peft.get_peft_model_state_dict(model)).items() < served.items()
+    assert served["model.embed_tokens.weight"][0] == "bfloat16"
 
 
 @pytest.mark.parametrize("case", ["patterns", "router"])
@@ -287,6 +302,8 @@ def test_from_the_trainer_to_a_client_and_a_folder(launch: Launch, tmp_path: Pat
         with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
             assert_loads_as(weights.folder, model)
         command("export", "--folder", "-o", folder := tmp_path / "exported")
+        with model.disable_adapter(), pytest.raises(BadWeights, match="neither disabled"):
+            publisher.publish(model)
         with pytest.raises(BadWeights, match="new_layout"):
             publisher.publish(model, merge_lora=True)
         publisher.publish(model, merge_lora=True, new_layout=True, keep_files=True)

@@ -197,9 +197,11 @@ def _default_dtype(policy: Any, args: Any) -> Any:
         return None
     # `mixed_precision` also has what `accelerate launch` was told.
     precision = getattr(args, "mixed_precision", None)
+    # An adapter is cast for computing too, but DoRA's magnitudes and norms are not.
+    has_dora = any(getattr(it, "lora_magnitude_vector", None) for it in policy.modules())
     for name, dtype in ("bf16", torch.bfloat16), ("fp16", torch.float16):
         if precision == name or getattr(args, name, False):
-            return {"*lora_*": dtype, "*": dtype}  # An adapter is cast for computing too.
+            return dtype if has_dora else {"*lora_*": dtype, "*": dtype}
     return None
 
 
