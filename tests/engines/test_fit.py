@@ -13,6 +13,7 @@ from tests.engines import models
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.fit import Fit, fit_in, fit_of, shapes_in
 from weightrelay.integrations.vllm.fitness import Model
+from weightrelay.integrations.vllm.foreign import foreign_in
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json
@@ -140,3 +141,26 @@ def test_vllm_skips_a_version_only_for_what_its_model_needs(
 def test_vllm_skips_a_configuration_that_makes_no_model(glm: tuple[Json, Shapes]) -> None:
     with pytest.raises(BadConfig, match="no model can be made"):
         check_on_vllm((glm[0] | {"hidden_size": "wide"}, glm[1]), glm)
+
+
+@pytest.mark.parametrize(
+    ("kind", "settings", "foreign"),
+    [
+        ("gpt_neox", {}, ["num_key_value_heads"]),
+        ("gpt_neox", {"num_key_value_heads": 4, "head_dim": 32}, ["head_dim"]),
+        ("llama", {"sliding_window": 16, "logit_scale": 2}, ["logit_scale", "sliding_window"]),
+        ("llama", {"sliding_window": models.MAX_LENGTH, "logit_scale": 1.0}, []),
+        ("llama", {"final_logit_softcapping": 30}, ["final_logit_softcapping"]),
+        ("mistral", {"sliding_window": 16}, []),
+        ("qwen2", {"head_dim": 32}, []),  # Its model reads this, though its configuration lacks it.
+    ],
+)
+def test_a_setting_that_only_vllm_would_heed_is_named(
+    tmp_path: Path, kind: str, settings: Json, foreign: list[str]
+) -> None:
+    config = release(tmp_path, kind)[0] | settings
+    assert foreign_in(config, is_transformers_backend=True) == foreign
+
+
+def test_vllm_s_own_gpt2_heeds_no_foreign_count_of_heads(tmp_path: Path) -> None:
+    assert foreign_in(release(tmp_path, "gpt2")[0], is_transformers_backend=False) == []

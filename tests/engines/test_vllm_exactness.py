@@ -8,13 +8,15 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
+import torch
 
 from tests.engines import models
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL, Driver, Subject, choices, ids
-from weightrelay.errors import BadConfig, Rejected
+from weightrelay.errors import BadConfig, BadWeights, Rejected
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.integrations.vllm.server import Options, model_arguments
 from weightrelay.integrations.vllm.settings import unsound_setting
@@ -24,10 +26,10 @@ END = 7  # Only generation_config.json says that it ends a rollout.
 
 
 @contextlib.contextmanager
-def self_checking(version: Path, *arguments: str) -> Iterator[Driver]:
+def serving(version: Path, *arguments: str, **more: object) -> Iterator[Driver]:
     options = kit.options("--enforce-eager", *arguments)
     del options["self_check"]
-    setup = Setup("worker", MODEL, options, version.parent / "data")
+    setup = Setup("worker", MODEL, options | more, version.parent / "data")
     subject = Subject(lambda: VllmEngine(setup), (version, version), models.greedy)
     with asyncio.Runner() as runner:
         driver = Driver(subject, runner, version.parent)
@@ -59,7 +61,7 @@ class TestAGatedDeltaNet:
         sizes |= {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
         model = models.tiny_model(1, "qwen3_next", **sizes)
         version = save_with_defaults(model, tmp_path_factory.mktemp("vllm") / "version")
-        with self_checking(version, "--max-num-batched-tokens", "128") as driver:
+        with serving(version, "--max-num-batched-tokens", "128") as driver:
             yield driver, driver.load(version)
 
     def test_it_is_compared_with_a_fresh_server_once(self, served: tuple[Driver, Load]) -> None:
@@ -88,13 +90,40 @@ class TestAGatedDeltaNet:
 def test_a_model_whose_reload_is_wrong_is_refused(tmp_path: Path) -> None:
     version = models.save(models.tiny_model(1), tmp_path / "version")
     stale = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Stale"})
-    with self_checking(version, "--model-class-overrides", stale) as driver:
+    with serving(version, "--model-class-overrides", stale) as driver:
         load = driver.offer(version)
         for _ in range(2):
             with pytest.raises(BadConfig, match="reload is wrong"):
                 driver.run(driver.engine.load(load))
         driver.assert_refuses(load)
         assert starts(driver) == 2
+
+
+def test_a_fault_in_the_values_is_told_while_the_older_version_is_served(tmp_path: Path) -> None:
+    """vLLM's Cohere has no head of its own, and no bias in its attention."""
+    model = models.tiny_model(1, "cohere2", tie_word_embeddings=False, pad_token_id=None)
+    model.lm_head.weight.data.copy_(model.model.embed_tokens.weight)
+    norm, bias = "model.norm.weight", "model.layers.1.self_attn.o_proj.bias"
+    saved = models.save(model, tmp_path / "saved")
+    version = models.edited(
+        saved, tmp_path / "version", lambda it: it.update({bias: torch.zeros(256).bfloat16()})
+    )
+
+    def with_more(name: str, amount: Any) -> Load:
+        folder = tmp_path / f"{name}+{amount}"
+        models.edited(version, folder, lambda it: it.update({name: it[name] + amount}))
+        return driver.offer(folder)
+
+    with serving(version, self_check=False) as driver:
+        held, engine = driver.load(version), driver.engine
+        assert isinstance(engine, VllmEngine)
+        said = ids(driver.ask(held))
+        for name, amount in (norm, 0.5), (norm, torch.zeros(1)):
+            driver.run(engine.check(with_more(name, amount)))
+        for name, amount in ("lm_head.weight", 0.5), (bias, 0.5), (norm, torch.tensor([1e-4])):
+            with pytest.raises(BadWeights, match=name):
+                driver.run(engine.check(with_more(name, amount)))
+        assert ids(driver.ask(held)) == said
 
 
 def test_a_version_that_the_model_would_not_be_is_refused_by_name(tmp_path: Path) -> None:
@@ -106,11 +135,14 @@ def test_a_version_that_the_model_would_not_be_is_refused_by_name(tmp_path: Path
         "a trained head": "lm_head.weight differs from the embedding",
         "a trained bias": "no place for model.layers.1.self_attn.o_proj.bias",
         "too fine": "table would be rounded to torch.float8_e4m3fn",
+        "integers": "model.norm.weight would be rounded to torch.bfloat16",
         "more rows": "only a part of model.layers.1.self_attn.k_proj.weight",
         "a value head": "fails at v_head.weight",
         "another layer": "fails at model.layers.2.input_layernorm.weight",
         "no small buffer": "model.layers.1.mlp.gate.e_score_correction_bias is missing",
         "a padded vocabulary": "model.embed_tokens.weight has another shape",
+        "a layer for drafts, and more": "e_score_correction_bias is missing",
+        "a foreign setting": "config.json sets num_key_value_heads",
     }
     assert {case for case, said in found.items() if said} == set(reasons), found
     for case, reason in reasons.items():

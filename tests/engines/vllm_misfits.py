@@ -64,6 +64,11 @@ def _findings(root: Path) -> dict[str, str]:
     give("no small buffer", {BIAS: None})
     give("a padded vocabulary", {EMBEDDING: torch.zeros(384, 256)})
     give("with its buffer", {})
+    right = answer(engine)
+    give("a layer for drafts", {"mtp_block.fc.weight": torch.ones(4, 4)})
+    give("a layer for drafts, and more", {"mtp_block.fc.weight": torch.ones(4, 4), BIAS: None})
+    give("a layer for drafts again", {"mtp_block.fc.weight": torch.ones(4, 4)})
+    assert answer(engine) == right
 
     model = models.tiny_model(1, "cohere2", tie_word_embeddings=False, pad_token_id=None)
     engine, folder, tensors = begin(models.save(model, root / "cohere2"))
@@ -88,11 +93,16 @@ def _findings(root: Path) -> dict[str, str]:
     give("whole", table)
     right, keys = answer(engine), tensors[f"{ATTENTION}.k_proj.weight"]
     give("too fine", {"table": table["table"] + 2**-6})
+    give("integers", table | {"model.norm.weight": torch.full([256], 1001)})
     give("more rows", table | {f"{ATTENTION}.k_proj.weight": torch.cat([keys, keys])})
     give("a value head", table | {"v_head.weight": torch.ones(1, 256)})
     give("another layer", table | {"model.layers.2.input_layernorm.weight": torch.ones(256)})
     give("whole again", table | {f"{ATTENTION}.rotary_emb.inv_freq": torch.rand(32)})
     assert answer(engine) == right
+
+    # SHAPE has fewer heads of keys than of queries, which GPT-NeoX can't have.
+    engine, folder, _ = begin(models.save(models.tiny_model(1, "gpt_neox"), root / "neox"))
+    give("a foreign setting", {})
     return found
 
 

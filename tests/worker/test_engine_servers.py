@@ -205,7 +205,7 @@ def test_a_vllm_that_is_busy_right_after_a_load_holds_that_load(
         setup = Setup("worker", "policy", {"self_check": False}, tmp_path)
         engine = vllm_engine.VllmEngine(setup)
         server = engine._server = vllm_server.Server(setup, vllm_server.Options(), {}, "bfloat16")
-        server.is_warm, loaded = True, contextlib.nullcontext(Mock(status=200))
+        server.is_warm, loaded = True, contextlib.nullcontext(AsyncMock(status=200))
         monkeypatch.setattr(server.session, "post", Mock(return_value=loaded))
         monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
         await engine.load(Mock(token="new", path=tmp_path / "weights"))

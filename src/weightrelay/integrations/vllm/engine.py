@@ -12,11 +12,14 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
+
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable, WeightRelayError
 from weightrelay.integrations.fit import Fit
 from weightrelay.integrations.streams import broken_as_unavailable, complaint
 from weightrelay.integrations.vllm.adapter import lacks_a_place, model_for, write
 from weightrelay.integrations.vllm.answers import Exchange, check_options
+from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, UNFIT
 from weightrelay.integrations.vllm.self_check import (
@@ -47,6 +50,7 @@ class VllmEngine:
         self._options = setup.options_as(Options)
         self._server: Server | None = None
         self._loaded: Model | None = None  # the last that fitted
+        self._conditions = "{}"  # of its load, in JSON
         self._fits: tuple[object, list[Fit]] = None, []  # the last: of what, and theirs
         self._self_check = SelfCheck(self._options, setup.data_dir / "vllm" / "checked")
         self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
@@ -64,6 +68,9 @@ class VllmEngine:
                 self._fits = outlines, fits
             fit, loaded_fit = self._fits[1]
             await in_thread(None, model.check_fit, fit, loaded, loaded_fit)
+        if (model.config, model.dtype) == (loaded.config, loaded.dtype):
+            conditions = msgspec.json.decode(self._conditions, type=Conditions)
+            await in_thread(None, conditions.check, load, model.dtype, loaded.layout.starts_bytes)
         new, old = ((it.files, it.dtype) for it in (model, loaded))
         if new != old:  # The server would be stopped for it.
             if self._trial[0] != (new, old):
@@ -148,12 +155,13 @@ class VllmEngine:
         order: Json = {"token": load.token, "path": str(load.path.absolute())}
         order |= {"adapter": adapter, "keeps_base": keeps_base}
         try:
-            unfit = await first_of(_order(server, order), self._fail_if_frozen(load.path.parent))
+            frozen = self._fail_if_frozen(load.path.parent)
+            self._conditions = await first_of(_order(server, order, load.version), frozen)
+        except BadWeights:
+            raise
         except BaseException:
             server.kill()
             raise
-        if unfit:
-            raise BadWeights(f"version {load.version} does not fit vLLM's model: {unfit}")
         server.last_held = load.token
 
     async def _compare_with_fresh(self, model: Model, load: Load) -> None:
@@ -229,10 +237,13 @@ class VllmEngine:
         return model.server_options(self._options), model.files, model.dtype
 
 
-async def _order(server: Server, order: Json) -> str | None:
-    """Returns why the weights don't fit, if they don't."""
+async def _order(server: Server, order: Json, version: int) -> str:
+    """Returns the load's conditions. BadWeights leaves the server sound."""
     with broken_as_unavailable(_NAME):
         async with server.session.post(LOAD, json=order) as reply:
-            if reply.status not in (200, UNFIT):
+            if reply.status == UNFIT:
+                why = await complaint(reply)
+                raise BadWeights(f"version {version} does not fit vLLM's model: {why}")
+            if reply.status != 200:
                 raise Unavailable(f"vLLM failed to load: {await complaint(reply)}")
-            return await complaint(reply) if reply.status == UNFIT else None
+            return await reply.text()

@@ -157,12 +157,13 @@ class Gate:
             faults = await engine.collective_rpc("weightrelay_load", args=(path,), kwargs=more)
             if fault := next(filter(None, faults), None):
                 return UNFIT, fault
+            conditions, *_ = await engine.collective_rpc("weightrelay_conditions")
             await engine.resume_generation()
         except Exception as error:
             log.exception("the load failed")
             return 500, str(error)
         self._token = token
-        return 200, ""
+        return 200, conditions
 
 
 def _engine(scope: Message) -> Any:

@@ -6,13 +6,13 @@ watches what is read (`reads`).
 """
 
 import contextlib
-import json
 import math
 import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import torch
 from safetensors import safe_open
 from torch.overrides import TorchFunctionMode
@@ -46,7 +46,9 @@ from weightrelay.integrations.vllm.adapter_rank import (
     with_adapter,
     without_lora,
 )
+from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.defaults import Defaults
+from weightrelay.integrations.vllm.foreign import described, foreign_setting
 from weightrelay.integrations.vllm.leftovers import Leftovers
 from weightrelay.integrations.vllm.reads import Reads, Watch
 from weightrelay.integrations.vllm.server import HALVED, START_ON
@@ -67,6 +69,11 @@ class Rank:
 
     def weightrelay_pid(self) -> int:
         return os.getpid()
+
+    def weightrelay_conditions(self) -> str:
+        """Of the last load, in JSON."""
+        conditions = self.weightrelay_reloader and self.weightrelay_reloader.conditions
+        return msgspec.json.encode(conditions or Conditions()).decode()
 
     def weightrelay_load(
         self: Any, path: str, adapter: Json | None = None, keeps_base: bool = False
@@ -97,7 +104,7 @@ class Rank:
     def weightrelay_load_base(self: Any, path: str, added: str | None) -> list[str]:
         tensors = tensors_in(path.removesuffix(HALVED))
         if added:
-            tensors = with_adapter(tensors, added, _described(self.model_config))
+            tensors = with_adapter(tensors, added, described(self.model_config))
         with without_lora(model := self.get_model()):
             if self.weightrelay_reloader is None:
                 self.weightrelay_reloader = _Reloader(model, self.model_config)
@@ -123,6 +130,7 @@ class _Reloader:
     def __init__(self, model: Any, model_config: Any) -> None:
         self._model, self._config = model, model_config
         self._defaults, self._leftovers = Defaults(model), Leftovers(model)
+        self._foreign = foreign_setting(model_config)
         # Parameters that the model writes itself. vLLM's reload sees only those that have a loader,
         # and gives the others no memory to be written to. A first try shows which they are.
         self._direct: set[str] = set()
@@ -132,13 +140,17 @@ class _Reloader:
         self._layout: object = None
         self._fit = Fit()
         self._reads: Reads | None = None
+        self._withheld: set[str] = set()  # spare tensors, if the model's loader fails on them
+        self.conditions: Conditions | None = None
 
     def load(self, tensors: dict[str, Any], folder: Path, halves: bool) -> list[str]:
         """Returns what is wrong, if anything."""
+        if self._foreign:
+            return [self._foreign]
         if (layout := {n: (it.shape, it.dtype) for n, it in tensors.items()}) != self._layout:
             shapes = {name: it.shape for name, it in tensors.items()}
-            self._fit = fit_of(_described(self._config), shapes)
-            self._layout, self._reads = layout, None
+            self._fit = fit_of(described(self._config), shapes)
+            self._layout, self._reads, self._withheld, self.conditions = layout, None, set(), None
         if self._fit.misshapen:  # vLLM would cut off what is too much, or fail halfway.
             return Fit(misshapen=self._fit.misshapen).faults()
         _add_head_bias(self._model, tensors)
@@ -154,6 +166,9 @@ class _Reloader:
         ):
             known = len(self._direct)
             missing = self._fill(tensors, ties, folder)
+            if self._refused and not self._withheld and (spare := _never_needed(self._fit)):
+                self._refused, self._withheld = None, spare
+                missing = self._fill(tensors, ties, folder)
             if len(self._direct) > known:
                 missing = self._fill(tensors, ties, folder)
         if self._refused:
@@ -168,6 +183,9 @@ class _Reloader:
             if name in tensors and first in tensors and not tensors[name].equal(tensors[first])
         ]
         faults += self._reads.faults(tensors, self._fit) if self._reads else []
+        if self._reads and not (faults or self.conditions):
+            self.conditions = self._reads.conditions(tensors, self._fit, self._config.dtype)
+            self.conditions.copies.update(ties)
         return faults or [
             f"vLLM's reload leaves {name} at its random start"
             for name in self._leftovers.find(self._model)
@@ -195,6 +213,8 @@ class _Reloader:
             for name, tensor in tensors.items():
                 with contextlib.suppress(OSError):
                     os.utime(folder)
+                if name in self._withheld:
+                    continue
                 is_halved = self._halves and tensor.is_floating_point() and tensor.itemsize > 1
                 yield name, tensor / 2 if is_halved else tensor
 
@@ -239,19 +259,18 @@ class _Reloader:
         return [name for name in unfilled if name not in written]
 
 
+def _never_needed(fit: Fit) -> set[str]:
+    """Each loader skips only the spare tensors of its own releases. It is first given them all the
+    same, since vLLM's model may have a parameter where transformers' has none."""
+    return {it for it in fit.placeless if not it.endswith(("_scale", "_zero_point"))}
+
+
 def _of_all_ranks(own: object) -> list[Any]:
     """Each must call it, also as it fails, or the others would wait for ever."""
     group = get_world_group()
     every: list[Any] = [None] * group.world_size
     torch.distributed.all_gather_object(every, own, group.cpu_group)
     return every
-
-
-def _described(model_config: Any) -> dict[str, Any]:
-    """Its config.json, as vLLM has its own classes for some. Mistral's format has none."""
-    path, overrides = Path(model_config.model, "config.json"), model_config.hf_overrides
-    config: dict[str, Any] = json.loads(path.read_bytes()) if path.is_file() else {}
-    return config | (overrides if isinstance(overrides, dict) else {})
 
 
 class _KernelScales(TorchFunctionMode):  # type: ignore[misc]

@@ -20,6 +20,7 @@ from torch.utils._pytree import tree_leaves
 from torch.utils.weak import WeakIdKeyDictionary
 
 from weightrelay.integrations.fit import Fit
+from weightrelay.integrations.vllm.conditions import Conditions
 
 _aten = torch.ops.aten
 _CASTS = (_aten.copy_, _aten._to_copy)
@@ -34,7 +35,8 @@ class Reads:
     """By the tensor's name."""
 
     views: dict[str, set[View]] = field(default_factory=lambda: defaultdict(set))
-    narrowed: dict[str, set[Any]] = field(default_factory=lambda: defaultdict(set))  # to dtypes
+    # From one dtype to another, or to the same.
+    casts: dict[str, set[tuple[Any, Any]]] = field(default_factory=lambda: defaultdict(set))
 
     @classmethod
     def together(cls, ranks: Iterable[Self]) -> Self:
@@ -42,17 +44,17 @@ class Reads:
         for rank in ranks:
             for name, views in rank.views.items():
                 whole.views[name] |= views
-            for name, dtypes in rank.narrowed.items():
-                whole.narrowed[name] |= dtypes
+            for name, casts in rank.casts.items():
+                whole.casts[name] |= casts
         return whole
 
     def faults(self, tensors: dict[str, Any], fit: Fit) -> list[str]:
         """Where the model is not these tensors."""
         found = [
             f"{name} would be rounded to {dtype} (name it in the publisher's dtype)"
-            for name, dtypes in self.narrowed.items()
-            for dtype in dtypes
-            if not _has_values(dtype, tensors[name])
+            for name, casts in self.casts.items()
+            for given, dtype in casts
+            if _may_round(dtype, given) and not _has_values(dtype, tensors[name])
         ]
         unneeded = {*fit.spare, *fit.towers}
         for name, tensor in tensors.items():
@@ -62,15 +64,30 @@ class Reads:
             if read_bytes:
                 found.append(f"it uses only a part of {name}, of shape {list(tensor.shape)}")
             elif _HEAD.search(name) or name in fit.copies:
-                if not self._is_the_embedding(tensor, tensors):
+                if not self._embedding_like(tensor, tensors):
                     found.append(f"{name} differs from the embedding, which it uses in its place")
             elif not name.endswith(".bias") or tensor.any():  # Quantizers add biases of zeros.
                 found.append(f"it has no place for {name}")
         return found
 
-    def _is_the_embedding(self, head: Any, tensors: dict[str, Any]) -> bool:
-        used = (it for name, it in tensors.items() if self.views[name] and _EMBEDDING.search(name))
-        return any(it.dtype == head.dtype and _has_same_bits(it, head) for it in used)
+    def conditions(self, tensors: dict[str, Any], fit: Fit, dtype: Any) -> Conditions:
+        """On which a later version has no `faults`, if this one has none."""
+        unneeded = {*fit.spare, *fit.towers}
+        unread = [it for it in tensors if not self.views[it] and it not in unneeded]
+        zeros = [it for it in unread if it.endswith(".bias") and it not in fit.copies]
+        copies = {it: self._embedding_like(tensors[it], tensors) for it in unread}
+        return Conditions(
+            copies={name: first for name, first in copies.items() if first},
+            zeros=zeros,
+            unrounded=[it for it in tensors if {to for _, to in self.casts[it]} != {dtype}],
+        )
+
+    def _embedding_like(self, head: Any, tensors: dict[str, Any]) -> str | None:
+        for name, it in tensors.items():
+            is_used = self.views[name] and _EMBEDDING.search(name)
+            if is_used and it.dtype == head.dtype and _has_same_bits(it, head):
+                return name
+        return None
 
 
 class Watch(TorchDispatchMode):  # type: ignore[misc]
@@ -92,9 +109,9 @@ class Watch(TorchDispatchMode):  # type: ignore[misc]
             names = self._note(source) if _has_memory(source) else set()
             if names and kind in _MOVES:
                 self._copies.setdefault(result.untyped_storage(), set()).update(names)
-            if names and kind in _CASTS and _may_round(result.dtype, source.dtype):
+            if names and kind in _CASTS:
                 for name in names:
-                    self.reads.narrowed[name].add(result.dtype)
+                    self.reads.casts[name].add((source.dtype, result.dtype))
         return result
 
     def _note(self, source: Any) -> set[str]:
@@ -114,8 +131,11 @@ def _has_memory(value: object) -> bool:
 
 
 def _may_round(dtype: Any, given: Any) -> bool:
-    is_wider = dtype.is_floating_point and dtype.itemsize > given.itemsize
-    return bool(given.is_floating_point and dtype != given and not is_wider)
+    if not given.is_floating_point:  # Bytes may be the bits of a narrow float.
+        return bool(dtype.is_floating_point and given.itemsize > 1)
+    return bool(
+        dtype != given and not (dtype.is_floating_point and dtype.itemsize > given.itemsize)
+    )
 
 
 def _has_values(dtype: Any, tensor: Any) -> bool:

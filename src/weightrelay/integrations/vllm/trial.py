@@ -13,6 +13,9 @@ import tempfile
 from collections.abc import Iterator
 from typing import Any
 
+from weightrelay.errors import BadConfig
+from weightrelay.integrations.vllm.foreign import foreign_setting
+
 
 @contextlib.contextmanager
 def _without_memory(blameless: list[Exception]) -> Iterator[None]:
@@ -54,6 +57,8 @@ def _steps(blameless: list[Exception]) -> Iterator[None]:
 
     arguments = make_arg_parser(FlexibleArgumentParser()).parse_args()
     config = AsyncEngineArgs.from_cli_args(arguments).create_engine_config()
+    if why := foreign_setting(config.model_config):
+        raise BadConfig(why)
     yield
     renderer_from_config(config)  # which reads the tokenizer
     config.model_config.get_diff_sampling_param()
