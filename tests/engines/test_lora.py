@@ -189,6 +189,18 @@ def test_a_base_is_kept_only_while_it_is_the_same(start: Start, tmp_path: Path) 
     assert built[0] is built[1] is not built[2]
 
 
+def test_a_copy_of_damaged_memory_is_not_kept(start: Start, tmp_path: Path) -> None:
+    model, driver = PLAIN["experts"](), start()
+    rotten = driver.offer(version := version_of(model, tmp_path / "m"))
+    with rotten.path.open("r+b") as file:
+        for tensor in (it for it in rotten.layout.tensors if ".experts.0.up_proj" in it.name):
+            file.seek(rotten.layout.starts_bytes[tensor.name] - len(rotten.data), 2)
+            file.write(bytes(tensor.size_bytes))
+    driver.run(driver.engine.load(rotten))
+    assert error_of(driver, rotten, model) > 1e-3
+    assert error_of(driver, driver.load(version), model) < 1e-4
+
+
 def test_an_adapter_may_come_change_and_go(start: Start, tmp_path: Path) -> None:
     model, driver = with_lora(base_model()), start()
     with model.disable_adapter():
