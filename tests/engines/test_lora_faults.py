@@ -40,7 +40,7 @@ def clients(local: LocalCluster, count: int = 3) -> Iterator[list[Reply]]:
                 with contextlib.suppress(openai.APIConnectionError, openai.InternalServerError):
                     body = {"model": "policy", "prompt": PROMPT, "max_tokens": 8, "logprobs": 0}
                     body |= {"return_token_ids": True, "ignore_eos": True}
-                    replies.append(client.post("/completions", cast_to=object, body=body))
+                    replies.append(client.post("/completions", cast_to=Reply, body=body))
 
     with ThreadPoolExecutor(count) as pool:
         asking = [pool.submit(keep_asking) for _ in range(count)]

@@ -162,7 +162,7 @@ class Adapter:
         if extras:
             raise BadWeights(
                 f"{engine} serves only plain LoRA, and this adapter has {extras[0]}: use the"
-                " transformers engine, or publish a merged model"
+                " transformers engine, or publish what merge_and_unload makes of a copy"
             )
         for layer in self.layers:  # An engine would fill up factors that are too small with zeros.
             (a, b), weight = self.factors(layer), self._tensors.get(f"{layer}.weight")
