@@ -16,6 +16,7 @@ from tests.audit.history import HEADERS, NEVER, History
 
 DUE_S, LEASE_S, CATCH_UP_S, DRAIN_S, PIN_LIMIT_S, ROT_S = 30, 15 * 1.02, 90, 10, 60, 20
 CONTROL_BYTES_PER_S = 5000  # for each relay
+PACKET_BYTES = 1500  # It comes in whole packets, and two samples may be only milliseconds apart.
 LOST_S = 3  # of the link, for each fault
 
 _BRIEF = """exact survives power hashed unmixed forward tagged timely cut_off behind says_stale once once_in_faults paused
@@ -521,7 +522,7 @@ class Checker(History):
                 ]
                 allowed = (
                     HEADERS * size
-                    + CONTROL_BYTES_PER_S * len(relays) * seconds
+                    + max(CONTROL_BYTES_PER_S * seconds, PACKET_BYTES) * len(relays)
                     + len(losses) * LOST_S * self.rate(region, a["t"])
                     + HEADERS * self.destroyed_bytes(relays, workers, a["t"], b["t"])
                 )
