@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+from collections.abc import AsyncGenerator
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, cast
@@ -13,12 +14,14 @@ import pytest
 from tests.simulation.loop import Loop
 from tests.simulation.world import World
 from weightrelay.config import EngineSettings, Settings
-from weightrelay.errors import Stale
+from weightrelay.errors import Stale, Unavailable
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
-from weightrelay.worker.engine import Load
+from weightrelay.worker.engine import Json, Load, Request
+from weightrelay.worker.serving.gateway import Gateway
 from weightrelay.worker.serving.loader import _DUE_S, Loader
+from weightrelay.worker.serving.replies import Whole
 from weightrelay.worker.timeline import Timeline
 
 _LAYOUT = Layout([Tensor("w", DTYPES["U8"], (8,))])
@@ -102,6 +105,37 @@ class _Worker:
                 await asyncio.sleep(1)
 
 
+class _BusyWorker(_Worker):
+    """Behind the real gateway. After a cut, its engine is at work on each reply for so long."""
+
+    def __init__(self, folder: Path, load_s: float, replies_s: list[float]) -> None:
+        super().__init__(folder, load_s, build_s=1, maps_buffer=False)
+        self._replies_s, self._gateway = replies_s, Gateway(cast(Any, self), self._loader, Mock())
+        self.failures: dict[float, list[object]] = {it: [] for it in replies_s}
+
+    def worked_s(self) -> float:
+        return self.world.now_s
+
+    async def _ask(self) -> None:
+        await asyncio.gather(*map(self._keep_asking, self._replies_s))
+
+    async def _keep_asking(self, reply_s: float) -> None:
+        async def generate(request: Request) -> AsyncGenerator[Json, None]:
+            await request.cut.wait()
+            await asyncio.sleep(reply_s)
+            yield {"choices": []}
+
+        while True:
+            request = Request("", "completions", {})
+            try:
+                with await self._loader.admit(0) as turn:
+                    reply = Mock(spec=Whole, is_complete=False)
+                    failure = await self._gateway._pass_on(turn, request, generate(request), reply)
+                    self.failures[reply_s].append(failure)
+            except Stale:
+                await asyncio.sleep(1)
+
+
 def _first_from(times_s: dict[int, float], version: int) -> float:
     return min((at_s for it, at_s in times_s.items() if it >= version), default=math.inf)
 
@@ -129,6 +163,29 @@ def test_the_30_seconds_hold_with_slow_builds_and_a_quick_trainer(
     worker = _Worker(tmp_path, load_s, build_s, maps_buffer)
     if (waited_s := worker.longest_wait_s(_random_publishes_s())) > 30:
         raise TimeoutError(f"a version waited {waited_s:.0f} s")
+
+
+@pytest.mark.parametrize("load_s", [0.5, 5, 10])
+def test_the_30_seconds_hold_however_long_the_replies_of_a_cut_take(
+    tmp_path: Path, load_s: float
+) -> None:
+    worker = _BusyWorker(tmp_path, load_s, [2.9, 1000])
+    assert worker.longest_wait_s(_random_publishes_s()[:60]) <= 30
+    assert set(worker.failures[2.9]) == {None}
+    assert {type(it) for it in worker.failures[1000]} == {Unavailable}
+
+
+@pytest.mark.parametrize("start_s", [0, 40])
+def test_slow_replies_are_waited_for_while_there_is_time(tmp_path: Path, start_s: float) -> None:
+    class Starting(_BusyWorker):
+        async def load(self, load: Load) -> None:
+            await asyncio.sleep(start_s if load.version == 1 else 0)
+            await super().load(load)
+
+    worker = Starting(tmp_path, 5, [7, 20])
+    assert worker.longest_wait_s([60]) <= 30
+    assert worker.failures[7] == [None]
+    assert "ask again" in str(*worker.failures[20])
 
 
 def test_a_version_that_is_due_does_not_wait_for_a_later_one_that_is_slow_to_come(

@@ -66,8 +66,8 @@ def test_a_whole_chat_reply_is_streamed_as_a_chunk() -> None:
         ([2.9], 0, [True]),
         ([3.1], 0, [False]),
         ([2, 4, 7.5], 0, [True, True, False]),
-        ([20, 28], 20, [True, False]),
-        ([44, 46], 99, [True, False]),
+        ([15, 23], 15, [True, False]),
+        ([24, 26], 99, [True, False]),
     ],
     ids=["in time", "silent", "falls silent", "busy", "busy for too long"],
 )
@@ -84,6 +84,7 @@ def test_after_a_cut_the_engine_is_waited_for_while_it_answers_or_is_busy(
             yield {"choices": []}
 
         turn, request = Turn(LOAD, Mock()), Request("", "completions", {})
+        turn.patience_s = 25
         asyncio.get_running_loop().call_later(60, lambda: turn.on_cut())
         reply = Whole(Mock(), LOAD, request)
         failure = await gateway._pass_on(turn, request, generate(), reply)

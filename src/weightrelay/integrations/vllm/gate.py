@@ -34,6 +34,7 @@ _VLLM_ROUTES = frozenset(
     for step in ("", "/render", "/derender")
 )
 _POLL_S = 0.1
+_TURNS_FOR_A_REPLY = 10  # of the event loop: to make it and send it, and to notice a hang-up
 
 Message = dict[str, Any]
 Receive = Callable[[], Awaitable[Message]]
@@ -54,6 +55,7 @@ class Gate:
         self._token = ""
         self._loading = asyncio.Lock()
         self._sending = asyncio.Lock()
+        self._aborting = asyncio.Lock()
         self._ping: asyncio.Task[object] | None = None
         self._pinged_at_s = 0.0
         self._is_pausing = False  # A load is waiting for the last step on the old weights.
@@ -64,6 +66,9 @@ class Gate:
             await self._app(scope, receive, send)
         elif scope["path"] in _VLLM_ROUTES:
             await self._generate(scope, receive, send)
+        elif scope["path"] == ABORT:
+            await self._abort(_engine(scope), **json.loads(await _body(receive)))
+            await _reply(send, 200, "null")
         elif call := _CALLS.get(scope["path"]):
             result = await call(_engine(scope), **json.loads(await _body(receive)))
             await _reply(send, 200, json.dumps(result))
@@ -116,6 +121,19 @@ class Gate:
         until the worker's question goes unanswered, and the server is taken for dead."""
         async with self._sending:
             await asyncio.sleep(0)
+
+    async def _abort(self, engine: Any, names: list[str]) -> None:
+        """Each ends at once with what it has, even while the core is in a long step. It is safe
+        under any load, since no name is used twice.
+
+        vLLM then makes the reply without a break, which can take seconds. Those of a whole cut in
+        one turn of the event loop would hold up the load, and could not be called off. So requests
+        end one by one, and a worker that can wait no longer hangs up on the rest.
+        """
+        async with self._aborting:
+            await engine.abort(names)
+            for _ in range(_TURNS_FOR_A_REPLY):
+                await asyncio.sleep(0)
 
     async def _load_unless_it_dies(self, engine: Any, order: Message) -> tuple[int, str]:
         """vLLM never answers a call that was waiting for its core when that died."""
@@ -189,12 +207,6 @@ def _lives_in_our_group(pid: int) -> bool:
     return state != b"Z" and int(group) == os.getpgrp()
 
 
-async def _abort(engine: Any, names: list[str]) -> None:
-    """Each ends at once with what it has, even while the core is in a long step. It is safe under
-    any load, since no name is used twice."""
-    await engine.abort(names)
-
-
 async def _end_token(engine: Any) -> object:
     return engine.renderer.get_eos_token_id()
 
@@ -213,7 +225,6 @@ async def _is_split(engine: Any, prompts: list[list[int]], skips: bool) -> bool:
 
 
 _CALLS: dict[str, Callable[..., Awaitable[object]]] = {
-    ABORT: _abort,
     END_TOKEN: _end_token,
     IS_SPLIT: _is_split,
 }

@@ -21,7 +21,7 @@ from weightrelay.net.bodies import read_body
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.worker.engine import Engine, Json, Load, MeteredEngine, Request, Route
 from weightrelay.worker.serving.admission import counted
-from weightrelay.worker.serving.loader import LONGEST_CUT_S, Loader, Turn, describe
+from weightrelay.worker.serving.loader import LEAST_CUT_S, Loader, Turn, describe
 from weightrelay.worker.serving.replies import Stream, Whole, tag_of
 from weightrelay.worker.serving.rollouts import min_version_in_header
 
@@ -35,7 +35,7 @@ _MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # lists, objects and strings
 _MOST_CHOICES = 1024
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
 # After a cut, for the engine to give its next answer to any request. It may give them one by one.
-_SILENCE_S = 3.0
+_SILENCE_S = LEAST_CUT_S
 _BUSY_SHARE = 0.1  # of a processor. An engine that uses less is not at work on any answer.
 
 _Ids = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], msgspec.Meta(min_length=1)]
@@ -184,7 +184,9 @@ class Gateway:
         except Exception as error:
             self._loader.suspect()
             if not reply.is_complete:
-                failure = Unavailable(f"the engine failed: {describe(error)}")
+                is_late = turn.is_cut and isinstance(error, TimeoutError)
+                when = " in time after a cut, so ask again" if is_late else ""
+                failure = Unavailable(f"the engine failed: {describe(error)}{when}")
         if turn.unsound:
             return Stale(f"version {turn.load.version} was found damaged: discard this rollout")
         return failure
@@ -193,7 +195,8 @@ class Gateway:
     async def _cuttable(
         self, turn: Turn, request: Request, reply: Whole | Stream
     ) -> AsyncIterator[None]:
-        """Tells the engine of a cut, and raises TimeoutError in the block if it doesn't answer."""
+        """Tells the engine of a cut, and raises TimeoutError in the block if it falls silent, or
+        the swap can wait no longer."""
         loop, timer = asyncio.get_running_loop(), None
 
         def cut() -> None:
@@ -206,7 +209,7 @@ class Gateway:
             if self._worked_s() - worked_s > _BUSY_SHARE * _SILENCE_S:
                 heard_at_s = loop.time()
             heard_at_s = max(heard_at_s, self._answered_at_s)
-            due_s = min(heard_at_s + _SILENCE_S, cut_at_s + LONGEST_CUT_S)
+            due_s = min(heard_at_s + _SILENCE_S, cut_at_s + turn.patience_s)
             if turn.unsound or loop.time() >= due_s:
                 deadline.reschedule(0)
             else:

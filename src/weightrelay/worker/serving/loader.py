@@ -31,16 +31,17 @@ from weightrelay.worker.serving.preflight import Preflight, load_of
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
-# For a busy engine to answer all the requests that were cut. With `drain_s`, under `pin_limit_s`.
-LONGEST_CUT_S = 45.0
-_STOP_S = LONGEST_CUT_S + 2.0  # for those to let go of it
+LEAST_CUT_S = 3.0  # for an engine to answer a request that was cut, however late the version is
+# If no version seems due. One may come, and the last load's time may have included a start.
+_LONGEST_CUT_S = 8.0
+_LET_GO_S = 2.0  # after that, for the requests to let go of it
 _RETRY_S, _LONGEST_RETRY_S = 0.25, 10.0
 _LEAST_CATCH_UP_S = 1.0
 _DUE_S = 30.0
 _MOST_DUE = 7  # versions that can be in time at once, with commits 5 s apart
 # Of the time until a load must begin, what each wait before it may take. The rest is for the next
 # wait, for hearing of a version late, and for a load that is slower than the last.
-_DRAIN_SHARE, _CATCH_UP_SHARE = 0.3, 0.9
+_DRAIN_SHARE, _CUT_SHARE, _CATCH_UP_SHARE = 0.3, 0.6, 0.9
 
 
 class Turn:
@@ -49,6 +50,7 @@ class Turn:
     def __init__(self, load: Load, ended: Callable[["Turn"], None]) -> None:
         self.load = load
         self.is_cut = False
+        self.patience_s = LEAST_CUT_S  # from its cut, for an engine that is busy making replies
         self.unsound = False  # The weights were found damaged, so even its tokens are suspect.
         self.on_cut: Callable[[], None] = lambda: None
         self._ended = ended
@@ -131,7 +133,7 @@ class Loader:
         """Before the worker stops, once it admits no more."""
         if held := self._held:
             await self._changes.until(lambda: not held.turns, timeout_s)
-            _cut(held)
+            self._cut(held)
 
     def delay(self) -> str | None:
         """What keeps the engine from the buffers' version."""
@@ -226,7 +228,7 @@ class Loader:
         try:
             yield
         except Exception as error:
-            _cut(held)
+            self._cut(held)
             self._fail(f"loading version {held.load.version} again, after: {describe(error)}")
             raise
 
@@ -312,8 +314,8 @@ class Loader:
     async def _drain_for_load(self, held: _Held) -> None:
         self._closed_at_s = began_s = self._closed_at_s or now_s()
         await self._changes.until(lambda: not held.turns or self._trouble, self._drain_limit_s())
-        _cut(held)
-        if not await self._changes.until(lambda: not held.turns, _STOP_S):
+        patience_s = self._cut(held)
+        if not await self._changes.until(lambda: not held.turns, patience_s + _LET_GO_S):
             logger.warning("the engine has not let go of %d requests", len(held.turns))
         metrics.ENGINE_DRAINS.observe(now_s() - began_s)
         self._pinned_drain_s = now_s() - began_s if self._engine.maps_buffer else 0.0
@@ -326,6 +328,18 @@ class Loader:
         owed_s = self._drain_s - self._watcher.timeline.since_s(approved.version, "build")
         spare_s = self._time_to_spare_s(approved.version)
         return min(self._drain_s, max(owed_s, _DRAIN_SHARE * spare_s))
+
+    def _cut(self, held: _Held) -> float:
+        """Returns how long the engine may take to answer."""
+        spare_s = self._time_to_spare_s(self._watcher.version)
+        patience_s = max(LEAST_CUT_S, min(_CUT_SHARE * spare_s, _LONGEST_CUT_S))
+        for turn in held.turns:
+            turn.unsound = held.is_rotten
+            if not turn.is_cut:
+                turn.is_cut, turn.patience_s = True, patience_s
+                metrics.CUT_ROLLOUTS.inc()
+                turn.on_cut()
+        return patience_s
 
     def _time_to_spare_s(self, newest: int) -> float:
         """Until a load must begin, for the oldest version up to this one that can still be in time.
@@ -359,7 +373,7 @@ class Loader:
         held = self._held
         if held and buffer is held.pin.buffer and buffer.manifest is held.pin.manifest:
             held.is_rotten = True
-            _cut(held)
+            self._cut(held)
             self._fail(f"version {held.load.version} was damaged in memory: loading it again")
 
     def _fail(self, trouble: str) -> None:
@@ -368,15 +382,6 @@ class Loader:
         metrics.ENGINE_FAILURES.inc()
         self._trouble, self._closed_at_s = trouble, self._closed_at_s or now_s()
         self._changes.announce()
-
-
-def _cut(held: _Held) -> None:
-    for turn in held.turns:
-        turn.unsound = held.is_rotten
-        if not turn.is_cut:
-            turn.is_cut = True
-            metrics.CUT_ROLLOUTS.inc()
-            turn.on_cut()
 
 
 def describe(error: Exception) -> str:
