@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from typing import Any
 
 import pytest
+from openai.types.chat import ChatCompletionMessage
 
 from weightrelay import segments
 from weightrelay.worker.engine import Json
@@ -54,6 +55,7 @@ class Worker:
     def _generate(self, body: Json) -> Json:
         at = len(body["prompt"]) - len(PROMPT) if isinstance(body.get("prompt"), list) else 0
         stop, ids, text, reason = body.get("stop"), list[int](), "", None
+        stops = [stop] if isinstance(stop, str) else stop or []
         if stop and text_of(self._script[:at]).endswith("\ufffd"):
             raise RefusalError
         while reason is None:
@@ -62,8 +64,11 @@ class Worker:
                 break
             ids.append(self._script[at + len(ids)])
             text = text_of(ids)
-            if ids[-1] == END or (stop and stop in text):
-                text, reason = text.partition(stop or "\0")[0], "stop"
+            found = sorted(
+                (it for it in stops if it in text), key=lambda it: text.index(it) + len(it)
+            )
+            if ids[-1] == END or found:
+                text, reason = text.partition(found[0] if found else "\0")[0], "stop"
             elif len(ids) == body["max_tokens"]:
                 reason = "length"
         choice = said(body, text if body.get("return_text", True) else "")
@@ -102,6 +107,8 @@ def outcome(rollout: segments.Rollout) -> tuple[object, ...]:
         ("ab\u20acSTOPcd", {"stop": "STOP"}),
         ("a\u20ac\u20acb", {"stop": "\u20ac\u20ac"}),
         ("a\u20ac\u20ac", {"stop": "never", "max_tokens": 6}),
+        ("a STOPb", {"stop": ["STOP", " STOP"]}),
+        ("a STOPb", {"stop": [" STOP", "STOP"]}),
         ("(hm)yes", {}),
         ("(hmSTOP)yes", {"stop": "STOP"}),
         ("(hm)so<f><g>", {"tools": TOOLS}),
@@ -129,6 +136,11 @@ def test_a_rollout_has_its_tool_calls() -> None:
     assert rollout.tool_calls == [{"function": {"name": "f"}}]
 
 
+def test_a_chat_goes_on_with_an_earlier_replys_message_in_it() -> None:
+    messages = [*ASKED, ChatCompletionMessage(role="assistant", content="so"), *ASKED]
+    assert Worker(b"abc", cuts=[1]).chat(messages=messages).text == "abc"
+
+
 def test_each_segment_has_its_own_tag_and_its_share_of_the_text() -> None:
     rollout = Worker("ab\u20accd".encode(), cuts=[3, 6]).complete()
     assert [(it.step, it.run, it.text) for it in rollout.segments] == [
@@ -146,6 +158,7 @@ def test_a_chat_goes_on_as_a_completion_of_its_token_ids() -> None:
     assert body.pop("seed") != 1
     assert body == {
         **{"prompt": [*PROMPT, *b"a"], "max_tokens": 98, "top_k": 3, "logprobs": 0},
+        **{"frequency_penalty": 0, "repetition_penalty": 1},  # A server may have its own.
         **{"return_token_ids": True, "return_text": False},
         **{"min_weights_version": 1, "weights_files_hash": "files"},
     }
@@ -162,6 +175,7 @@ def test_a_chat_goes_on_as_a_completion_of_its_token_ids() -> None:
         {"extra_body": {"repetition_penalty": 1.1}},
         {"bad_words": ["ab"]},
         {"stop": "c", "min_tokens": 2},
+        {"stop": ["never", "\ufffd"]},
         {"an_option_of_next_year": True},
         {"return_token_ids": False},
         {"messages": [{"role": "user", "content": [{"type": "image_url", "text": None}]}]},
@@ -182,6 +196,20 @@ def test_a_rollout_keeps_what_it_has_if_the_worker_refuses_to_go_on(route: str) 
 
 def test_a_stop_string_that_a_parser_takes_for_markup_is_not_guessed_at() -> None:
     assert Worker(b"a<f>b", cuts=[3]).chat(tools=TOOLS, stop="f>").finish_reason == "abort"
+
+
+def test_stop_strings_on_which_engines_differ_are_not_guessed_at() -> None:
+    """The first listed and the first to end are not the same, and one token completes both."""
+
+    class WithLongToken(Worker):
+        async def post(self, route: str, body: Json, cast_to: object) -> Json:
+            reply = await super().post(route, body, cast_to)
+            [choice] = reply["choices"]
+            return reply | {"choices": [choice | {"text": choice["text"].replace("W", "word")}]}
+
+    for stop, outcome in (["word", "or"], ("a", "abort")), (["or", "word"], ("aw", "stop")):
+        rollout = WithLongToken(b"aWb", cuts=[1]).complete(stop=stop)
+        assert (rollout.text, rollout.finish_reason) == outcome
 
 
 def test_it_goes_on_for_a_bounded_time() -> None:

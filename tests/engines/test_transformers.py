@@ -618,6 +618,9 @@ def test_each_way_to_stop(start: Start, model: Path) -> None:
     cut = driver.ask(load, stop=["never", stop], **sampled)
     assert text(cut) == text(whole).partition(stop)[0]
     assert choices(cut)[-1]["finish_reason"] == "stop"
+    for first, second in (stop, stop[1:]), (stop[1:], stop):
+        tied = driver.ask(load, stop=[first, second], **sampled)
+        assert text(tied) == text(whole).partition(first)[0]
     assert text(driver.ask(load, stop=stop + "never", **sampled)) == text(whole)
     assert ids(driver.ask(load, stop_token_ids=ids(whole)[:1], **sampled)) == ids(whole)[:1]
 

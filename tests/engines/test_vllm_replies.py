@@ -113,7 +113,8 @@ class TestReplies:
     def lab(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
         folder = tmp_path_factory.mktemp("replies")
         parsers = ("--tool-call-parser", "hermes", "--reasoning-parser", "qwen3")
-        options = kit.options("--enforce-eager", "--enable-auto-tool-choice", *parsers)
+        limit = ("--override-generation-config", '{"max_new_tokens": 1600}')
+        options = kit.options("--enforce-eager", "--enable-auto-tool-choice", *parsers, *limit)
         engine, quick = EngineSettings("vllm", options=options), Settings(drain_s=0.01)
         with (
             LocalCluster(folder / "cluster", 1, 1, quick, relays=1, engine=engine) as local,
@@ -130,6 +131,7 @@ class TestReplies:
             rollout(prompt=WORDS[0], stop=["never", "".join(WORDS[3:1000])], logprobs=0),
             *(rollout(prompt=EURO, max_tokens=900 + it, stop="never") for it in range(3)),
             rollout(prompt=EURO, stop=EURO * 300),
+            rollout(prompt=WORDS[0], stop=[WORDS[999], WORDS[998] + WORDS[999]]),
         ]
         wholes, cuts = lab.run(*calls), lab.run(*calls, swapping=True)
         assert [json.loads(it["function"]["arguments"])["x"] for it in wholes[0].tool_calls] == [
@@ -141,11 +143,14 @@ class TestReplies:
             assert len(whole.segments) == 1 < len(cut.segments)
             assert outcome(cut) == outcome(whole)
 
-    def test_a_rollout_with_a_grammar_or_a_penalty_ends_at_its_cut(self, lab: Lab) -> None:
+    def test_a_rollout_with_a_grammar_a_penalty_or_a_servers_limit_ends_at_its_cut(
+        self, lab: Lab
+    ) -> None:
         grammar = {"regex": "x{1400}"}
         calls = [
             rollout(prompt="hi", structured_outputs=grammar),
             rollout(prompt=EURO, frequency_penalty=0.001),
+            rollout(prompt=EURO, max_tokens=1700),
         ]
         for whole, cut in zip(lab.run(*calls), lab.run(*calls, swapping=True), strict=True):
             assert whole.finish_reason != cut.finish_reason == "abort"

@@ -34,10 +34,11 @@ _CARRIED_OPTIONS = frozenset(
     | {"logprobs", "top_logprobs", "return_token_ids", "return_tokens_as_token_ids"}
     | {"min_weights_version", "user", "priority", "cache_salt", "token_interval_s"}
 )
-# These do nothing, with one of these values.
+# These do nothing, with one of these values. Penalties are carried, to override a server's own.
+_NO_PENALTIES = {"frequency_penalty": 0, "presence_penalty": 0, "repetition_penalty": 1}
 _IDLE_VALUES: dict[str, list[object]] = {
-    **{name: [0] for name in ("frequency_penalty", "presence_penalty")},
-    **{name: [1] for name in ("n", "repetition_penalty")},
+    **{name: [value] for name, value in _NO_PENALTIES.items()},
+    "n": [1],
     **{name: [False] for name in ("stream", "echo", "include_stop_str_in_output")},
     **{name: [True] for name in ("parallel_tool_calls", "include_reasoning")},
     "response_format": [{"type": "text"}],
@@ -165,7 +166,8 @@ def _finish_reason(choice: _Json, tokens_left: int) -> str:
 
 def _can_go_on(asked: _Json) -> bool:
     others = asked.keys() - _PROMPT_OPTIONS - _CARRIED_OPTIONS
-    lists = [it for message in asked.get("messages", ()) if (it := message.get("content"))]
+    messages = map(dict, asked.get("messages", ()))  # One may be the object of an earlier reply.
+    lists = [it for message in messages if (it := message.get("content"))]
     parts = [part for it in lists if not isinstance(it, str) for part in it]
     return (
         all(asked[name] in _IDLE_VALUES.get(name, ()) for name in others)
@@ -173,7 +175,14 @@ def _can_go_on(asked: _Json) -> bool:
         and all(isinstance(part, str) or part.get("type") == "text" for part in parts)
         # A decoding doesn't show which stop strings came too early to count.
         and not (asked.get("stop") and asked.get("min_tokens"))
+        # Nor whether this was a character, or only the first bytes of one.
+        and not any("\ufffd" in stop for stop in _stops_of(asked))
     )
+
+
+def _stops_of(asked: _Json) -> list[str]:
+    stop = asked.get("stop") or []
+    return [it for it in ([stop] if isinstance(stop, str) else stop) if it]
 
 
 class _CannotGoOnError(Exception):
@@ -187,10 +196,9 @@ class _Continuation:
         self, client: "AsyncOpenAI", asked: _Json, max_tokens: int, files_hash: str | None
     ) -> None:
         self._client, self._asked, self._max_tokens = client, asked, max_tokens
-        self._files_hash = files_hash
-        stop = asked.get("stop") or []
-        self._stops = [it for it in ([stop] if isinstance(stop, str) else stop) if it]
-        self._options = {name: asked[name] for name in asked.keys() & _CARRIED_OPTIONS}
+        self._files_hash, self._stops = files_hash, _stops_of(asked)
+        carried = asked.keys() & {*_CARRIED_OPTIONS, *_NO_PENALTIES}
+        self._options = {name: asked[name] for name in carried}
         if "messages" in asked:
             wanted, top = (self._options.pop(it, None) for it in ("logprobs", "top_logprobs"))
             self._options |= {"logprobs": top or 0} if wanted else {}
@@ -251,20 +259,26 @@ class _Continuation:
     async def _find_stop(self, rollout: Rollout) -> tuple[int, str]:
         """The fewest tokens whose text has a stop string, and that text from the string on."""
 
-        async def surplus_of(count: int) -> str:
+        async def text_if_stopped(count: int) -> str:
             text, _, _ = await self._spell(rollout, rollout.token_ids[:count], self._options)
-            found = [text.index(stop) for stop in self._stops if stop in text]
-            return text[min(found) :] if found else ""
+            return text if any(stop in text for stop in self._stops) else ""
 
         too_few, enough = 0, len(rollout.token_ids)
-        surplus = await surplus_of(enough) if self._stops else ""
-        while surplus and too_few + 1 < enough:
+        text = await text_if_stopped(enough) if self._stops else ""
+        if not text:
+            return enough, ""
+        while too_few + 1 < enough:
             middle = (too_few + enough) // 2
-            if found := await surplus_of(middle):
-                enough, surplus = middle, found
+            if shorter := await text_if_stopped(middle):
+                enough, text = middle, shorter
             else:
                 too_few = middle
-        return enough, surplus
+        # One token may complete several. Engines take the first listed, or the first to end.
+        listed = [stop for stop in self._stops if stop in text]
+        first_to_end = min(listed, key=lambda stop: text.index(stop) + len(stop))
+        if text.index(listed[0]) != text.index(first_to_end):
+            raise _CannotGoOnError
+        return enough, text[text.index(first_to_end) :]
 
     async def _spell(
         self, rollout: Rollout, ids: list[int], options: _Json

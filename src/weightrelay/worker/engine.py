@@ -150,8 +150,9 @@ class Engine(Protocol):
 
         It decodes all of `ids`, which are never empty, and looks for no end token or stop string.
         The body has the request's options, and a chat's messages, but a completion's `prompt` is
-        `prompt_ids`. Raises as `generate` does. It must reject a chat that a completion of its
-        token ids would not have continued rightly, as when its template has stop strings.
+        `prompt_ids`. Raises as `generate` does. It must reject a request that a completion of
+        its token ids would not have continued rightly, as when its template has stop strings, or
+        the server adds a penalty.
         """
 
     async def holds(self, token: str) -> bool:
@@ -199,7 +200,7 @@ class MeteredEngine(Protocol):
 
     def worked_s(self) -> float:
         """The processor time of the thread that makes replies. While it is busy, the worker waits
-        for longer than 3 s."""
+        for longer than 3 s, as long as the next version can still be in time."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -151,9 +151,10 @@ class Choice:
     def _release(self, spelled: str) -> str:
         text, self._held = self._held + spelled, ""
         stops = self.reply.stops if len(self.ids) >= self.reply.asked.min_tokens else []
-        if found := [text.index(stop) for stop in stops if stop in text]:
+        if found := [stop for stop in stops if stop in text]:
             self.finish_reason = "stop"
-            return text[: min(found)]
+            # As in vLLM, the first to end counts, and of several such the first listed.
+            return text.partition(min(found, key=lambda stop: text.index(stop) + len(stop)))[0]
         if self.finish_reason is None:
             for at in range(len(text) if stops else 0):
                 if any(stop.startswith(text[at:]) for stop in stops):

@@ -14,6 +14,7 @@ from weightrelay.runtime.tasks import first_of
 from weightrelay.worker.engine import UNFINISHED, Json, Request
 
 _NAME = "vLLM"
+_DEFAULT_MAX_TOKENS = 16  # A rendered request may leave out an option that has its default.
 _GRAMMARS = ("structured_outputs", "response_format", "tools")
 # All that it says when its scheduler ends one request. A server that dies has other words.
 _REQUEST_FAILED = f"{_NAME}: Internal server error"
@@ -73,9 +74,11 @@ class Exchange:
 
     async def decode(self, prompt_ids: list[int], ids: list[int]) -> Json:
         made = {"prompt_token_ids": prompt_ids, "choices": [{"index": 0, "token_ids": ids}]}
+        [rendered] = await self._render()
+        self._check_defaults(rendered["sampling_params"])
         if not self._request.is_chat:
             return {"text": await self._text_of(made, self._body)}
-        await self._check_like_a_completion(made)
+        await self._check_like_a_completion(made, rendered["sampling_params"])
         given = {"generate_response": made, "chat_request": self._body}
         [choice] = (await self._call(f"{self._route}/derender", given))["choices"]
         return {"message": choice["message"]}
@@ -134,10 +137,22 @@ class Exchange:
                 " with return_text false"
             )
 
-    async def _check_like_a_completion(self, made: Json) -> None:
+    def _check_defaults(self, sampling: Json) -> None:
+        """The server may add options that count a request's own tokens, and so would start again.
+        A repetition penalty counts the prompt's too."""
+        for name in ("frequency_penalty", "presence_penalty"):
+            if sampling.get(name) and self._body.get(name) is None:
+                raise Rejected(
+                    f"the server's own {name} would start again after a cut: set it to 0"
+                )
+        asked = self._body.get("max_tokens") or 0
+        if (allowed := sampling.get("max_tokens", _DEFAULT_MAX_TOKENS)) < asked:
+            raise Rejected(
+                f"the server's own limit would start again after a cut: ask for {allowed} tokens"
+            )
+
+    async def _check_like_a_completion(self, made: Json, sampling: Json) -> None:
         """A parser may give a chat a grammar, as for strict tools, or keep its special tokens."""
-        [rendered] = await self._render()
-        sampling = rendered["sampling_params"]
         if sampling.get("structured_outputs"):
             raise Rejected("this chat has a grammar, which a completion of its token ids lacks")
         asked = self._body.get("skip_special_tokens") is not False
