@@ -218,6 +218,16 @@ class Contract:
         more = ids(driver.run(driver.collect(request)))
         assert more == driver.subject.expected(version, so_far, TOKENS)
 
+    def test_a_streamed_chat_says_what_a_whole_one_does(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[1])
+        whole, chunks = (
+            driver.ask(load, "chat/completions", messages=HI, stream=it) for it in (False, True)
+        )
+        assert (ids(chunks), text_of(chunks)) == (ids(whole), text_of(whole))
+        if not driver.subject.streams_at_once:
+            assert {chunk["object"] for chunk in chunks} == {"chat.completion.chunk"}
+            assert choices(chunks)[0]["delta"]["role"] == "assistant"
+
     def test_several_choices_each_finish(self, driver: Driver) -> None:
         chunks = driver.ask(driver.load(driver.subject.versions[0]), n=2, temperature=1)
         for index in range(2):

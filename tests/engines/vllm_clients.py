@@ -42,10 +42,14 @@ def keep_asking(
     while not stop.wait(rng.expovariate(1 / THINK_S)):
         route = rng.choice(["completions", "chat/completions"])
         ask = Ask(route, rng.choice(TEXTS), rng.choice(MAX_TOKENS), rng.random() < 0.5)
-        recorder.write(rollout(http, worker, ask))
+        record(http, worker, ask, recorder)
 
 
-def rollout(http: httpx.Client, worker: str, ask: Ask) -> Rollout:
+def record(http: httpx.Client, worker: str, ask: Ask, recorder: Recorder) -> None:
+    recorder.write(_rollout(http, worker, ask, recorder))
+
+
+def _rollout(http: httpx.Client, worker: str, ask: Ask, recorder: Recorder) -> Rollout:
     start, admitted_by = now(), 0.0
     chunks: list[Json] = []
     try:
@@ -62,8 +66,9 @@ def rollout(http: httpx.Client, worker: str, ask: Ask) -> Rollout:
     except httpx.TransportError as error:
         if not chunks:  # Otherwise a client would keep what it has got, so that is checked.
             return Rollout(start, worker, "gateway", "silent", reason=repr(error))
-    if failure := chunks[-1].get("error"):  # The engine has failed, so the client discards it all.
-        return Rollout(start, worker, "gateway", "refused", reason=failure["message"])
+    if failure := chunks[-1].get("error"):  # That needs an excuse, and what came first is checked.
+        recorder.write(Rollout(start, worker, "gateway", "refused", reason=failure["message"]))
+        chunks.pop()
     version, hash = int(reply.headers["X-Weights-Version"]), reply.headers["X-Weights-Hash"]
     tags = {(chunk.get("weights_version"), chunk.get("weights_hash")) for chunk in chunks}
     if tags != {(version, hash)}:

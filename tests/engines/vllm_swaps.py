@@ -189,7 +189,7 @@ def _under_load(local: LocalCluster, recorder: Recorder, seed: int) -> Iterator[
         for each in asking:
             each.result()
         last = clients.Ask("completions", clients.TEXTS[-1], 4, stream=False)
-        recorder.write(clients.rollout(http, WORKER, last))
+        clients.record(http, WORKER, last, recorder)
 
 
 def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = False) -> Outcome:
