@@ -153,12 +153,37 @@ def test_a_rollout_does_not_go_on_under_a_servers_own_penalty(penalty: str) -> N
     def decode(body: Json) -> Json:
         exchange: Any = Exchange(Mock(), Request("a", "completions", body))
         rendered = [{"sampling_params": {penalty: body.get(penalty, 0.5)}}]
-        exchange._call = AsyncMock(side_effect=[rendered, {"choices": [{"text": "a"}]}])
+        exchange._call = AsyncMock(side_effect=[rendered, [[1], [2]], {"choices": [{"text": "a"}]}])
         return dict(asyncio.run(exchange.decode([1], [2])))
 
     assert decode({penalty: 0}) == decode({penalty: 1}) == {"text": "a"}
     with pytest.raises(Rejected, match=f"the server's own {penalty}"):
         decode({})
+
+
+@pytest.mark.parametrize(("skips", "given"), [(True, ([1], [2])), (False, ([1, 0], [0, 2]))])
+def test_vllm_decodes_only_the_special_tokens_that_its_reply_would_keep(
+    skips: bool, given: tuple[list[int], list[int]]
+) -> None:
+    """Its own decoding keeps them all if it has a parser, whatever the chat."""
+
+    def spell(ids: list[int], skip_special_tokens: bool) -> str:
+        return "" if skip_special_tokens and ids == [0] else "a"
+
+    async def call(route: str, body: Json) -> Any:
+        if route == gate.UNSKIPPED:
+            return await gate._unskipped(Mock(renderer=Mock(tokenizer=Mock(decode=spell))), **body)
+        if route.endswith("/render"):
+            return {"sampling_params": {"skip_special_tokens": skips}}
+        made = body["generate_response"]
+        assert made["prompt_token_ids"] == [1, 0]  # A parser may look for its own tokens there.
+        return {
+            "choices": [{"message": (body["prompt_token_ids"], made["choices"][0]["token_ids"])}]
+        }
+
+    exchange: Any = Exchange(Mock(), Request("a", "chat/completions", {}))
+    exchange._call = call
+    assert asyncio.run(exchange.decode([1, 0], [0, 2])) == {"message": given}
 
 
 def test_no_request_may_take_the_top_logprobs_of_its_neighbours(tmp_path: Path) -> None:

@@ -9,7 +9,7 @@ import msgspec
 
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.streams import aborting, check_sizes, posting, read_chunks
-from weightrelay.integrations.vllm.gate import ABORT, END_TOKEN, IS_SPLIT, TOKEN_HEADER
+from weightrelay.integrations.vllm.gate import ABORT, END_TOKEN, IS_SPLIT, TOKEN_HEADER, UNSKIPPED
 from weightrelay.runtime.tasks import first_of
 from weightrelay.worker.engine import UNFINISHED, Json, Request
 
@@ -73,19 +73,27 @@ class Exchange:
         yield whole
 
     async def decode(self, prompt_ids: list[int], ids: list[int]) -> Json:
-        made = {"prompt_token_ids": prompt_ids, "choices": [{"index": 0, "token_ids": ids}]}
         [rendered] = await self._render()
-        self._check_defaults(rendered["sampling_params"])
-        if not self._request.is_chat:
-            return {"text": await self._text_of(made, self._body)}
-        await self._check_like_a_completion(made, rendered["sampling_params"])
-        given = {"generate_response": made, "chat_request": self._body}
+        self._check_defaults(sampling := rendered["sampling_params"])
+        # vLLM's decoding would keep special tokens for any parser, though the reply would skip
+        # them, and drop a space after several at the end of a prompt. So it doesn't get them.
+        lead_ids, shown_ids = await self._call(UNSKIPPED, {"lists": [prompt_ids, ids]})
+        if self._request.is_chat:
+            self._check_like_a_completion(sampling, has_special_tokens=shown_ids != ids)
+        if not sampling.get("skip_special_tokens", True):
+            lead_ids, shown_ids = prompt_ids, ids
+        if not shown_ids:
+            return self._request.text_field("")
+        made = {"prompt_token_ids": prompt_ids, "choices": [{"index": 0, "token_ids": shown_ids}]}
+        given: Json
+        if self._request.is_chat:
+            field, given = "message", {"generate_response": made, "chat_request": self._body}
+            given |= {"prompt_token_ids": lead_ids}
+        else:
+            field, given = "text", {"generate_responses": [made], "completion_request": self._body}
+            given |= {"prompt_token_ids": [lead_ids]}
         [choice] = (await self._call(f"{self._route}/derender", given))["choices"]
-        return {"message": choice["message"]}
-
-    async def _text_of(self, made: Json, completion: Json) -> str:
-        given = {"generate_responses": [made], "completion_request": completion}
-        return str((await self._call("/v1/completions/derender", given))["choices"][0]["text"])
+        return {field: choice[field]}
 
     async def _call(self, route: str, body: Json) -> Any:
         async with posting(_NAME, self._session, route, body, self._headers) as reply:
@@ -151,18 +159,17 @@ class Exchange:
                 f"the server's own limit would start again after a cut: ask for {allowed} tokens"
             )
 
-    async def _check_like_a_completion(self, made: Json, sampling: Json) -> None:
+    def _check_like_a_completion(self, sampling: Json, has_special_tokens: bool) -> None:
         """A parser may give a chat a grammar, as for strict tools, or keep its special tokens."""
         if sampling.get("structured_outputs"):
             raise Rejected("this chat has a grammar, which a completion of its token ids lacks")
         asked = self._body.get("skip_special_tokens") is not False
-        if sampling.get("stop") and sampling.get("skip_special_tokens", True) != asked:
-            bodies = [{"prompt": "-", "skip_special_tokens": it} for it in (True, False)]
-            if len({await self._text_of(made, it) for it in bodies}) > 1:
-                raise Rejected(
-                    "vLLM looks for this chat's stop strings in its special tokens too: set"
-                    " skip_special_tokens to false, so that a completion does the same"
-                )
+        differs = has_special_tokens and sampling.get("skip_special_tokens", True) != asked
+        if differs and sampling.get("stop"):
+            raise Rejected(
+                "vLLM looks for this chat's stop strings in its special tokens too: set"
+                " skip_special_tokens to false, so that a completion does the same"
+            )
 
     async def _render(self) -> list[Json]:
         """Each prompt's token ids and options, as vLLM would give them to its core."""

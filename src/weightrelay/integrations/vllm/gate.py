@@ -20,6 +20,7 @@ HELD = "/weightrelay/held"
 ABORT = "/weightrelay/abort"
 END_TOKEN = "/weightrelay/end-token"
 IS_SPLIT = "/weightrelay/is-split"
+UNSKIPPED = "/weightrelay/unskipped"
 TOKEN_HEADER = "x-weightrelay-load"
 STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 # The load ran to its end and the server is sound, but the weights were not the model's.
@@ -224,9 +225,27 @@ async def _is_split(engine: Any, prompts: list[list[int]], skips: bool) -> bool:
     return tokenizer is not None and await asyncio.to_thread(look, tokenizer)
 
 
+async def _unskipped(engine: Any, lists: list[list[int]]) -> list[list[int]]:
+    """Each list without the tokens that `skip_special_tokens` leaves out of a text."""
+
+    def is_skipped(token: int) -> bool:
+        texts = (tokenizer.decode([token], skip_special_tokens=it) for it in (True, False))
+        with contextlib.suppress(OverflowError, TypeError, KeyError):  # vLLM refuses such ids.
+            return not next(texts) and bool(next(texts))
+        return False
+
+    def look() -> list[list[int]]:
+        skipped = set(filter(is_skipped, set().union(*lists)))
+        return [[token for token in ids if token not in skipped] for ids in lists]
+
+    tokenizer = engine.renderer.tokenizer
+    return lists if tokenizer is None else await asyncio.to_thread(look)
+
+
 _CALLS: dict[str, Callable[..., Awaitable[object]]] = {
     END_TOKEN: _end_token,
     IS_SPLIT: _is_split,
+    UNSKIPPED: _unskipped,
 }
 
 
