@@ -16,6 +16,8 @@ from weightrelay.protocol.log import (
     Keyframe,
     LogState,
     Prepared,
+    check_follows,
+    supersede_compaction,
 )
 from weightrelay.protocol.manifest import Entry
 
@@ -49,6 +51,19 @@ def test_records_of_the_second_and_third_formats_are_read(number: int, prepared:
     assert decode_state(record.encode()) == msgspec.structs.replace(
         FIRST, pinned=1, given_up=1, prepared=Prepared(HEAD, False) if number == 3 else None
     )
+
+
+@pytest.mark.parametrize("count", [11, 13])  # before and since `pinned` and `given_up`
+def test_a_node_of_the_first_format_refuses_the_log_and_says_why(count: int) -> None:
+    as_it_reads = msgspec.json.decode(json.dumps(written(STATE)[:count]), type=LogState)
+    with pytest.raises(BadLog, match="upgrade weightrelay"):
+        check_follows(as_it_reads, LogState("lab"))
+    assert supersede_compaction(as_it_reads) == as_it_reads  # It tries that without a check.
+
+
+def test_what_a_restore_of_the_first_format_leaves_is_not_believed() -> None:
+    with pytest.raises(BadLog, match="malformed"):
+        decode_state(json.dumps(written(STATE)[:13]).encode())
 
 
 def test_a_node_of_the_third_format_finds_what_makes_it_say_to_upgrade() -> None:

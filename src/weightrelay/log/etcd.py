@@ -37,6 +37,9 @@ _STRAY = "it may be of another cluster, as too few members name the same: empty 
 _FORMAT = 4
 # The record opens with this, which tells it from the first format: that was the bare state.
 _NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"
+# A node of the first format reads these as the state, and refuses it by its name. A record that it
+# can't parse, it would advise deleting.
+_STAND_IN = [_NOTICE, 0, 0, 0, 0, None, [], None, True, 0, 0, None, 0]
 _NO_MAJORITY = "etcd has no majority in reach, or is full; start its members"
 _NO_GATEWAY = (
     "it doesn't serve etcd's JSON gateway at this address: set enable-grpc-gateway, and list the"
@@ -184,7 +187,7 @@ class Log:
         return (await self._call("kv/range", {"key": self._key(key)}, _Range)).kvs
 
     async def _swap(self, revision: str, old: LogState, new: LogState) -> bool:
-        writes = [self._put("state", [_NOTICE, {"format": _FORMAT, "state": new}])]
+        writes = [self._put("state", [*_STAND_IN, {"format": _FORMAT, "state": new}])]
         if new.head != old.head:
             expired = {
                 "key": self._key(_history_key(0)),
