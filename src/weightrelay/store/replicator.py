@@ -216,19 +216,16 @@ class Replicator:
             await self._compacting.join(state.compacting, partial(self._make_keyframe, state))
 
     async def _would_crowd_out_deltas(self, state: LogState, version: int) -> bool:
-        """An early keyframe releases nothing for `keyframe_every` versions, so disks with room for
-        just two keyframes and their deltas must do without. Smaller ones will fill up either way,
-        and then need a newer keyframe for `prune` to keep."""
+        """An early keyframe releases nothing for `keyframe_every` versions. So it may be a third
+        only on disks that then have room for as many deltas, however large those turn out."""
         assert state.head is not None
-        newest, every, files = state.keyframes[-1], self._settings.keyframe_every, self._blobs.files
-        if version >= newest.version + every:
+        newest, every = state.keyframes[-1], self._settings.keyframe_every
+        if version >= newest.version + every or state.oldest_needed(every) == newest:
             return False
         chain_bytes = state.head.total_bytes - newest.entry.total_bytes
-        size_bytes = newest.size_bytes + every * chain_bytes // (state.version - newest.version)
-        if files.used_bytes + files.free_bytes() < 2 * size_bytes:
-            return False
+        delta_bytes = max(chain_bytes // (state.version - newest.version), newest.size_bytes)
         with contextlib.suppress(NoSpace):
-            await self._stores.check_room(size_bytes)
+            await self._stores.check_room(newest.size_bytes + every * delta_bytes)
             return False
         return True
 
