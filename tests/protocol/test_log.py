@@ -14,6 +14,7 @@ from weightrelay.protocol.log import (
     commit_prepared,
     expire_ended_chains,
     finish_restore,
+    last_seen,
     lift_hold,
     prepare,
     record_keyframe,
@@ -238,3 +239,21 @@ def test_a_late_compaction_needs_room_for_no_more_deltas(head: int, due: int | N
     state = log_of(head)
     light = replace(state, keyframes=(replace(state.keyframes[0], size_bytes=1 << 30),))
     assert version_to_compact(light, every=20) == due
+
+
+def test_a_rollback_that_has_not_committed_says_so() -> None:
+    begun = take_fence(log_of(3), 8, 15.0, rolling_back_to=2)
+    with pytest.raises(Fenced, match="has not finished"):
+        take_fence(begun, 9, 15.0)
+    with pytest.raises(Fenced, match="undoes it: load"):
+        take_fence(commit(begun, 8, entry(4, fence=2), entry(3)), 9, 15.0)
+
+
+def test_a_commit_on_a_log_that_has_lost_a_release_does_not_bring_versions_back() -> None:
+    before = log_of(6, compacted=(4,))
+    released = release_older_chain(before, before.keyframes[-1])
+    forked = commit(before, TOKEN, entry(7), entry(6))
+    with pytest.raises(BadLog, match="keeps version 1, which has been released"):
+        check_follows(forked, released)
+    last = last_seen([released, forked])
+    assert (last.oldest_kept, last.version) == (4, 7)

@@ -95,8 +95,9 @@ class Ledger:
                 return
             self._advance(new.version)
             # A log that lost only the record of a compaction can carry on, and overtake what was
-            # lost.
-            if not new.restoring and new.fence >= old.fence and _reach(new) >= _reach(old):
+            # lost. But what was released stays so.
+            has_overtaken = _reach(new) >= _reach(old) and new.oldest_kept >= old.oldest_kept
+            if not new.restoring and new.fence >= old.fence and has_overtaken:
                 self.state = new
             return
         self.state, self.log_is_lost = new, False

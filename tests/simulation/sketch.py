@@ -202,6 +202,7 @@ class Store(Node):
             second = await self.any_of(self._peers, lambda peer: self.call(peer, Store.read_log))
             if state.head != second.head:
                 raise Unavailable("the log changed")
+        state = state.or_later(self.disk.seen)  # as `Reader.vouch` does, for a read that was slow
         return signed_head.sign_head(state, root, partial(self.fleet.sign, "store"))
 
     async def give(self, attempt: Attempt, *kinds: bool) -> Manifest:
@@ -492,7 +493,7 @@ class Operator(Node):
         labels = {**old.labels, "restored_from": str(old.version)}
         manifest = _manifest(attempt, old.entry, old.layout, old.chunk_hashes, 10, labels)
         await self.upload(manifest, keyframe)
-        last = log.last_seen(disk.seen for disk in disks)
+        last = log.last_seen([disk.seen for disk in disks])
         oldest = last.keyframes[:1]
         kept = (
             *(k for k in oldest if keyframe.compacted and k.version < keyframe.version),

@@ -1,18 +1,28 @@
 """Which versions the stores keep when room is short, a compaction is slow or a keyframe comes."""
 
 import asyncio
+import contextlib
 import dataclasses
+import math
+from collections.abc import Iterator
 from typing import Any
 from unittest.mock import patch
 
+import ml_dtypes
+import numpy as np
 import pytest
 
-from tests.simulation.fleet import STORES, TRAINERS
+from tests.simulation.fleet import AMPLE_BYTES, MEMBERS, STORES, TRAINERS
+from tests.simulation.test_disks import _prune
+from tests.simulation.test_restore import _restore
 from tests.simulation.test_returning_relays import Paced, _apart, _started
+from weightrelay.codec.piece import Attempt
 from weightrelay.config import Settings
+from weightrelay.errors import Uncertain
 from weightrelay.protocol.log import LogState
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
+from weightrelay.publisher.session import Session
 from weightrelay.storage.compaction import Compactor
 from weightrelay.store.replicator import Replicator
 
@@ -82,6 +92,75 @@ def _publish_large_deltas_in_the_promised_room(every: int) -> tuple[int, int]:
 def test_keyframes_that_large_deltas_bring_forward_do_not_use_up_the_promised_room() -> None:
     refusals, oldest = _apart(_publish_large_deltas_in_the_promised_room, 10)
     assert not refusals and oldest > 10
+
+
+class _Spiking(Paced):
+    shares: Iterator[float] = iter(())  # of the weights, that each of the next steps rewrites
+
+    def step(self, bits: Any, draws: np.random.Generator) -> Any:
+        fresh = draws.normal(0, 0.02, bits.shape).astype(ml_dtypes.bfloat16).view(np.uint16)
+        is_rewritten = draws.random(bits.shape) < next(self.shares, 0)
+        return np.where(is_rewritten, fresh, super().step(bits, draws))
+
+
+def _spike(shares: list[float], every: int, limit_bytes: int | None) -> tuple[int, int]:
+    """Returns the room for two keyframes and their deltas, and how many calls were refused."""
+    with _started(_Spiking, keyframe_every=every) as fleet:
+        assert isinstance(fleet, _Spiking)
+        fleet.limits_bytes |= dict.fromkeys(STORES, limit_bytes or AMPLE_BYTES)
+        fleet.shares, sizes = iter(shares), dict[str, int]()
+        for _ in range(2 * every):
+            fleet.orders += 1
+            if not fleet.world.run_until(lambda: not fleet.orders, 30):
+                break
+            for folder in fleet._folder(STORES[0]).glob("attempts/*"):
+                sent = (it for it in folder.iterdir() if not it.name.startswith("k"))
+                sizes[folder.name] = sum(it.stat().st_size for it in sent)
+        keyframe, *deltas = (sizes[it] for it in sorted(sizes, key=Attempt.parse))
+        return 2 * keyframe + sum(deltas[: 2 * every]), fleet.times_without_room
+
+
+@pytest.mark.parametrize("shares", [[1] * 7, [0.1] * 5 + [1] * 8], ids=["short", "growing"])
+def test_a_spike_of_dense_deltas_does_not_use_up_the_promised_room(shares: list[float]) -> None:
+    room_bytes, _ = _apart(_spike, shares, 15, None)
+    assert _apart(_spike, shares, 15, int(1.01 * room_bytes))[1] == 0
+
+
+def _lose_a_release_under_a_commit() -> None:
+    """The commit makes up the lost revision, but the stores have deleted what was released."""
+    commit, steps = Session._commit, list[str]()
+
+    async def commit_after_the_loss(*arguments: Any) -> None:
+        steps.append("waits")
+        while "lost" not in steps:
+            await asyncio.sleep(0.01)
+        with contextlib.suppress(Uncertain):
+            await commit(*arguments)
+        await asyncio.sleep(math.inf)
+
+    with _started(keyframe_every=3) as fleet:
+        fleet.lag_s(head := fleet.publish(3))
+        with patch.object(Session, "_commit", commit_after_the_loss):
+            fleet.orders += 1
+            assert fleet.world.run_until(lambda: steps, 20)
+            backup = fleet.log_history[-1]
+            fleet.kill(lagging := STORES[0])
+            _prune(fleet)
+            fleet.world.run(5)
+            fleet.lose_log(backup, survivors=len(MEMBERS))
+            steps.append("lost")
+            fleet.world.run(5)
+            fleet.start(lagging)
+            fleet.world.run(20)
+        assert fleet.ledger.head == head + 1
+        assert [fleet.seen_by(it).version for it in STORES[1:]] == [head, head]
+        fleet.kill(TRAINERS[0])
+        _restore(fleet)
+        assert fleet.ledger.state.oldest_kept == 4 and not fleet.ledger.log_is_lost
+
+
+def test_a_log_that_has_lost_a_release_is_refused_and_restored_without_those_versions() -> None:
+    _apart(_lose_a_release_under_a_commit)
 
 
 def _publish_a_keyframe(fleet: Paced) -> int:

@@ -4,6 +4,7 @@ The ledger fails any restore that loses a published version, or uses a number ag
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import math
 from collections.abc import Callable
@@ -315,6 +316,26 @@ def _roll_back_past_a_keyframe_and_lose_the_log(fleet: RealFleet) -> None:
 
 def test_neither_a_restart_nor_a_restore_undoes_a_rollback() -> None:
     play(_roll_back_past_a_keyframe_and_lose_the_log)
+
+
+def _lose_the_log_after_a_rollback_has_died(fleet: RealFleet) -> None:
+    _stop_training(fleet)
+    with patch("weightrelay.publisher.rollback._Undo.upload", side_effect=SystemExit):
+        fleet.operate(_roll_back_until_it_dies)
+    begun = fleet.ledger.state
+    fleet.lose_log({})
+    _restore(fleet)
+    restored = fleet.ledger.state
+    assert restored.is_rolling_back and (restored.hold, restored.pinned) == (begun.hold, 1)
+
+
+async def _roll_back_until_it_dies(cluster: Cluster) -> None:
+    with contextlib.suppress(SystemExit):
+        await roll_back(cluster, 1, threads=1)
+
+
+def test_a_rollback_that_has_died_is_still_known_to_be_unfinished_after_a_restore() -> None:
+    play(_lose_the_log_after_a_rollback_has_died)
 
 
 def _restore_beside_an_uncommitted_keyframe(fleet: RealFleet) -> None:

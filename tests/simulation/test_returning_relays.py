@@ -58,6 +58,9 @@ class Paced(Crowd):
             self.world.run(0.1)
         return self.world.now_s - began_s
 
+    def step(self, bits: Any, draws: np.random.Generator) -> Any:
+        return bits ^ (draws.random(bits.shape) < self.changed)
+
     async def _train(self, cluster: Cluster, client: Client) -> Any:
         draws = np.random.default_rng(self.rng.getrandbits(32))
         leader = Leader(cluster, client, threads=1, group=Group(cluster, client))
@@ -67,7 +70,7 @@ class Paced(Crowd):
         while True:
             while not self.orders:
                 await asyncio.sleep(0.05)
-            stepped = bits ^ (draws.random(bits.shape) < self.changed)
+            stepped = self.step(bits, draws)
             arrays = dict(zip(self.tensors, stepped.view(ml_dtypes.bfloat16), strict=True))
             draw = self.ledger.offered({name: array.tobytes() for name, array in arrays.items()})
             try:

@@ -95,7 +95,8 @@ def _summary(found: FleetStatus) -> Table:
         kind = "caches" if found.bucket else "copies"
         rows.add_row(kind, f"{found.copies} of each of {kept}, on different machines")
     if found.hold:
-        rows.add_row("hold", f"a rollback has stopped publishing: {hold_advice(found.hold)}")
+        advice = hold_advice(found.hold, is_rolling_back=found.is_rolling_back)
+        rows.add_row("hold", f"a rollback has stopped publishing: {advice}")
     if bucket := found.bucket:
         whole = (
             f"version {bucket.version}, with its chain" if bucket.version else "no whole version"

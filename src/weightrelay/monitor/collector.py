@@ -128,6 +128,7 @@ class StatusCollector:
         if isinstance(state, LogState):
             fleet_status.head = HeadReport(state.version, state.head.hash if state.head else None)
             fleet_status.floor, fleet_status.hold = state.oldest_kept, state.hold
+            fleet_status.is_rolling_back = state.is_rolling_back
         else:
             fleet_status.log_error = str(state)
             if last := max(reports, key=lambda report: report.head, default=None):

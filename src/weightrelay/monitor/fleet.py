@@ -130,6 +130,7 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     head_age_s: float | None = None  # since its commit
     floor: int = 0  # the oldest version that is kept
     hold: int = 0  # the version that a rollback made, for as long as that bars publishers
+    is_rolling_back: bool = False  # It has not made that version yet, and may have died.
     log_error: str | None = None
     copies: int = 0  # The fewest machines that hold any one version that is kept.
     bucket: BucketReport | None = None  # With one, those copies are only caches.

@@ -5,7 +5,7 @@ transaction over the head and the fence together. Each is also idempotent: appli
 already shows it, it returns that state. A change that timed out is settled by applying it again.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from operator import attrgetter
 from typing import Annotated
 
@@ -111,6 +111,11 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     def is_older_chain_pinned(self) -> bool:
         return any(keyframe.version == self.pinned for keyframe in self.kept_keyframes[:-1])
 
+    @property
+    def is_rolling_back(self) -> bool:
+        """A rollback has begun and not committed. It may have died."""
+        return bool(self.hold) and self.pinned is not None
+
     def chains_before(self, version: int) -> tuple[Chain, ...]:
         return tuple(chain for chain in self.chains if chain.head.version < version)
 
@@ -184,12 +189,13 @@ def lift_hold(state: LogState) -> LogState:
 
 def check_not_held(state: LogState, after_rollback: int | None = None) -> None:
     if state.hold not in (0, after_rollback):
-        advice = hold_advice(state.hold)
+        advice = hold_advice(state.hold, is_rolling_back=state.is_rolling_back)
         raise Fenced(f"a rollback has stopped publishing, so that no restart undoes it: {advice}")
 
 
-def hold_advice(hold: int) -> str:
-    return (
+def hold_advice(hold: int, *, is_rolling_back: bool = False) -> str:
+    first = "it has not finished, so wait for it, or run it again if it has failed. After that, "
+    return (first if is_rolling_back else "") + (
         f"load a good checkpoint, and then say after_rollback={hold} (--after-rollback {hold}), or"
         " run `weightrelay unhold`"
     )
@@ -345,12 +351,18 @@ def begin_restore(
     )
 
 
-def last_seen(seen: Iterable[LogState]) -> LogState:
-    """By its head first: a log that has gone back makes up its revisions with new fences."""
-    return max(
+def last_seen(seen: Sequence[LogState]) -> LogState:
+    """By its head first: a log that has gone back makes up its revisions with new fences.
+
+    Such a log may also keep versions again that another state has released, and stores deleted.
+    """
+    last = max(
         seen,
         key=lambda it: (it.head.attempt if it.head else Attempt(0, 0, 0), it.epoch, it.revision),
     )
+    floor = max(it.oldest_kept for it in seen if it.epoch == last.epoch)
+    released = [it for it in last.kept_keyframes if it.version <= floor]
+    return _from(last, released[-1]) if released else last
 
 
 def best_to_restore(attempts: Iterable[Attempt], seen: Iterable[LogState]) -> list[Attempt]:
@@ -370,12 +382,13 @@ def finish_restore(
     keyframes: tuple[Keyframe, ...],
     ended: tuple[Chain, ...] = (),
     hold: int = 0,
+    pinned: int | None = None,
 ) -> LogState:
     if state.head == entry:
         return state
     if state.fence_holder != token:
         raise Fenced("another restore has taken over: let it finish")
-    state = msgspec.structs.replace(state, restoring=False, restored=entry.version)
+    state = msgspec.structs.replace(state, restoring=False, restored=entry.version, pinned=pinned)
     return _changed(state, head=entry, keyframes=keyframes, compacting=None, ended=ended, hold=hold)
 
 
@@ -398,6 +411,11 @@ def check_follows(state: LogState, seen: LogState) -> None:
     unfenced = (state.epoch, state.fence) < (seen.epoch, seen.fence)
     if seen.is_after(state) or state.version < seen.version or forked or unfenced:
         raise gone_backwards(state, seen.version)
+    if seen.epoch == state.epoch and state.oldest_kept < seen.oldest_kept:
+        raise BadLog(
+            f"the log has gone backwards (it keeps version {state.oldest_kept}, which has been"
+            f" released): {RESTORE_ADVICE}"
+        )
     if seen.prepared and seen.epoch == state.epoch:
         entry = seen.prepared.entry
         if state.version <= entry.version and not has_decided(state, entry):

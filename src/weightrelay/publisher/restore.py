@@ -13,7 +13,6 @@ import math
 import secrets
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field, replace
-from functools import partial
 from typing import NamedTuple
 
 from weightrelay.codec import envelope
@@ -221,9 +220,11 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         entry = manifest.entry
         ended = survey.last.chains_before(keyframes[0].version)
         hold = _hold_after(newest, survey.last)
-        finish = partial(
-            finish_restore, token=token, entry=entry, keyframes=keyframes, ended=ended, hold=hold
-        )
+        pinned = survey.last.pinned if newest.version <= survey.last.version else None
+
+        def finish(latest: LogState) -> LogState:
+            return finish_restore(latest, token, entry, keyframes, ended, hold, pinned)
+
         await retry(lambda: log.change(finish), timeout_s)
         await stores.confirm(entry, timeout_s)
         await stores.replicate(Replicate(attempt))  # One of the two may have been lost since.
