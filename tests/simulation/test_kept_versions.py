@@ -17,13 +17,16 @@ from tests.simulation.test_disks import _prune
 from tests.simulation.test_restore import _restore
 from tests.simulation.test_returning_relays import Paced, _apart, _started
 from weightrelay.codec.piece import Attempt
-from weightrelay.config import Settings
-from weightrelay.errors import Uncertain
+from weightrelay.config import Cluster, Settings
+from weightrelay.errors import Unavailable, Uncertain
+from weightrelay.net.client import Client
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.session import Session
 from weightrelay.storage.compaction import Compactor
+from weightrelay.storage.stores import Stores
 from weightrelay.store.replicator import Replicator
 
 _EVERY = 5
@@ -161,6 +164,36 @@ def _lose_a_release_under_a_commit() -> None:
 
 def test_a_log_that_has_lost_a_release_is_refused_and_restored_without_those_versions() -> None:
     _apart(_lose_a_release_under_a_commit)
+
+
+def _prune_after_a_restore_has_skipped_a_number() -> tuple[int, int]:
+    """Returns the restored head and the oldest version that is left, of 1 to 5 and that."""
+
+    async def die(*_: object) -> None:
+        await asyncio.sleep(math.inf)
+
+    async def prune(cluster: Cluster) -> None:
+        await Stores(cluster, Client(cluster, fleet._keys("trainer"))).prune(4)
+
+    with _started(keyframe_every=3) as fleet:
+        fleet.lag_s(fleet.publish(3))
+        fleet.world.run(5)
+        with (
+            patch.object(Manifest, "make", side_effect=Unavailable("dead")),
+            patch.object(Session, "_take_fence", die),
+        ):
+            fleet.orders += 1
+            fleet.world.run(5)
+            fleet.kill(TRAINERS[0])
+        with patch.object(Replicator, "compact", die):
+            fleet.lose_log({})
+            _restore(fleet)
+            fleet.operate(prune)
+        return fleet.ledger.head, fleet.ledger.state.oldest_kept
+
+
+def test_prune_does_not_count_the_numbers_that_a_restore_has_skipped() -> None:
+    assert _apart(_prune_after_a_restore_has_skipped_a_number) == (7, 1)
 
 
 def _publish_a_keyframe(fleet: Paced) -> int:

@@ -75,6 +75,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     # The chains that the trainer's keyframes have ended, oldest first. They are kept only for
     # rollbacks and exports, so relays and workers never look at them.
     ended: tuple[Chain, ...] = ()
+    skipped: Natural = 0  # at most so many of the kept numbers before `restored` are no versions
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -130,7 +131,10 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     def oldest_needed(self, versions: int) -> Keyframe:
         """The keyframe from which this many of the last versions, and a rollback's, are built."""
-        oldest = min(self.version - versions + 1, self.pinned or self.version)
+        oldest = self.version - versions + 1
+        if oldest < self.restored:
+            oldest -= self.skipped
+        oldest = min(oldest, self.pinned or self.version)
         kept = self.kept_keyframes
         return next((it for it in reversed(kept) if it.version <= oldest), kept[0])
 
@@ -383,12 +387,15 @@ def finish_restore(
     ended: tuple[Chain, ...] = (),
     hold: int = 0,
     pinned: int | None = None,
+    skipped: int = 0,
 ) -> LogState:
     if state.head == entry:
         return state
     if state.fence_holder != token:
         raise Fenced("another restore has taken over: let it finish")
-    state = msgspec.structs.replace(state, restoring=False, restored=entry.version, pinned=pinned)
+    state = msgspec.structs.replace(
+        state, restoring=False, restored=entry.version, pinned=pinned, skipped=skipped
+    )
     return _changed(state, head=entry, keyframes=keyframes, compacting=None, ended=ended, hold=hold)
 
 

@@ -13,6 +13,7 @@ import math
 import secrets
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import NamedTuple
 
 from weightrelay.codec import envelope
@@ -218,13 +219,18 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         manifest = await _upload_again(stores, newest, source, attempt, client.keys.sign)
         await stores.replicate(Replicate(attempt, keyframes[-1], epoch=state.epoch))
         entry = manifest.entry
-        ended = survey.last.chains_before(keyframes[0].version)
-        hold = _hold_after(newest, survey.last)
-        pinned = survey.last.pinned if newest.version <= survey.last.version else None
-
-        def finish(latest: LogState) -> LogState:
-            return finish_restore(latest, token, entry, keyframes, ended, hold, pinned)
-
+        last = survey.last
+        earlier_gaps = last.skipped if last.oldest_kept < last.restored else 0
+        finish = partial(
+            finish_restore,
+            token=token,
+            entry=entry,
+            keyframes=keyframes,
+            ended=last.chains_before(keyframes[0].version),
+            hold=_hold_after(newest, last),
+            pinned=last.pinned if newest.version <= last.version else None,
+            skipped=version - newest.version + earlier_gaps,
+        )
         await retry(lambda: log.change(finish), timeout_s)
         await stores.confirm(entry, timeout_s)
         await stores.replicate(Replicate(attempt))  # One of the two may have been lost since.
