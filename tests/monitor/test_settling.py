@@ -24,7 +24,9 @@ def reasons(name: str, lost_workers: int = 0, **changes: Any) -> list[str]:
         bucket=BucketReport("s3://bucket"),
         etcd=[NodeReport(name="etcd")],
         stores=[
-            StoreReport(name=name, oldest=2, bucket_oldest=2, bucket_version=9, **well)
+            StoreReport(
+                name=name, machine=name, oldest=2, bucket_oldest=2, bucket_version=9, **well
+            )
             for name in ("store", "other")
         ],
         relays=[RelayReport(name="relay", **well)],
@@ -99,3 +101,8 @@ def test_a_store_with_no_room_for_older_versions_may_leave_them_to_two_machines(
     stores = [StoreReport(name="store", machine=it, oldest=2, version=9) for it in machines]
     stores[-1].oldest, stores[-1].lacks_room_for_older = 5, True
     assert len(list(unsettled(FleetStatus(floor=2, stores=stores), 9))) == count
+
+
+def test_stores_that_share_one_machine_would_not_survive_its_loss() -> None:
+    [reason] = reasons("other", machine="store")
+    assert "one copy" in reason

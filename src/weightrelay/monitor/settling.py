@@ -21,6 +21,8 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
             yield f"{node.name} is {node.state}"
     if trouble := key_trouble(fleet_status):
         yield trouble
+    if len({store.machine for store in fleet_status.stores}) < COPIES:
+        yield "the stores all run on one machine, and so are one copy"
     oldest = max(fleet_status.floor, min(store.oldest for store in fleet_status.stores))
     machines_with_older = {it.machine for it in fleet_status.stores if it.oldest <= oldest}
     for store in fleet_status.stores:
