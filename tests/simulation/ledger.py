@@ -43,6 +43,7 @@ class Ledger:
         self._in_use: set[Entry] = set()  # returned by `publish`, or activated
         self._erased: set[Entry] = set()  # commits that went with a lost log
         self.log_is_lost = False
+        self._released_while_lost = 0  # by a store that lagged, and compacted on the lost log
         self.kept_versions = 1  # that nothing may release unasked
         self.disk_harmed_s = -math.inf
         self.returned_s: dict[int, float] = {}
@@ -94,6 +95,8 @@ class Ledger:
                 self.counts["forks"] += 1
                 return
             self._advance(new.version)
+            if not new.restoring and new.oldest_kept <= new.version - self.kept_versions + 1:
+                self._released_while_lost = max(self._released_while_lost, new.oldest_kept)
             # A log that lost only the record of a compaction can carry on, and overtake what was
             # lost. But what was released stays so.
             has_overtaken = _reach(new) >= _reach(old) and new.oldest_kept >= old.oldest_kept
@@ -207,7 +210,7 @@ class Ledger:
             "1: a restore lost a published version",
         )
         self._require(
-            new.oldest_kept <= old.oldest_kept or not old.head,
+            new.oldest_kept <= max(old.oldest_kept, self._released_while_lost) or not old.head,
             "1: a restore released versions that were kept",
         )
         self._committed[new.version] = new.head

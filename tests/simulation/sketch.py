@@ -198,11 +198,11 @@ class Store(Node):
         """It signs only a confirmed head, and only with a second store."""
         mark = await self.any_of(self._peers, lambda peer: self.call(peer, Store.mark))
         log.check_follows(state := await self.read_log(), mark)
+        state = state.or_later(self.disk.seen)  # as `Reader.vouch` does, for a read that was slow
         if state.head != mark.head:
             second = await self.any_of(self._peers, lambda peer: self.call(peer, Store.read_log))
             if state.head != second.head:
                 raise Unavailable("the log changed")
-        state = state.or_later(self.disk.seen)  # as `Reader.vouch` does, for a read that was slow
         return signed_head.sign_head(state, root, partial(self.fleet.sign, "store"))
 
     async def give(self, attempt: Attempt, *kinds: bool) -> Manifest:

@@ -479,12 +479,14 @@ def _publishes_after_deletions_that_no_repair_lacks_room_for(fleet: RealFleet) -
     for store in STORES:
         fleet.kill(store)
         (ballast := fleet._folder(store) / "attempts" / "ballast").write_bytes(bytes(1 << 20))
-        fleet.limits_bytes[store] = fleet.used_bytes(store)
+        fleet.limits_bytes[store] = 1 << 20  # With the ballast, no garbage frees enough.
         fleet.start(store)
         fleet.world.run(10)
         ballast.unlink()
+    refused = set(fleet.ledger._refused)
     with _asking_for_no_keyframe(), patch.object(Replicator, "compact", AsyncMock()):
-        return _publishes_again(fleet) and fleet.ledger.state.floor == floor
+        assert _publishes_again(fleet) and fleet.ledger._refused == refused
+    return fleet.ledger.state.floor == floor
 
 
 def test_no_version_is_refused_or_released_over_files_that_somebody_has_deleted() -> None:
