@@ -42,7 +42,7 @@ That sum has no slack, which showed three more ways to stop for good:
 - A compaction named the head. One that began 4 versions late needed room for 44 deltas. It now names the version 20 after the last keyframe, or 19 before the head if that is later.
 - A keyframe's size is guessed from the last one's, and deltas may fill the disk to the last byte around it. So they leave it 2% more.
 - Large deltas bring a compaction forward, and a third keyframe may then fit where the deltas until the next release don't: with deltas of a twelfth of a keyframe, at the head 29.
-  So an early compaction is left out if the disks have the promised room and no more. Smaller disks still make it, or `prune` would have no newer keyframe to keep.
+  So an early compaction is left out if the disks have the promised room and no more. Smaller disks at first still made it, so that `prune` had a newer keyframe to keep ([see below](#what-an-independent-try-found)).
 
 ## A slow compaction
 
