@@ -134,6 +134,7 @@ async def small_disks(r):
     await heal(await r.kill(r.workers()[0], "empty"))
     await r.versions(6, every=5.5)
     await r.export(r.head)
+    await r.export(r.head - 4)
 
 
 @scenario(140, regions=1, workers=3, megabytes=42, speed=2)
