@@ -434,6 +434,7 @@ def test_a_server_that_freezes_in_a_load_is_replaced(
             # Only the worker's own limit is short, so the server's watch of its core can't help.
             own = vars(driver.engine)
             patch.setitem(own, "_options", structs.replace(own["_options"], step_timeout_s=3))
+            patch.setattr(own["_server"], "is_for", lambda *_: True)  # or new options replace it
             patch.setattr(vllm_engine, "_LEAST_LOAD_STEP_S", 0, raising=False)
             driver.run(asyncio.wait_for(driver.engine.load(load), 60))
         driver.assert_serves(driver.load(version), version)
