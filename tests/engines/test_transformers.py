@@ -204,6 +204,21 @@ def test_tensors_that_transformers_would_misplace_or_drop_in_silence_are_refused
         start().load(edited(plain, tmp_path / "odd", edit))
 
 
+@pytest.mark.parametrize(
+    ("edit", "words"),
+    [
+        (lambda t: t.pop("model.layers.1.block_sparse_moe.experts.0.w3.weight"), r"0\.w3\.weight"),
+        (lambda t: t.update({"model.norm.weight": torch.full([256], 1001)}), "norm.weight has int"),
+    ],
+)
+def test_half_an_expert_or_integers_that_would_be_rounded_are_refused_by_name(
+    start: Start, tmp_path: Path, edit: Any, words: str
+) -> None:
+    plain = save(tiny_model(1, "mixtral", num_local_experts=2), tmp_path / "plain")
+    with pytest.raises(BadWeights, match=words):
+        start().load(edited(plain, tmp_path / "odd", edit))
+
+
 def test_files_come_from_the_version_or_else_from_model_dir(
     start: Start, model: Path, tmp_path: Path
 ) -> None:

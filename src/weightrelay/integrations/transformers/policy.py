@@ -49,8 +49,13 @@ class Policy:
         self._tokenizer = transformers.AutoTokenizer.from_pretrained(
             folder, trust_remote_code=False
         )
-        base = _without_spares(folder, {n: it for n, it in tensors.items() if not is_adapter(n)})
-        self.model = _build_exactly(folder, base, load, dtype_under(adapter, options.dtype))
+        base, faults = _fitted(folder, {n: it for n, it in tensors.items() if not is_adapter(n)})
+        try:
+            self.model = _build_exactly(folder, base, load, dtype_under(adapter, options.dtype))
+        except RuntimeError as error:  # It names no tensor where it fails to join experts.
+            if faults:
+                raise refusal(faults) from error
+            raise
         self._dtype = self.model.dtype
         self._places, self._has_copies = _find_places(self.model, base)
         self._adapter_places = inject(adapter, self.model) if adapter else {}
@@ -167,15 +172,20 @@ def _view_tensors(load: Load) -> dict[str, torch.Tensor]:
     return tensors
 
 
-def _without_spares(folder: Path, tensors: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
-    """transformers names most tensors that it has no place for, but stacks experts whatever their
-    numbers are. And it knows the spare tensors of only some releases."""
+def _fitted(
+    folder: Path, tensors: dict[str, torch.Tensor]
+) -> tuple[dict[str, torch.Tensor], list[str]]:
+    """Those that aren't spare, and what seems wrong with them.
+
+    transformers names most tensors that it has no place for, but stacks experts whatever their
+    numbers are. And it knows the spare tensors of only some releases.
+    """
     config = msgspec.json.decode((folder / "config.json").read_bytes())
     fit = fit_of(config, {name: it.shape for name, it in tensors.items()})
     if fit.stray:
         raise refusal(fit.faults())
     spare = set(fit.spare if fit.unknown else fit.placeless)
-    return {name: it for name, it in tensors.items() if name not in spare}
+    return {name: it for name, it in tensors.items() if name not in spare}, fit.faults()
 
 
 def _build_exactly(
@@ -189,7 +199,13 @@ def _build_exactly(
         load.undo_writes()  # As it is built, a model may "initialize" a part of its weights.
         for name, copy in copies.items():
             copy.copy_(tensors[name])
-        held = {tensor.data_ptr() for tensor in model.state_dict().values()}
+        state = model.state_dict()
+        for name in tensors.keys() & state.keys():
+            own, tensor = state[name], tensors[name]
+            is_cast = own.is_floating_point() and not tensor.is_floating_point()
+            if is_cast and not own.to(tensor.dtype).equal(tensor):
+                raise BadWeights(f"{name} has integers that {dtype} would round: cast it")
+        held = {tensor.data_ptr() for tensor in state.values()}
         copied = [name for name in wider if tensors[name].data_ptr() not in held]
         if not copied:
             return model
