@@ -33,3 +33,24 @@ shapes waits for two processes that import transformers.
 file was read as a file. And the old check for rounding watched only tensors wider than the model's dtype, which missed BF16 going into a parameter of 8 bits.
 
 **Not seen.** A tensor that a loader first copies whole and then cuts, in a model that transformers lacks. A kernel that narrows a parameter after its load, as a stock server would too.
+
+## What an independent try found
+
+Real workers ran vLLM and the transformers engine, and the reference was the live model's logprobs. The versions were GPT-2 and SmolLM2, from a folder and from
+the callback, and a tiny Qwen3-MoE with 14 kinds of edit. Then 38 tiny configurations of 25 architectures went through a rank's load in one process.
+
+| Found | Largest gap in logprobs | Now |
+|---|---|---|
+| vLLM heeds a setting that transformers ignores: `num_key_value_heads` in GPT-NeoX, `partial_rotary_factor` in Llama. By its source, so do `sliding_window` and `logit_scale`. | 1.6, 2.5 | Refused by name (`vllm/foreign.py`). |
+| vLLM's own model has a constant for a setting: GPT-2's `scale_attn_weights`, OLMoE's `norm_topk_prob`, `clip_qkv` and `rms_norm_eps`, and `hidden_act` in Mixtral, StableLM and Cohere. | 0.04 to 5.8 | Refused by name, from a table. |
+| A head that parts from the embedding, or a value that would be rounded, showed only in the load. | None, but the worker went stale | Skipped. Each load reports the values that it relied on (`vllm/conditions.py`). |
+| A spare `mtp` tensor failed the loader of a model whose releases have none. | None, but it was refused | The load is repeated without the spare tensors. |
+| Integers in a floating parameter were rounded, on both engines. | | Refused. |
+| The transformers engine named no tensor for a missing part of an expert. | | It does. |
+
+The table of constants came from searching vLLM's models for each setting that transformers' model reads. It can't be complete. Comparing with transformers'
+own forward pass in the self-check would be, and was not built. It needs a copy of a mixture's experts, and no tolerance is safe: in BF16 a right SmolLM2 was off by 0.15 and a right
+Granite MoE by 0.21, while the wrong OLMoE was off by only 0.6. Taking a foreign setting out, instead of refusing it, would fail where vLLM's model needs it.
+A first rule refused a foreign count of heads everywhere, but vLLM's own GPT-2 never reads it, so that rule now holds only for vLLM's transformers backend.
+
+The values are checked in the worker and not in the rank, since a call to a hung server would hold up its replacement.

@@ -13,7 +13,7 @@ from tests.engines import models
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.fit import Fit, fit_in, fit_of, shapes_in
 from weightrelay.integrations.vllm.fitness import Model
-from weightrelay.integrations.vllm.foreign import foreign_in
+from weightrelay.integrations.vllm.foreign import foreign_in, unheeded_in
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json
@@ -164,3 +164,17 @@ def test_a_setting_that_only_vllm_would_heed_is_named(
 
 def test_vllm_s_own_gpt2_heeds_no_foreign_count_of_heads(tmp_path: Path) -> None:
     assert foreign_in(release(tmp_path, "gpt2")[0], is_transformers_backend=False) == []
+
+
+@pytest.mark.parametrize(("kind", "foreign"), [("llama", ["partial_rotary_factor"]), ("phi3", [])])
+def test_a_rotary_share_is_named_where_transformers_ignores_it(
+    tmp_path: Path, kind: str, foreign: list[str]
+) -> None:
+    config, _ = release(tmp_path, kind, partial_rotary_factor=0.5, pad_token_id=None)
+    assert foreign_in(config, is_transformers_backend=False) == foreign
+
+
+def test_a_setting_for_which_vllm_has_a_constant_is_named(tmp_path: Path) -> None:
+    config, _ = release(tmp_path, "olmoe", num_experts=8)
+    assert unheeded_in(config) == []
+    assert unheeded_in(config | {"norm_topk_prob": True}) == ["norm_topk_prob"]

@@ -143,6 +143,7 @@ def test_a_version_that_the_model_would_not_be_is_refused_by_name(tmp_path: Path
         "a padded vocabulary": "model.embed_tokens.weight has another shape",
         "a layer for drafts, and more": "e_score_correction_bias is missing",
         "a foreign setting": "config.json sets num_key_value_heads",
+        "an unheeded setting": "config.json sets scale_attn_weights",
     }
     assert {case for case, said in found.items() if said} == set(reasons), found
     for case, reason in reasons.items():

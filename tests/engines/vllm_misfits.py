@@ -103,6 +103,9 @@ def _findings(root: Path) -> dict[str, str]:
     # SHAPE has fewer heads of keys than of queries, which GPT-NeoX can't have.
     engine, folder, _ = begin(models.save(models.tiny_model(1, "gpt_neox"), root / "neox"))
     give("a foreign setting", {})
+    unscaled = models.tiny_model(1, "gpt2", scale_attn_weights=False)
+    engine, folder, _ = begin(models.save(unscaled, root / "gpt2"))
+    give("an unheeded setting", {})
     return found
 
 

@@ -2,7 +2,8 @@
 
 A configuration keeps whatever it is given, such as the `sliding_window` of the model that it was
 converted from. transformers heeds a setting only for the architectures that have it, but vLLM heeds
-some for all. The tensors fit all the same, and a fresh server is as wrong as a reloaded one.
+some for all. The other way round, some of vLLM's own models have a constant where transformers'
+have a setting. The tensors fit all the same, and a fresh server is as wrong as a reloaded one.
 """
 
 import json
@@ -14,6 +15,15 @@ from weightrelay.integrations.fit import blank_model
 from weightrelay.worker.engine import Json
 
 _HEADS = ("num_key_value_heads", "num_kv_heads", "n_head_kv", "multi_query_group_num")
+_ROTARY_SHARE = "partial_rotary_factor"
+_SILU = {"hidden_act": "silu"}
+# What vLLM's own models compute with, whatever the configuration says. They are by `model_type`.
+_CONSTANTS: dict[str, Json] = {
+    **dict.fromkeys(("cohere", "cohere2", "minimax_m2", "mixtral", "stablelm"), _SILU),
+    "gpt2": {"scale_attn_weights": True},
+    "gpt_oss": {"rms_norm_eps": 1e-5, "swiglu_limit": 7},
+    "olmoe": _SILU | {"norm_topk_prob": False, "clip_qkv": None, "rms_norm_eps": 1e-5},
+}
 
 
 def described(model_config: Any) -> Json:
@@ -24,14 +34,24 @@ def described(model_config: Any) -> Json:
 
 
 def foreign_setting(model_config: Any) -> str | None:
-    """Takes vLLM's `ModelConfig`, and says what to take out, if anything."""
-    names = foreign_in(described(model_config), model_config.using_transformers_backend())
-    if not names:
-        return None
-    return (
-        f"config.json sets {' and '.join(names)}, which transformers ignores for this architecture"
-        " and vLLM doesn't: take that out"
-    )
+    """Takes vLLM's `ModelConfig`, and says what to change, if anything."""
+    config, is_backend = described(model_config), model_config.using_transformers_backend()
+    if names := foreign_in(config, is_backend):
+        return (
+            f"config.json sets {' and '.join(names)}, which transformers ignores for this"
+            " architecture and vLLM doesn't: take that out"
+        )
+    if not is_backend and (names := unheeded_in(config)):
+        return (
+            f"config.json sets {' and '.join(names)}, which vLLM's own model ignores: give it"
+            " --model-impl transformers, or use another engine"
+        )
+    return None
+
+
+def unheeded_in(config: Json) -> list[str]:
+    constants = _CONSTANTS.get(config.get("model_type", ""), {})
+    return [name for name, value in constants.items() if config.get(name, value) != value]
 
 
 def foreign_in(config: Json, is_transformers_backend: bool) -> list[str]:
@@ -51,7 +71,20 @@ def foreign_in(config: Json, is_transformers_backend: bool) -> list[str]:
         return _shapes(other) == _shapes(model)
 
     heeded = _heeded(own, text, is_transformers_backend)
-    return [it for it in heeded if not hasattr(type(text), it) and is_ignored(it)]
+    names = [it for it in heeded if not hasattr(type(text), it) and is_ignored(it)]
+    if not is_transformers_backend and _rotates_too_much(model, text):
+        names.append(_ROTARY_SHARE)
+    return names
+
+
+def _rotates_too_much(model: Any, text: Any) -> bool:
+    """Whether transformers rotates all of each head, though the configuration says a part."""
+    rope = getattr(text, "rope_parameters", None) or {}
+    if rope.get("rope_type") != "default" or (rope.get(_ROTARY_SHARE) or 1) >= 1:
+        return False
+    size = getattr(text, "head_dim", None) or text.hidden_size // text.num_attention_heads
+    tables = [it for name, it in model.get_decoder().named_buffers() if name.endswith("inv_freq")]
+    return bool(tables) and all(2 * len(it) == size for it in tables)
 
 
 def _heeded(own: Json, text: Any, is_transformers_backend: bool) -> list[str]:
