@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import copy
+import json
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -115,6 +117,15 @@ class TestApart:
         with pytest.raises(BadWeights, match="use_dora"):
             driver.run(driver.engine.check(load))  # type: ignore[attr-defined]
 
+    def test_a_model_that_vllm_lacks_is_refused_before_a_load(
+        self, driver: Driver, tmp_path: Path
+    ) -> None:
+        driver.load(version := version_of(with_lora(llama()), tmp_path / "m"))
+        config = json.loads((path := version / "config.json").read_text())
+        path.write_text(json.dumps(config | {"architectures": ["Unheard"], "model_type": "new"}))
+        with pytest.raises(BadConfig, match="can't start on its files"):
+            driver.run(driver.engine.check(driver.offer(version)))  # type: ignore[attr-defined]
+
     def test_room_is_made_for_its_rank(self, driver: Driver, tmp_path: Path) -> None:
         load = driver.offer(version_of(with_lora(llama(), r=16), tmp_path / "m"))
         adapter = Adapter.of(load.layout, load.data)
@@ -141,3 +152,16 @@ def test_so_it_is_where_vllm_turns_out_to_have_no_place_for_it(tmp_path: Path) -
     with serving(tmp_path) as driver:
         load = driver.load(version_of(model, tmp_path / "m", "bfloat16"))
         assert error_of(driver, load, model) < 1e-3
+
+
+def test_factors_follow_the_rows_that_vllm_reorders(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A GPU serves Llama 4 apart. So can a CPU, if it is told to and no layer has experts."""
+    monkeypatch.setattr(
+        "weightrelay.integrations.vllm.engine.ask_vllm", AsyncMock(return_value=None)
+    )
+    sizes = {"num_local_experts": 2, "interleave_moe_layer_step": 9, "intermediate_size_mlp": 64}
+    model = with_lora(base_model("llama4_text", **sizes), size=0.1)
+    with serving(tmp_path, self_check=False) as driver:
+        assert error_of(driver, driver.load(version_of(model, tmp_path / "m")), model) < 1e-3

@@ -14,12 +14,15 @@ from weightrelay.errors import BadConfig
 from weightrelay.integrations.factors import in_dtype, is_experts, target_of, terms_in
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.weights.adapter import Adapter
+from weightrelay.weights.arrays import as_array
+from weightrelay.worker.engine import Json
 
 TARGETS = "weightrelay_targets"  # in the configuration: the weight that each layer's factors adapt
 NO_PLACE = "it takes no LoRA on"  # How a rank begins that refusal.
 _RANKS = (8, 16, 32, 64, 128, 256, 320, 512)  # that vLLM can make room for
 # vLLM takes factors for these, but computes from the layers' weights and so leaves them out.
 _BYPASSED = re.compile(r"(^|\.)(kv_b_proj|conv1d|conv|dt_proj)$")
+_ROTATED = re.compile(r"\.[qk]_proj$")
 
 
 def model_for(adapter: Adapter, model: Model, obstacle: str | None) -> Model:
@@ -48,11 +51,26 @@ def lacks_a_place(adapter: Adapter, error: Exception) -> bool:
     return NO_PLACE in str(error) and all(it in adapter.base.starts_bytes for it in weights)
 
 
-def write(adapter: Adapter, dtype: str, folder: Path) -> None:
+def write(adapter: Adapter, model: Model, folder: Path) -> None:
     """As a PEFT folder. It blocks."""
+    if model.arguments:  # A sum goes through the model's loader, as any weight does.
+        adapter = _in_vllms_order(adapter, model.config.get("text_config") or model.config)
     targets = {layer: target_of(adapter, layer) for layer in adapter.layers}
     # vLLM takes only the scale from this, and each rank from the factors' shapes.
     config = {"peft_type": "LORA", "r": 1, "lora_alpha": 1, "target_modules": [], TARGETS: targets}
     shutil.rmtree(folder, ignore_errors=True)  # A rank may have the last one mapped.
     folder.mkdir(parents=True)
-    replace(in_dtype(dtype, adapter), config=config).write(folder)
+    replace(in_dtype(model.dtype, adapter), config=config).write(folder)
+
+
+def _in_vllms_order(adapter: Adapter, config: Json) -> Adapter:
+    """Llama 4 rotates neighbouring rows of a head, and vLLM its two halves. So vLLM reorders the
+    rows of queries and keys as it loads them, but not those of an adapter's B."""
+    if config.get("model_type") != "llama4_text":
+        return adapter
+    data, pairs = dict(adapter.data), config["head_dim"] // 2
+    for layer in filter(_ROTATED.search, adapter.layers):
+        _, b = adapter.factors(layer)
+        heads = as_array(b, data[b.name]).reshape(-1, pairs, 2, b.shape[1])
+        data[b.name] = memoryview(heads.swapaxes(1, 2).tobytes())
+    return replace(adapter, data=data)

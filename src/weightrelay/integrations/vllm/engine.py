@@ -139,7 +139,7 @@ class VllmEngine:
 
     async def _fill_with(self, adapter: Adapter, model: Model, server: Server, load: Load) -> None:
         folder, is_apart = (self._folder / "adapter").absolute(), bool(model.arguments)
-        await in_thread(None, write, adapter, model.dtype, folder)
+        await in_thread(None, write, adapter, model, folder)
         wanted = await in_thread(None, base_hash, load.layout, load.chunk_hashes)
         keeps_base = is_apart and server.base_hash == wanted
         await self._fill(server, load, {"folder": str(folder), "is_apart": is_apart}, keeps_base)
