@@ -83,7 +83,10 @@ def with_adapter(tensors: dict[str, Any], folder: str, config: dict[str, Any]) -
     for layer, target in _targets(folder).items():
         name = target if target in weights else f"{target}.weight"
         if name not in weights or name in {*ties, *ties.values()}:
-            raise Unfit(f"the LoRA on {layer} is for a weight that is tied, or isn't there")
+            raise Unfit(
+                f"the LoRA on {layer} must be added to its weight, which is tied or isn't there:"
+                " train without that layer, or use the transformers engine"
+            )
         a, b = (factors[it] for it in sorted(factors) if it.startswith(f"{PREFIX}{layer}.lora_"))
         update = _update(blank.get_submodule(name.rpartition(".")[0]), weights[name], a, b)
         if update.shape != weights[name].shape:
@@ -94,7 +97,10 @@ def with_adapter(tensors: dict[str, Any], folder: str, config: dict[str, Any]) -
                 or tensors[saved].itemsize == 1
                 or tensors[saved].shape != part.shape
             ):
-                raise Unfit(f"the LoRA on {layer} needs {saved}, and unquantized")
+                raise Unfit(
+                    f"the LoRA on {layer} must be added to {saved}, which is quantized or isn't"
+                    " there: publish an unquantized base, or use the transformers engine"
+                )
             summed[saved] = summed[saved] + part
     return summed
 

@@ -15,8 +15,12 @@ def _obstacle() -> str | None:
     from vllm.utils.argparse_utils import FlexibleArgumentParser
 
     arguments = make_arg_parser(FlexibleArgumentParser()).parse_args()
-    model = AsyncEngineArgs.from_cli_args(arguments).create_model_config()
-    if not supports_lora(kind := get_model_cls(model)):
+    try:
+        model = AsyncEngineArgs.from_cli_args(arguments).create_model_config()
+        kind = get_model_cls(model)
+    except Exception:  # No server would start on it. The trial of a start says why, and skips it.
+        return None
+    if not supports_lora(kind):
         return f"vLLM has no LoRA for {kind.__name__}"
     if current_platform.is_cpu():
         return "on a CPU, vLLM has no LoRA for a mixture of experts" if model.is_moe else None
