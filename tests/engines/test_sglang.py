@@ -269,8 +269,10 @@ class TestSglang(Contract):
             {"target_modules": "all-linear"},
             {"target_modules": ["q_proj", "v_proj"], "use_rslora": True},
             {"target_modules": ["k_proj", "up_proj"], "layers_to_transform": [1]},
+            {"target_modules": "all-linear", "rank_pattern": {"q_proj": 2, "up_proj": 8}},
+            {"target_modules": "all-linear", "alpha_pattern": {"v_proj": 3}},
         ],
-        ids=["all", "rsLoRA", "parts of groups"],
+        ids=["all", "rsLoRA", "parts of groups", "several ranks", "several alphas"],
     )
     def test_an_adapter_has_the_live_models_logprobs(
         self, driver: Driver, tmp_path: Path, options: Json
@@ -297,7 +299,7 @@ class TestSglang(Contract):
         ("options", "why"),
         [
             ({"r": 16}, "--max-lora-rank 16"),
-            ({"rank_pattern": {"q_proj": 2}}, "one rank.*merge_lora"),
+            ({"rank_pattern": {"q_proj": 12}}, "--max-lora-rank 12"),
             ({"target_modules": ["lm_head"]}, "not lm_head.*merge_lora"),
             ({"use_dora": True}, "plain LoRA"),
         ],
@@ -478,6 +480,12 @@ class TestSglang(Contract):
         [ours] = choices(driver.run(driver.collect(request)))
         [own] = server.post("/v1/chat/completions", request.body)["choices"]
         assert list(ours["meta_info"]) == list(own["meta_info"])
+
+    def test_a_colon_in_the_models_name_names_no_adapter(self, driver: Driver) -> None:
+        load = driver.load(version := driver.subject.versions[0])
+        reply = driver.ask(load, model="qwen3:8b")
+        assert ids(reply) == greedy(version, driver.subject.prompt, TOKENS)
+        assert reply[0]["model"] == "qwen3:8b"
 
     def test_an_adapter_cannot_be_slipped_in(self, driver: Driver) -> None:
         with pytest.raises(Rejected, match="lora_path"):

@@ -74,3 +74,24 @@ def test_fp32_factors_are_not_rounded_to_the_servers_dtype() -> None:
         for it in lora.layout.tensors
     )
     assert lora.config["lora_alpha"] / lora.config["r"] * b @ a == pytest.approx(4 / 9, rel=1e-4)
+
+
+def test_ranks_and_scales_that_differ_become_one_with_nothing_rounded() -> None:
+    config = {"peft_type": "LORA", "r": 2, "lora_alpha": 1, "rank_pattern": {"o_proj": 3}}
+    arrays: Json = {CONFIG_TENSOR: np.frombuffer(json.dumps(config).encode(), "u1")}
+    for layer, rank in ("model.layers.0.mlp.down_proj", 2), ("model.layers.0.self_attn.o_proj", 3):
+        arrays[f"{layer}.weight"] = np.ones((4, 8), bfloat16)
+        for factor, shape in ("A", (rank, 8)), ("B", (4, rank)):
+            arrays[f"{PREFIX}{layer}.lora_{factor}.weight"] = np.ones(shape, bfloat16)
+    (load := load_of(arrays)).token = "a"
+    server = Settings(SERVER | {"max_lora_rank": 9, "lora_target_modules": ["all"]})
+    lora = Lora.of(load, {"architectures": ["LlamaForCausalLM"]}, server, "bfloat16")
+    assert lora and lora.config["r"] == lora.config["lora_alpha"] == 9
+    factors = [
+        np.frombuffer(bytes(lora.data[it.name]).ljust(it.size_bytes, b"\0"), bfloat16)
+        .reshape(it.shape)
+        .astype("f4")
+        for it in lora.layout.tensors
+    ]
+    for a, b in factors[:2], factors[2:]:
+        assert b @ a == pytest.approx(1, rel=1e-4)

@@ -2,15 +2,17 @@
 
 SGLang has one rank and one scale for a whole adapter, and skips factors that it has no layer for.
 It joins a block's q, k and v, and its gate and up, and may drop or die of a part of such a group.
-So only the layers and models that are known to work are taken, and groups are filled with zeros.
+So only the layers and models that are known to work are taken, scales that differ go into the
+factors, and groups and smaller ranks are filled with zeros.
 """
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Self
 
 import msgspec
+import numpy as np
 
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.factors import in_dtype, terms_in
@@ -26,6 +28,7 @@ from weightrelay.weights.adapter import (
     base_hash_of_data,
     base_of,
 )
+from weightrelay.weights.arrays import as_array
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json, Load
 
@@ -54,7 +57,7 @@ class Lora:
     name: str  # on the server. No other load's has it, so a request that names it gets no other.
     config: Json
     layout: Layout
-    data: dict[str, memoryview]  # of those that aren't zeros
+    data: dict[str, memoryview]  # of those that aren't all zeros
 
     @classmethod
     def of(cls, load: Load, model: Json, settings: Settings, dtype: str) -> Self | None:
@@ -69,19 +72,16 @@ class Lora:
             for layer in adapter.layers
             for path in _group_of(layer, _BLOCKS[kind], load.layout)
         }
+        if len({adapter.rank_and_scale(it)[1] for it in adapter.layers}) > 1:
+            adapter = in_dtype("float32", adapter)
         if terms_in(dtype, adapter) > 1:  # SGLang would round the factors to its own dtype.
             adapter = in_dtype(dtype, adapter)
-        ranks_and_scales = {adapter.rank_and_scale(it) for it in adapter.layers}
-        if len(ranks_and_scales) > 1:
-            raise BadWeights(f"SGLang would give all layers one rank and one alpha: {_MERGE}")
-        [(rank, scale)] = ranks_and_scales
+        rank, scale = max(map(adapter.rank_and_scale, adapter.layers))
         targets = sorted({it.rpartition(".")[2] for it in paths})
         _check_server(settings, rank, targets)
         config = {"peft_type": "LORA", "r": rank, "lora_alpha": scale * rank}
-        layout = _filled(adapter, load.layout, paths, rank)
-        return cls(
-            _NAME_PREFIX + load.token, config | {"target_modules": targets}, layout, adapter.data
-        )
+        layout, data = _filled(adapter, load.layout, paths, rank)
+        return cls(_NAME_PREFIX + load.token, config | {"target_modules": targets}, layout, data)
 
     async def load_into(self, server: Server, scratch_dir: Path) -> None:
         with scratch_in(scratch_dir) as folder:
@@ -124,22 +124,29 @@ def _group_of(layer: str, blocks: tuple[str, ...], layout: Layout) -> list[str]:
     return [layer] if name in _GROUPS else [f"{block}.{it}" for it in _GROUPS[_GROUP_OF[name]]]
 
 
-def _filled(adapter: Adapter, version: Layout, paths: set[str], rank: int) -> Layout:
-    shapes = {it.name: it.shape for it in (*version.tensors, *adapter.layout.tensors)}
-    dtype = adapter.layout.tensors[0].dtype
-    wanted: dict[str, tuple[int, ...]] = {}
+def _filled(
+    adapter: Adapter, version: Layout, paths: set[str], rank: int
+) -> tuple[Layout, dict[str, memoryview]]:
+    shapes = {it.name: it.shape for it in version.tensors}
+    tensors, data = list[Tensor](), dict[str, memoryview]()
+    dtype, adapted = adapter.layout.tensors[0].dtype, set(adapter.layers)
     for path in paths:
         outputs, inputs = shapes[f"{path}.weight"]
-        pair = {
-            f"{PREFIX}{path}.lora_A.weight": (rank, inputs),
-            f"{PREFIX}{path}.lora_B.weight": (outputs, rank),
-        }
-        # SGLang would die of another shape, at the first request.
-        if path in adapter.layers and any(shapes.get(it) != pair[it] for it in pair):
-            raise BadWeights(f"the adapter's factors don't fit {path}: publish the PEFT model")
-        wanted |= pair
-    zeros = (Tensor(name, dtype, it) for name, it in wanted.items() if name not in shapes)
-    return Layout([*adapter.layout.tensors, *zeros])
+        pair = [
+            Tensor(f"{PREFIX}{path}.lora_A.weight", dtype, (rank, inputs)),
+            Tensor(f"{PREFIX}{path}.lora_B.weight", dtype, (outputs, rank)),
+        ]
+        if path in adapted:
+            own_rank, (a, b) = adapter.rank_and_scale(path)[0], adapter.factors(path)
+            # SGLang would die of another shape, at the first request.
+            if (a.shape, b.shape) != ((own_rank, inputs), (outputs, own_rank)):
+                raise BadWeights(f"the adapter's factors don't fit {path}: publish the PEFT model")
+            pair = [replace(it, dtype=own.dtype) for it, own in zip(pair, (a, b), strict=True)]
+            wide_b = np.pad(as_array(b, adapter.data[b.name]), ((0, 0), (0, rank - own_rank)))
+            data[pair[0].name] = adapter.data[a.name]  # Rows that it lacks are written as zeros.
+            data[pair[1].name] = memoryview(wide_b.tobytes())
+        tensors += pair
+    return Layout(tensors), data
 
 
 def _check_server(settings: Settings, rank: int, targets: list[str]) -> None:

@@ -239,6 +239,7 @@ class SglangEngine:
     async def _ask(self, held: _Held, request: Request) -> Json:
         route, body = request.route, request.body
         asked = logprobs.with_likeliest(route, body) | _WHOLE | {"lora_path": held.adapter}
+        asked.pop("model", None)  # SGLang would take what follows a colon in it for an adapter.
         try:
             reply: Json = await self._server.post(f"/v1/{route}", asked)
         except (Rejected, Unavailable) as error:
@@ -253,7 +254,7 @@ class SglangEngine:
             logprobs.check_draws(choice, len(ids), held.vocabulary_size)
             logprobs.drop_unasked(choice, len(ids), route, body)
         await heed_endings(self._server, reply["choices"], body, held.ends)
-        return _with_ids_as_asked(reply, request)
+        return _with_ids_as_asked(reply | {"model": body.get("model")}, request)
 
     async def _abort_all(self) -> None:
         """A cut reaches every request at once, and they share one call."""
