@@ -20,6 +20,7 @@ from weightrelay.integrations.fit import Fit, fit_in, shapes_in
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.sglang import decoding, logprobs
 from weightrelay.integrations.sglang.adapter import Lora, load_base, unload_adapters
+from weightrelay.integrations.sglang.departures import check_computes_as_configured
 from weightrelay.integrations.sglang.endings import heed_endings
 from weightrelay.integrations.sglang.fitness import Fitness
 from weightrelay.integrations.sglang.folder import Folder, check_unchanged
@@ -145,6 +146,7 @@ class SglangEngine:
         settings = await Settings.of(self._server)
         settings.check(is_quantized=bool(folder.quantized_by))
         await in_thread(None, folder.check_is_the_servers, settings.told)
+        check_computes_as_configured(folder.config, await self._server.context_length())
         last_hash = (await self._server.label()).partition(_BEFORE_HASH)[2]
         folder_hash = await in_thread(
             None, check_unchanged, folder.path, folder.files, last_hash, settings.told

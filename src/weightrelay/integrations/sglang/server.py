@@ -57,6 +57,10 @@ class Server:
         """Its `weight_version`, which a restart loses."""
         return str((await self.get("/model_info")).get("weight_version"))
 
+    async def context_length(self) -> int:
+        """The most tokens in a prompt and its reply together."""
+        return int((await self.get("/v1/models"))["data"][0]["max_model_len"])
+
     async def update(self, folder: Path, label: str, flush: bool = True) -> None:
         """Copies the folder's tensors over its own, and takes the label in the same call."""
         update = {

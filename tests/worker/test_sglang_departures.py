@@ -1,0 +1,38 @@
+"""Configurations that SGLang would compute otherwise than the trainer."""
+
+import pytest
+
+from weightrelay.errors import BadConfig
+from weightrelay.integrations.sglang.departures import check_computes_as_configured
+from weightrelay.worker.engine import Json
+
+QWEN = {"model_type": "qwen2", "sliding_window": 4096}
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        {"model_type": "mistral"},
+        {"model_type": "phi3", "sliding_window": 4096},
+        {"model_type": "llava", "text_config": {"model_type": "mistral", "sliding_window": 4096}},
+        QWEN | {"use_sliding_window": True},
+    ],
+)
+def test_a_window_that_sglang_ignores_must_hold_the_whole_context(config: Json) -> None:
+    check_computes_as_configured(config, 4096)
+    with pytest.raises(BadConfig, match="--context-length 4096"):
+        check_computes_as_configured(config, 4097)
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        {"model_type": "mistral", "sliding_window": None},
+        {"model_type": "mixtral"},
+        {"model_type": "gemma2", "sliding_window": 4096},
+        QWEN | {"use_sliding_window": False},
+        QWEN | {"use_sliding_window": True, "layer_types": ["full_attention"]},
+    ],
+)
+def test_a_window_that_is_off_or_applied_is_no_fault(config: Json) -> None:
+    check_computes_as_configured(config, 32768)
