@@ -74,3 +74,42 @@ three times the rank, was off by 0.017 on average, where the bare base is off by
 launcher has to switch off pinned memory for all that, which SGLang's LoRA asks for even on a CPU.
 By reading, adapters on experts need Triton. Gemma 2 and Qwen2-MoE made no token here. So all those
 are refused.
+
+## What an independent try found
+
+Tiny models with random weights ran behind a real worker, started as [the manual](../docs/sglang.md)
+says, in BF16. The reference was the live model in FP32. A sound one is off by 0.01 to 0.05 on average.
+
+| Found | Now |
+|---|---|
+| A Mistral with a `sliding_window` of 16 was off by 1.7 to 2.0, under a right tag. By reading, SGLang's Phi, Qwen and StarCoder2 ignore their windows too. | The server's context must lie within the window. With `--context-length 64` and a window of 64 it was off by 0.013. |
+| A spare `mtp.fc.weight` killed the server of an OLMo 2, whose loader raises at a name that it lacks. | The loader gets only the spare tensors that it was started on. |
+| `rank_pattern`, `alpha_pattern` in BF16, and two active adapters on different layers were refused. | Ranks are filled with zeros, and scales go into the factors. All three are within 0.014. |
+| SGLang read `qwen3:8b` as a model and an adapter, and refused the request. | It is not sent the model's name. |
+
+The first shows a gap that remains: the probe sees tensors, and not arithmetic. The windows are a
+list, made by searching both libraries' models. Only logprobs against transformers' would close it.
+By reading, Gemma 3 also loses its rotary scaling in SGLang's kernels for AMX, which were not run.
+
+These were right, from a live model and from a folder: Llama 3's rotary scaling, YaRN, a partial
+rotary factor, Gemma 3's linear scaling, Qwen2, Qwen3-MoE, Phi-3, OLMo 2, StableLM, GLM-4, SmolLM3,
+StarCoder2, Cohere and Gemma. A missing, stray, fused or wider tensor, a tied head that had been
+trained, and Llama's MLP biases were refused by name. Gemma 2, Gemma 3 with a cap on its logits, and
+a Phi-3 with LongRoPE and its partial factor only in `rope_parameters` did not start.
+
+An adapter came, went, changed its rank and its base, and outlasted restarts of the worker and of the
+server. Our wrong guess was that the server loses small updates. It loses what a BF16 trainer's own
+forward pass does, where a small term is added to an output that is already rounded:
+
+| Steps of AdamW at 1e-5 | Gain in the mean logprob: served | The live model, in BF16 | In FP32 |
+|---|---|---|---|
+| 10 | 0.0016 | 0.0033 | 0.0148 |
+| 40 | 0.0380 | 0.0367 | 0.0635 |
+| 70 | 0.1076 | 0.1058 | 0.1218 |
+
+With `--dtype float32` the server was within 1e-4 of the last column's model.
+
+A model that had learnt replies with reasoning, tool calls and split characters answered 20 kinds of
+request through a minute of swaps. Each of about 1,700 rollouts was the uncut reply or ended with
+`abort`. Those ended so at every cut that stop at `</think>` or `</tool_call>`, or that go on with a
+message whose reasoning has begun.

@@ -376,6 +376,14 @@ class TestSglang(Contract):
         version = driver.subject.versions[1]
         driver.assert_serves(driver.load(edited(version, tmp_path / "twice", add_head)), version)
 
+    def test_a_spare_tensor_that_the_loader_would_die_of_is_left_out(
+        self, driver: Driver, tmp_path: Path
+    ) -> None:
+        version = driver.subject.versions[0]
+        spare = {"model.mtp.0.mlp.up_proj.weight": torch.ones(512, 256)}
+        more = edited(version, tmp_path / "more", lambda tensors: tensors.update(spare))
+        driver.assert_serves(driver.load(more), version)
+
     def test_a_version_that_has_dropped_a_file_fails(self, driver: Driver, tmp_path: Path) -> None:
         bare = shutil.copytree(driver.subject.versions[0], tmp_path / "bare")
         (bare / "generation_config.json").unlink()
@@ -540,6 +548,14 @@ def test_a_first_version_whose_head_sglang_would_ignore_is_refused(tmp_path: Pat
     folder = save(tiny_model(1, "cohere2", tie_word_embeddings=False), tmp_path / "model")
     with driving(folder, "--dtype=bfloat16", "--skip-server-warmup", **NO_TOKEN) as driver:
         with pytest.raises(BadWeights, match=r"would ignore lm_head\.weight:"):
+            driver.run(driver.engine.load(load := driver.offer(folder)))
+        driver.assert_refuses(load)
+
+
+def test_a_context_beyond_a_window_that_sglang_ignores_is_refused(tmp_path: Path) -> None:
+    folder = save(tiny_model(1, "mistral", sliding_window=16), tmp_path / "model")
+    with driving(folder, "--dtype=bfloat16", "--skip-server-warmup", **NO_TOKEN) as driver:
+        with pytest.raises(BadConfig, match="--context-length 16,"):
             driver.run(driver.engine.load(load := driver.offer(folder)))
         driver.assert_refuses(load)
 

@@ -79,6 +79,8 @@ def test_experts_that_the_model_would_skip_are_refused(tmp_path: Path) -> None:
     fused = "layers.0.mlp.experts.down_proj"
     with pytest.raises(BadWeights, match=f"ignore {fused}: publish the model, and not its state"):
         check(tmp_path, Model(PLAIN), PLAIN | {fused: ONES}, Fit(fused=[fused]))
+    with pytest.raises(BadWeights, match="publish the model, and not its state"):
+        fitness_of(PLAIN | {fused: ONES}, Fit(fused=[fused]), PLAIN).check_names()
 
 
 def test_weights_that_every_load_repacks_do_not_hide_a_skipped_tensor(tmp_path: Path) -> None:
@@ -171,3 +173,9 @@ def test_plain_weights_are_refused_if_sglang_s_folder_says_they_are_quantized(na
     fitness_of(quantized, Fit(), quantized, **files).check_names()
     with pytest.raises(BadWeights, match="would round w to F8_E4M3"):
         fitness_of(scale | {"w": ONES}, Fit(), quantized, **files).check_names()
+
+
+def test_the_loader_gets_only_the_spare_tensors_that_it_was_started_on() -> None:
+    own, spare = PLAIN | {"mtp.old": ONES}, ["mtp.new", "mtp.old"]
+    handed = fitness_of(own | {"mtp.new": ONES}, Fit(spare=spare), own).handed
+    assert handed.starts_bytes.keys() == own.keys()

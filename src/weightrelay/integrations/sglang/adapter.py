@@ -20,14 +20,7 @@ from weightrelay.integrations.sglang.scratch import scratch_in, write_tensors
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import Settings
 from weightrelay.runtime.threads import in_thread
-from weightrelay.weights.adapter import (
-    ADAPTER_FILE,
-    CONFIG_FILE,
-    PREFIX,
-    Adapter,
-    base_hash_of_data,
-    base_of,
-)
+from weightrelay.weights.adapter import ADAPTER_FILE, CONFIG_FILE, PREFIX, Adapter
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json, Load
@@ -89,21 +82,6 @@ class Lora:
             await in_thread(None, write_tensors, folder / ADAPTER_FILE, self.layout, self.data)
             asked = {"lora_name": self.name, "lora_path": str(folder.absolute())}
             await server.post("/load_lora_adapter", asked)
-
-
-async def load_base(server: Server, load: Load, label: str, scratch_dir: Path) -> str:
-    """Returns the base's hash. It takes a copy without the adapter, whose names kill some models'
-    loaders."""
-
-    def write(path: Path) -> None:
-        base, starts = base_of(load.layout), load.layout.starts_bytes
-        data = {it.name: load.data[starts[it.name] :][: it.size_bytes] for it in base.tensors}
-        write_tensors(path, base, data)
-
-    with scratch_in(scratch_dir) as folder:
-        await in_thread(None, write, folder / "model.safetensors")
-        await server.update(folder, label)
-    return await in_thread(None, base_hash_of_data, load.layout, load.data)
 
 
 async def unload_adapters(server: Server) -> None:

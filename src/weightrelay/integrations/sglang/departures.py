@@ -16,8 +16,8 @@ def check_computes_as_configured(config: Json, context_length: int) -> None:
     text = config.get("text_config") or config
     if (window := _ignored_window(text)) and window < context_length:
         raise BadConfig(
-            f"SGLang ignores this model's sliding_window, and would give other logits after {window}"
-            f" tokens: start it with --context-length {window}, or use another engine"
+            "SGLang ignores this model's sliding_window, and would give other logits after"
+            f" {window} tokens: start it with --context-length {window}, or use another engine"
         )
 
 

@@ -19,19 +19,20 @@ from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.fit import Fit, fit_in, shapes_in
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.sglang import decoding, logprobs
-from weightrelay.integrations.sglang.adapter import Lora, load_base, unload_adapters
+from weightrelay.integrations.sglang.adapter import Lora, unload_adapters
 from weightrelay.integrations.sglang.departures import check_computes_as_configured
 from weightrelay.integrations.sglang.endings import heed_endings
 from weightrelay.integrations.sglang.fitness import Fitness
 from weightrelay.integrations.sglang.folder import Folder, check_unchanged
 from weightrelay.integrations.sglang.probe import Findings, Probe
 from weightrelay.integrations.sglang.requests import check_request
+from weightrelay.integrations.sglang.scratch import scratch_in, write_part
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import SANITIZE, Settings
 from weightrelay.integrations.streams import aborting
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
-from weightrelay.weights.adapter import base_hash, base_of
+from weightrelay.weights.adapter import base_hash, base_hash_of_data, base_of
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
@@ -214,9 +215,15 @@ class SglangEngine:
         await Probe(self._server, plan.label, plan.scratch_dir).extend(plan.findings, probed)
         await in_thread(None, plan.fitness.check_against, plan.findings)
         label = plan.label(load.token)
+        handed = await in_thread(None, lambda: plan.fitness.handed)
+        if len(handed.tensors) == len(load.layout.weights.tensors):
+            await self._server.update(load.folder, label)
+        else:
+            with scratch_in(plan.scratch_dir) as folder:
+                await in_thread(None, write_part, folder / "model.safetensors", handed, load)
+                await self._server.update(folder, label)
         if plan.lora:
-            return label, await load_base(self._server, load, label, plan.scratch_dir)
-        await self._server.update(load.folder, label)
+            return label, await in_thread(None, base_hash_of_data, load.layout, load.data)
         return label, None
 
     async def _try_one_token(self, held: _Held) -> None:

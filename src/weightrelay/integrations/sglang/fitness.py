@@ -16,7 +16,7 @@ from weightrelay.integrations.sglang.folder import Folder
 from weightrelay.integrations.sglang.probe import Findings, kind_of
 from weightrelay.weights.adapter import base_of
 from weightrelay.weights.difference import some_of
-from weightrelay.weights.layout import Tensor
+from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Load
 
 _HEAD, _EMBEDDING = "lm_head.weight", re.compile(r"(embed_tokens|embeddings?|wte)\.weight$")
@@ -24,6 +24,7 @@ _SCALE = re.compile(r"[._](scale|scales|scale_inv|scale_2)$")
 _QUANTIZED = re.compile(r"(weight|input|\b[kv])_scale|\.(qweight|weight_packed)$")
 # Of SGLang's parameters, those that can't be constants. A norm without weights has one of ones.
 _TRAINED = re.compile(r"(?!.*norm).*(\.weight|\.bias|\.w\d+_weight)")
+_UNFUSE = "publish the model, and not its state dict"
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,6 +47,13 @@ class Fitness:
             if not (it.name in spare or (is_quantized and _SCALE.search(it.name)))
         ]
 
+    @property
+    def handed(self) -> Layout:
+        """What its loader gets. That may die of an adapter's names, and of spare tensors that it
+        has not been started on."""
+        unknown = set(self.fit.spare) - self.folder.layout.starts_bytes.keys()
+        return Layout(it for it in base_of(self.load.layout).tensors if it.name not in unknown)
+
     def check_names(self) -> None:
         if faults := self.fit.faults():
             raise refusal(faults)
@@ -55,6 +63,8 @@ class Fitness:
         check_copies(fit, self.load)
         # SGLang may die of a name that it has not been started on.
         for name in sorted(given.keys() - {*fit.spare, *fit.copies}):
+            if name not in own and name in fit.fused:
+                raise BadWeights(f"SGLang was not started on {name}, which is fused: {_UNFUSE}")
             if name not in own or own[name].shape != given[name].shape:
                 raise BadWeights(
                     f"SGLang was not started on a {name} of shape {given[name].shape}: publish the"
@@ -83,10 +93,7 @@ class Fitness:
         kinds = {it.name: kind_of(it.name) for it in self.probed}
         optional = {*self.fit.towers, *self._with_tied_head([*kinds]).copies}
         if skipped := [it for it in self.skipped(findings) if it not in optional]:
-            is_fused = skipped[0] in self.fit.fused
-            advice = (
-                "publish the model, and not its state dict" if is_fused else "use another engine"
-            )
+            advice = _UNFUSE if skipped[0] in self.fit.fused else "use another engine"
             raise BadWeights(f"SGLang's model would ignore {some_of(skipped)}: {advice}")
         if not self.folder.quantized_by and findings.writes.keys() >= {*kinds.values()}:
             written = set[str]().union(*(findings.writes[it] for it in {*kinds.values()}))
