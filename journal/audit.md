@@ -241,6 +241,26 @@ All 64 scenarios, with seed 518204, 12 at a time on 18 cores: 579 faults, 1,157 
 | `rot_beside_empty_relays` | B13, D20 | Known as T29. |
 | `small_tensors` | B17 | Known. |
 
+## The gateway's scenarios, after replies became the engine's own
+
+All had seed 38, on a machine with a load average of 40 to 100.
+
+| Commit | Scenarios | Counts | Broken | Unsure |
+|---|---|---|---|---|
+| Before dce8c6f | `long_rollouts` | Its records were not kept. | B12: "t=0.0 us versions [], of 0 bytes, cost the link 522", where 211 were allowed | Not known |
+| dce8c6f | `long_rollouts` | 1, 11, 670, 108 | none | |
+| Just before f2faa50, with the new check of B12 | `gateway`, `hostile_gateway`, `long_rollouts`, `failing_engines`, `bucket_upheavals` | 37, 102, 5,440, 1,038 | none | |
+
+The last run caught 35 of 36 lies, and missed that of D26. As it is not a whole run, that doesn't count against it.
+
+**The first verdict was the checker's mistake.** The second run was made to get records, and its pass proves nothing. They show that the rig samples the link as the
+scenario begins, and again before its first call, 18 ms later. Control traffic was allowed as a rate alone, 10,000 bytes a second for two relays, so 211 bytes
+mean a window of 21 ms. One message that happens to fall in it breaks B12. With 522 bytes added to that window, the second run's record gave the same verdict, with 179 allowed.
+Which message it was can't be told without the first records.
+
+A window now allows at least one packet, 1,500 bytes, for each relay. That changes nothing for one of over 0.3 s. The doctored record passes, and with 3,100 bytes it fails.
+Joining the short window to the next was tried first, and was too lax: it let 60,000 bytes through.
+
 ## How long it takes
 
 In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.

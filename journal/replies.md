@@ -41,8 +41,8 @@ tiny model on vLLM 0.32, from the cut to the replies, on a shared CPU with a loa
 | With 5 `top_logprobs`; some had already ended | 254,792 | 19 s | 111 s |
 
 The second design counted the 3 s from the last reply to any request. The third row defeats that too: no reply leaves until all are made.
-So the worker also waits while the server's main thread is busy, for up to 45 s. Giving up would gain little, since the load goes through
-the same thread. Through a worker, 16 chats of 8 choices then all kept their 144,801 tokens, and the swap's pause was 7.8 s. As completions,
+So the worker also waits while the server's main thread is busy. At first that was for up to 45 s, since the load goes through
+the same thread and giving up seemed to gain little; [now it is 8 s at most](#what-an-independent-try-found). Through a worker, 16 chats of 8 choices then all kept their 144,801 tokens, and the swap's pause was 7.8 s. As completions,
 129,157 tokens paused it for 1.4 s.
 
 ## What vLLM's own replies get wrong
@@ -58,5 +58,40 @@ the same thread. Through a worker, 16 chats of 8 choices then all kept their 144
 
 - A request whose engine dies or hangs gets an error, and not its tokens so far. Streams could have kept theirs, but their text may lag their ids.
 - A rollout with a grammar, a penalty or an image ends at its first cut, and must start again.
-- Whole chats with logprobs delay a swap, as above. Before, that work was spread over the rollout.
+- Whole chats with logprobs delay a swap, or get a 503 if there is no time for them. Before, that work was spread over the rollout.
 - vLLM's streams have no routed experts, and a prompt of ids takes one more call to the server.
+
+## What an independent try found
+
+The model was a GPT-2 that recites by position, with SmolLM2's byte-level tokenizer or Mistral's with byte fallback, on vLLM 0.32 and transformers behind real workers.
+About 45 kinds of request were cut after each token, or each second one, by asking for fewer, and compared with the uncut rollout. They had CJK, emoji, invalid bytes, special tokens,
+stop strings and tokens, `min_tokens`, reasoning and tools. Seeded rollouts also ran across real swaps: their logprobs were within 2e-5 of the model's, and each segment had its version's step and run.
+100 whole and streamed requests, with `n`, echo, grammars and tools, got what a stock server gave, or the same refusal.
+
+| What was wrong | Now |
+|---|---|
+| With a tool parser, a cut chat without tools had special tokens in its text. vLLM's decoding keeps them for any parser. | They are taken out first, if the reply would skip them. |
+| A prompt that ended with eight special tokens lost the space after it. | The same fix. |
+| A server's own penalty started again after each cut. A request's penalty of 0 was not carried, so the server's came in. | `abort`, and 0 is carried. |
+| A server's `max_new_tokens` was granted anew to each segment. | `abort`. |
+| With `["erful", "derful"]`, vLLM ends the text at the first and `segments` at the second. | `segments` and transformers follow vLLM. If the first listed isn't the first to end, `abort`. |
+| A cut inside a character matched a stop string of U+FFFD. | `abort`. |
+| A chat with an earlier reply's message object raised `AttributeError` at its cut. | It goes on. |
+
+**The wait after a cut broke the 30 s.** These are 128 whole chats with 20 `top_logprobs`, cut after about 350 tokens each, with `drain_s` at 0.1, on a CPU with a load average of 35 to 140.
+
+| | From `publish` to the swap | Chats that kept their tokens |
+|---|---|---|
+| Wait while it is busy, for up to 45 s | 48 s | 121 |
+| Give up by the version's deadline, and abort all at once | 30 and 44 s | none |
+| The same, but vLLM ends requests one by one (**chosen**) | 4.5 and 9.0 s | 11 and 21 |
+
+Each pair is a server's first swap, which waited 3 s, and its second, which waited 8 s. A deadline alone is no use: vLLM makes all the replies in one turn of its event loop, before it
+sees a hang-up or the load. The wait is 60% of the time until the load must begin, and from 3 to 8 s. Without the upper limit it took 18.7 s for 42 chats. The limit is there because
+a first load's time includes the server's start, so that no version seems able to be in time. A start of 20 to 30 s still makes the first swap wait only 3 s.
+
+Killing vLLM's API process or core in a drain failed its requests at once, and freezing the API process did so 3 s after the cut. With the core frozen, requests got their tokens and `abort`,
+but the worker said that it was stale only after 30 s, since the load had begun.
+
+Left as it is: with byte fallback, vLLM's own text drops invalid bytes, and sometimes a space beside them, and its decoding doesn't. So a cut rollout's text differed from the uncut one's in 56 of 266
+random replies with such bytes, and in none of 134 without. In all 56 the uncut text also differed from the tokenizer's. With the byte-level tokenizer, none of 400 differed.
