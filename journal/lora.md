@@ -64,3 +64,25 @@ vLLM skips factors that it has no layer for, so the ranks compare notes. Loaders
 The manifest's chunk hashes give the base's hash without reading it. Comparing two manifests would not be safe: if memory had rotted before the engine took its copy, every later step would keep
 that copy. So the engine hashes the bytes once, after it has copied them, and keeps the base only while later manifests agree with that. A base that is trained too pays for this hash at each step.
 Through a real worker, a tiny Qwen2 on vLLM was served 0.7 s after each publish, and 54 s after the first adapter, which restarts the server and runs the self-check.
+
+## What an independent try found
+
+A tester who had not read this page compared real workers' logprobs with the live PEFT model's, on the transformers engine and on vLLM's CPU build with default settings.
+The models were SmolLM2-135M and GPT-2 under TRL's GRPO and SFT trainers at 1e-5, and about 25 tiny architectures, among them five mixtures of experts and both Falcons.
+
+In FP32 the tiny models were within 2e-5, and most within 1e-6. Two steps moved SmolLM2's logprobs by 1.9e-4, and the worker was within 8e-6 (root mean square).
+In BF16 on vLLM it was within 0.05 to 0.11, where the adapter's effect was 0.2 to 0.5. The same figure without an adapter was not measured.
+rsLoRA, patterns, saved modules, embeddings, two adapters, TRL's reference adapter, the prefix cache, `segments` across a swap, a killed vLLM, `attach` and `export` were right.
+So were an adapter that came, changed its rank and went, rollbacks across those, and a cluster that the last release had filled with a merged version.
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| With verl's default for LoRA, every update was the untrained base. | In verl's source: it asks its training engine for the base alone, and drops the adapter's configuration. | We take the training engine, and refuse if it has such a configuration. Looking for `.base_layer` in the names would have rested on one exporter's spelling. |
+| Served apart, Llama 4's adapter was wrong. | vLLM permutes the rows of queries and keys as it loads them, and not an adapter's. A Llama 4 without experts, made to take a GPU's path, was off by 2.0. | B is permuted likewise. The sum in FP32 would also be right, but doubles a very large model. |
+| Under mixed precision, the callback rounded DoRA's updates away. | Three steps changed 99.98% of SmolLM2's magnitudes, and none after the cast. Autocast doesn't touch them. | DoRA is left uncast. |
+| A PEFT state dict made the transformers engine stale, where it should be skipped. | The check raised before it had let go of the buffer. | It lets go first. |
+| So would a LoRA version of a model that vLLM can't import. | The question whether it has LoRA raised an error that was no refusal. | The trial of a start answers for it. |
+
+Llama 4 was found by searching vLLM's loaders for permutations, so a model that is added later may go wrong in the same way. A check at run time, of an adapter apart against
+its sum, would cover that and the GPU's kernels. It was not built: the sum can't be made for tied or quantised weights, and in 16 bits it needs a tolerance that only a GPU can tell.
+Qwen3.5 was not tried on vLLM, which needs torchvision for it.
