@@ -18,6 +18,7 @@ from itertools import accumulate, chain, pairwise, starmap
 from typing import overload
 
 import msgspec
+from blake3 import blake3
 
 from weightrelay.errors import Corrupt
 from weightrelay.weights.dtypes import DTYPES, DType
@@ -95,10 +96,15 @@ class Layout:
         self.chunk_count = sum(-(-tensor.size_bytes // CHUNK_BYTES) for tensor in self.tensors)
 
     def __eq__(self, other: object) -> bool:
-        return self is other or (isinstance(other, Layout) and self.encoded == other.encoded)
+        return self is other or (isinstance(other, Layout) and self._digest == other._digest)
 
     def __hash__(self) -> int:
-        return hash(self.encoded)
+        return hash(self._digest)
+
+    @cached_property
+    def _digest(self) -> bytes:
+        """Layouts are compared for each chunk, and one of 100,000 tensors is megabytes long."""
+        return blake3(self.encoded).digest()
 
     @property
     def weights(self) -> "Layout":
