@@ -793,19 +793,11 @@ class Checker(History):
         }
         for c in self.commands("export"):
             exact = c.get("seen") == hash_of.get(c["version"], "") and c["tag"] == c["version"]
-            floor = max(
-                v["tag"]
-                for v in self.versions
-                if v["t0"] < c["t"] and (v.get("whole") or v["by"] == "restore")
-            )
             kept = max(
-                floor,
-                self.highest_possible(c["t"])
-                - (
-                    2
-                    if "disk_limit_bytes" in self.settings
-                    else self.settings.get("keyframe_every", 20) - 1
-                ),
+                [
+                    self.highest_possible(c["t"]) - self.settings.get("keyframe_every", 20) + 1,
+                    *(self.head(it["t"]) for it in self.commands("prune") if it["t0"] < c["t"]),
+                ]
             )
             names = {None: "export", "power": "power survives", "disk_rot": "disk_rot export"}.get(
                 c["shows"], c["shows"]

@@ -597,6 +597,7 @@ async def rotation(r):
         await stage("trust")
         await stage("switch")
     await r.publish(keyframe=True)
+    await r.export(r.head - 1)
     await r.cli("prune")
     await r.settle()
     async with r.training():
