@@ -57,3 +57,35 @@ Stores can't choose for themselves, as one small store would give up the compact
 
 A cluster that had already filled its disks with one chain has no way out within that room: a keyframe must exist twice before the chain may go. Compacting in place, range by range,
 would be one, and was not built. With room for one more keyframe it compacts by itself.
+
+## What an independent try found
+
+A tester who had not written this ran real stores, relays and workers under pins and rollouts, and compared each export and each pin with the trainer's own copy. No byte was wrong, and these held:
+
+- A rollback past three keyframes and a new layout, with one store emptied, one on an old disk and one dead.
+- The hold against a plain trainer, three ranks and the command, also after a restore, a second rollback, a rollback that was killed, and the loss of all but the bucket.
+- Three ranks in the promised room and 1% more. A slow compaction held one delta back for 284 s, which is why B16 can't hold there. A stalled one raised `NoSpace` in 11 to 17 s,
+  with `publish_timeout_s` at 10, and publishing went on by itself afterwards.
+
+These did not:
+
+| Found | Cause | Now |
+|---|---|---|
+| Seven dense steps ended publishing at the fifth, on disks with room for two keyframes and all their deltas (D21). | The room was judged as if all 40 deltas would be as large as the last. So the disks counted as too small anyway, and made a keyframe for each dense delta. | An early keyframe may be the second, which gives `prune` one to keep. A third needs room for 20 deltas of a keyframe's size. Judging by the mean so far would fail for deltas that grow. |
+| Seed 4995 of the tier `protocol`, and then the real roles: the log and its restore named versions that every store had deleted. | etcd lost a release, and a commit that was under way made up the revision. | Within an epoch the oldest kept version never goes back, and a restore keeps nothing that any state has released. |
+| After a rollback was killed, `status` and `Fenced` read as if it had worked. | The hold begins at the fence. | Both say that it has not finished. |
+| `prune --keep 4` kept 3 after a restore. | It counted a number that the restore had skipped. | The log says how many were skipped. |
+| `wait` returned with all stores on one machine. | It counted machines only for the older versions. | It refuses. |
+| A store of the first format advised deleting the new log. | The elements that it reads had been dropped from the record. | They are back. |
+
+The early keyframes' rule has a cost. At 140 GB on disks of 700 GB a third is never made early, so a worker that catches up during a spike has a longer chain to follow. In return such disks take five dense deltas
+before `NoSpace`, where each used to cost two keyframes' room. Dropping a middle keyframe when room runs short would need no estimate, but readers learn of a release from the floor alone.
+
+Two more seeds were faults of the simulation. In 3537 its sketch of a store signed a slow read that `Reader.vouch` replaces; a first repair of the sketch put that after its confirmation, and seed 5750 caught it.
+In 18421 a store that lagged compacted on a lost log, by the usual rule, and the ledger blamed the restore for the release.
+
+Left as they are:
+
+- A rollback that follows a failed one with no version between has the same number. Only a trainer that was let in after the first, and has published nothing, can lift it.
+- On disks of 3.5 keyframes, `prune` frees nothing after two dense deltas: a keyframe's own delta stays beside it, and the next keyframe has no room.
+- Under a hold only rank 0 raises `Fenced` as it opens. The other ranks raise `Unavailable` at their first call.
