@@ -99,31 +99,46 @@ def test_a_model_whose_reload_is_wrong_is_refused(tmp_path: Path) -> None:
         assert starts(driver) == 2
 
 
-def test_a_fault_in_the_values_is_told_while_the_older_version_is_served(tmp_path: Path) -> None:
+class TestAFaultInTheValues:
     """vLLM's Cohere has no head of its own, and no bias in its attention."""
-    model = models.tiny_model(1, "cohere2", tie_word_embeddings=False, pad_token_id=None)
-    model.lm_head.weight.data.copy_(model.model.embed_tokens.weight)
-    norm, bias = "model.norm.weight", "model.layers.1.self_attn.o_proj.bias"
-    saved = models.save(model, tmp_path / "saved")
-    version = models.edited(
-        saved, tmp_path / "version", lambda it: it.update({bias: torch.zeros(256).bfloat16()})
-    )
 
-    def with_more(name: str, amount: Any) -> Load:
-        folder = tmp_path / f"{name}+{amount}"
-        models.edited(version, folder, lambda it: it.update({name: it[name] + amount}))
-        return driver.offer(folder)
+    NORM, HEAD, BIAS = "model.norm.weight", "lm_head.weight", "model.layers.1.self_attn.o_proj.bias"
 
-    with serving(version, self_check=False) as driver:
-        held, engine = driver.load(version), driver.engine
+    @pytest.fixture(scope="class")
+    @classmethod
+    def served(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Driver, Load]]:
+        model = models.tiny_model(1, "cohere2", tie_word_embeddings=False, pad_token_id=None)
+        model.lm_head.weight.data.copy_(model.model.embed_tokens.weight)
+        saved = models.save(model, tmp_path_factory.mktemp("vllm") / "saved")
+        bias = {cls.BIAS: torch.zeros(256).bfloat16()}
+        version = models.edited(saved, saved.parent / "version", lambda it: it.update(bias))
+        with serving(version, self_check=False) as driver:
+            yield driver, driver.load(version)
+
+    def check(self, driver: Driver, name: str, more: Any, **settings: object) -> None:
+        version, engine = driver.subject.versions[0], driver.engine
+        folder = version.parent / f"{name}+{more}+{len(settings)}"
+        models.edited(version, folder, lambda it: it.update({name: it[name] + more}))
+        if settings:
+            path = folder / "config.json"
+            path.write_text(json.dumps(json.loads(path.read_text()) | settings))
         assert isinstance(engine, VllmEngine)
+        driver.run(engine.check(driver.offer(folder)))
+
+    def test_it_is_told_while_the_older_version_serves(self, served: tuple[Driver, Load]) -> None:
+        driver, held = served
         said = ids(driver.ask(held))
-        for name, amount in (norm, 0.5), (norm, torch.zeros(1)):
-            driver.run(engine.check(with_more(name, amount)))
-        for name, amount in ("lm_head.weight", 0.5), (bias, 0.5), (norm, torch.tensor([1e-4])):
+        for more in 0.5, torch.zeros(1):
+            self.check(driver, self.NORM, more)
+        for name, more in (self.HEAD, 0.5), (self.BIAS, 0.5), (self.NORM, torch.tensor([1e-4])):
             with pytest.raises(BadWeights, match=name):
-                driver.run(engine.check(with_more(name, amount)))
+                self.check(driver, name, more)
         assert ids(driver.ask(held)) == said
+
+    @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its load tells")
+    def test_it_is_told_for_a_new_configuration_too(self, served: tuple[Driver, Load]) -> None:
+        with pytest.raises(BadWeights, match=self.HEAD):
+            self.check(served[0], self.HEAD, 0.5, layer_norm_eps=1e-3)
 
 
 def test_a_version_that_the_model_would_not_be_is_refused_by_name(tmp_path: Path) -> None:
