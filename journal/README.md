@@ -84,6 +84,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [full-size](full-size.md): 141 GB on 89 machines, with groups of stores
 - [lent-disks](lent-disks.md): a store's disk, striped over small machines
 - [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
+- [earlier-figures](earlier-figures.md): every figure from before the faster kernel
 - [cost-of-correctness](cost-of-correctness.md): what the fixes of the bugs below cost in time
 - [soak](soak.md): whether anything grows over 500 versions
 

@@ -111,6 +111,46 @@ The only idle machine that we had was an older EPYC (family 25) without AVX-512.
 There the loops for 128 bits encode 3% at 1.27 to 1.32 times the speed of XOR + zstd-1, and apply it at 1.18
 to 1.25. Before, that was 0.75 and 0.35.
 
+## What it gains by itself
+
+Later we ran 6cb05e6 and the code with this kernel in turn, three times each, on an idle 32-core EPYC VM (Zen 3, no AVX-512), with seed 1. The kernel and the lazy
+layout (47ef995) are the only change on the hot path between them. The two came together, so these runs can't divide the gain between them.
+
+**The passes**, at d4a9fa7: `python -m benchmarks.codec.passes --size 1.5GB --rounds 1 --seed 1 --threads 1 --threads 8 --threads 16`, with that benchmark copied into the old tree.
+Each cell has every run's GB/s before and after, and the ratio of the medians. The host starved the old code's first run, so its rows for 3% are too low.
+
+| Changed | Threads | Publisher | Worker |
+|---|---|---|---|
+| 3%, AVX2 | 1 | 0.84, 1.15, 1.20 → 1.31, 1.41, 1.38 (1.20) | 1.30, 1.63, 1.61 → 1.70, 1.86, 1.79 (1.11) |
+| 3%, AVX2 | 8 | 5.96, 7.76, 7.23 → 9.26, 7.87, 8.92 (1.23) | 7.39, 10.33, 10.23 → 11.20, 12.53, 10.13 (1.09) |
+| 3%, AVX2 | 16 | 10.50, 12.86, 11.89 → 13.72, 13.05, 14.80 (1.15) | 11.77, 16.70, 14.87 → 18.12, 17.59, 20.17 (1.22) |
+| 3%, 128 bits | 1 | 0.27, 0.43, 0.42 → 0.62, 0.66, 0.66 (1.57) | 0.34, 0.44, 0.44 → 0.92, 0.91, 0.87 (2.07) |
+| 3%, 128 bits | 8 | 2.24, 2.86, 3.06 → 4.58, 4.78, 4.53 (1.60) | 2.60, 3.10, 3.14 → 5.82, 5.86, 6.23 (1.89) |
+| 3%, 128 bits | 16 | 4.38, 5.35, 5.28 → 7.43, 7.58, 8.53 (1.44) | 4.86, 5.24, 5.12 → 9.93, 10.80, 12.42 (2.11) |
+| uneven, AVX2 | 1 | 0.76, 0.80, 0.79 → 0.91, 0.89, 0.91 (1.15) | 1.20, 1.20, 1.22 → 1.39, 1.39, 1.34 (1.16) |
+| uneven, AVX2 | 8 | 5.29, 4.97, 5.59 → 6.40, 6.05, 6.05 (1.14) | 7.81, 7.61, 8.59 → 9.78, 10.01, 8.55 (1.25) |
+| uneven, AVX2 | 16 | 7.91, 8.10, 8.11 → 9.56, 9.36, 8.86 (1.16) | 13.18, 12.14, 12.53 → 14.81, 14.73, 14.51 (1.18) |
+| uneven, 128 bits | 1 | 0.39, 0.38, 0.39 → 0.50, 0.53, 0.51 (1.31) | 0.55, 0.52, 0.52 → 0.84, 0.82, 0.71 (1.58) |
+| uneven, 128 bits | 8 | 2.68, 2.53, 2.47 → 3.87, 3.83, 3.75 (1.51) | 3.68, 3.48, 3.94 → 5.32, 6.02, 6.09 (1.64) |
+| uneven, 128 bits | 16 | 4.48, 4.14, 4.20 → 6.34, 5.44, 5.93 (1.41) | 6.25, 6.21, 5.89 → 10.35, 9.12, 9.02 (1.47) |
+
+**The whole path**, at 58164a8: `python -m benchmarks.fleet --profile standin --versions 6 --seed 1 --compare stages`, with five deltas to a run. The new code's runs were each followed by XOR + zstd's.
+
+| Seconds, in each run | Before | After | Ratio of the medians |
+|---|---|---|---|
+| Encoding alone | 2.41, 2.47, 2.42 | 2.06, 2.07, 2.04 | 0.85 |
+| Applying alone | 1.75, 1.80, 1.85 | 1.53, 1.59, 1.54 | 0.86 |
+| `publish` blocks, median | 3.27, 3.29, 3.35 | 2.83, 3.23, 3.05 | 0.93 |
+| Time-to-fleet, median | 4.57, 4.69, 4.73 | 3.93, 4.42, 4.92 | 0.94 |
+| Worst | 4.73, 5.00, 5.16 | 4.25, 4.92, 5.31 | 0.98 |
+| A worker's CPU for a version | 4.61, 5.00, 5.02 | 4.42, 4.74, 5.14 | 0.95 |
+
+Each stage alone is 15% shorter, in every run. **These runs don't show that time-to-fleet is shorter:** the new code had both the best run and the worst. Both codes got slower
+from run to run while their stages alone did not, and we don't know why.
+
+**It costs** 0.7% of the stand-in's bytes, 32.88 MB for 32.65, and 0.2% on the step with concentrated changes. On the real trace a change takes 6.584, 6.159, 5.735 and 4.922 bits,
+for 6.505, 6.099, 5.693 and 4.902: from 1.2% more to 0.4%.
+
 ## What is still short
 
 - **The goals are met only with AVX-512, and the publisher's only just:** 1.39 by the clock on a busy

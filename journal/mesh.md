@@ -57,7 +57,7 @@ is not the mesh's, and the trees would have had it too.
 
 ## Against the trees
 
-[The benchmarks](../docs/benchmarks.md) have the runs. On separate machines the tail that we set out to cure is gone: 290 new workers served after 46 s and not 164,
+[The benchmarks of that time](earlier-figures.md) have the runs. On separate machines the tail that we set out to cure is gone: 290 new workers served after 46 s and not 164,
 a relay sent 2 copies meanwhile and not 9.9, and 300 workers take 1.14 times as long as 10, and not 1.46. `fleet900` gained less than we aimed for, 0.87 of the trees' median against 0.8,
 and its link carries 1% more, which was over the limit already. Our guess, which the table above supports, is that what remains there is the workers' CPU: half of them serve only after 5.7 s with either design.
 `standin` is 4% slower, all of it in `publish`.

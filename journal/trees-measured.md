@@ -1,7 +1,7 @@
 # The striped trees, measured
 
 These were the project's figures up to 334e68c, before [the mesh](mesh.md) replaced the trees. Some have not been measured again since.
-[The benchmarks](../docs/benchmarks.md) have the current ones, and say what the machines and the workload are. Misses are in **bold**.
+[The next page of figures](earlier-figures.md) has the mesh's, and says what the machines and the workload are. Misses are in **bold**.
 
 ## The whole fleet, on separate machines
 

@@ -67,7 +67,7 @@ need from its publish, including what is left of those before it, plus 3 s.
 
 With the fan-out of 334e68c:
 
-- The scenario [shows the review's bug](../docs/benchmarks.md#uneven-and-dense-deltas), with the same 2.1 copies.
+- The scenario [shows the review's bug](earlier-figures.md#uneven-and-dense-deltas), with the same 2.1 copies.
 - Dense deltas in a row cross once, but the first is served after 44 s where 26 are allowed.
 - In the simulation, a version of noise costs as much as a keyframe. Workers that are two versions behind then
   choose the keyframe, and take 12 to 14 of its pieces from a relay although peers hold that version. That fails

@@ -1,0 +1,223 @@
+# Earlier figures
+
+This was the page of benchmarks at 6cb05e6, before [the faster kernel](kernel-speed.md). [The benchmarks](../docs/benchmarks.md) have the current figures.
+
+The latest of each figure, with the misses in **bold**. The journal has the earlier ones, and the reasons.
+Unless they say otherwise, all are from e7a5425 or before. Later fixes made `standin`'s time-to-fleet [34% longer, and `fleet900`'s 21%](cost-of-correctness.md).
+
+*Time-to-fleet* runs from the call of `publish` until the last worker answers a rollout from that version.
+Unless it says otherwise, a run has synthetic weights with 3% changed, a fresh seed, TLS and rollouts, and
+every answer and every worker's bytes were checked and right. Links and NICs shrink with the model, so that
+the full weights would take 112 s. Round trips are 40, 90 and 150 ms.
+
+By default the model is BF16 with FP32 norms and routers, and every fifth step of a steady run has all its changes in
+a few tensors.
+`--precision bf16 --concentrated-every 0` gives plain BF16 with even changes, for comparisons with the older code. [More](uneven.md).
+
+- **Xeon** is a 32-core Sapphire Rapids VM, shared with other work, so its times are pessimistic.
+- **EPYC** is a 32-core AMD VM that ran nothing else.
+- Where a run didn't record its commit, "by" names the one that wrote it up.
+
+**Nothing has run at 140 GB, or on a GPU.** The [last section](#not-measured-again-with-the-mesh) has a projection.
+
+## On separate machines
+
+`python -m benchmarks.machines` on EPYC virtual machines, at 8e4d657: 700 MB, one region behind 50 Mbit/s and 90 ms, a machine with one core for each
+worker, and a version every 10 s. **It is one run.** None of 1.1 million answers or 6,278 whole buffers was wrong.
+
+| | Versions | Time-to-fleet: median; worst | A relay's copies |
+|---|---|---|---|
+| 10 workers | 6 | 1.84; 2.05 s | 1.7 |
+| Those 10, while 290 more start | 5 | 3.13; 3.31 s | 2.05 |
+| 300 workers | 13 | 2.09; 2.99 s | 2.05 |
+
+So 300 workers take 1.14 times as long as 10, where the aim is 1.2. Resampling gives 1.04 to 1.22, so that is close. The 290 new workers served after 46 s
+at the median, and 56 s at worst. A delta cost the link 1.01 times its size, in packets of up to 60 kB, whose headers count for little.
+
+| The region is cut off for 70 s, and misses seven versions | The link needs | All serve again after | Ratio; the aim is 1.5 | A relay's copies |
+|---|---|---|---|---|
+| 300 workers | 9.0 s | 11.8 s | 1.32 | 1.85 |
+| 10 workers | 8.8 s | 10.3 s | 1.17 | 1.57 |
+
+## 900 workers on one machine
+
+`python -m benchmarks.fleet --profile fleet900 --versions 6 --compare none`, on the EPYC, with plain BF16: 28 MB, links of 2 Mbit/s, and seven deltas to a run.
+The striped trees (334e68c) and the mesh (8e4d657) ran in turn. The workers share 24 cores, so the times mostly measure the machine. No rollout was refused.
+
+| Three runs each | Trees | Mesh | Aim |
+|---|---|---|---|
+| Time-to-fleet, median | 9.16, 7.82, 8.08 s | 6.55, 7.04, 7.05 s: **0.87** of the trees' | 0.8 |
+| Worst | 11.3, 9.1, 14.9 s | 8.0, 7.3, 7.3 s | no worse |
+| Link bytes over a delta's, worst | **1.129, 1.129, 1.119** | **1.134, 1.140, 1.138** | 1.1 |
+| A relay's copies, worst | 3.1, 3.1, **4.3** | 2.0, 2.2, 2.1 | 4 |
+| The first keyframe | 33.8, 24.6, 24.1 s | 27.4, 32.1, 25.9 s | |
+| Peak memory: a store; a relay; a worker | 77; 412; 163 MB | 95; 379; 156 MB | |
+
+Each piece crossed once. The rest of the link's bytes are headers, control messages and packets that were sent again, on a delta of only 330 kB.
+[Under faults](faults-at-900.md), at 8a99d39, the worst time-to-fleet was 8.2 s.
+
+## The stand-in: 2.8 GB, 9 workers
+
+`python -m benchmarks.fleet --profile standin --versions 5 --compare none`, on the EPYC, with plain BF16: three regions of three workers, a core for each process, and
+links of 200 Mbit/s. The same two commits ran in turn, with four deltas to a run. The host starved the mesh's third run.
+
+| Three runs each | Trees | Mesh | Aim |
+|---|---|---|---|
+| Time-to-fleet, median | 3.64, 3.61, 3.66 s | 3.78, 3.77, 5.34 s: **1.04** of the trees' | no slower |
+| Worst | 3.82, 3.80, 3.84 s | 3.90, 4.06, 5.46 s | |
+| `publish` blocks, median | 3.29, 3.42, 3.45 s | 3.58, 3.59, 5.19 s | |
+| Link bytes over a delta's, worst | 1.071, 1.070, 1.069 | 1.062, 1.065, 1.062 | 1.1 |
+
+The extra time is in `publish`, where the trainer uses about 5% more CPU. We have not profiled that. After it returns, the fleet takes 0.15 to 0.20 s, against the trees' 0.19 to 0.35.
+
+## Uneven and dense deltas
+
+`python -m benchmarks.fleet --scenario uneven --regions 2 --workers 6`, on an EPYC machine with 8 cores, at 8e4d657: 120 MB, behind links of 8.6 Mbit/s. It is one run, and
+[the journal](mesh.md#dense-deltas-in-a-row-not-solved) has others. A delta is allowed 1.5 times its time on the wire, plus 3 s. Each cost a link 1.08 to 1.09 times its size.
+
+| The delta | Allowed | Time-to-fleet |
+|---|---|---|
+| 4 MB of noise, spread evenly | 8.8 s | **9.9 s** |
+| 4 MB together, at the start; in the middle | 8.7 s | 6.8; 5.6 s |
+| 12 MB, spread evenly; together | 20.0 s | 13.4; 14.9 s |
+| 20% changed | 12.8 s | **13.4 s** |
+| 80% changed | 44.8 s | 31.6 s |
+| Four of 50% in a row, 11 s apart, each allowed its queue | 26.1, 30.0, 35.4, 40.5 s | **28.3, 56.0, 44.9**, 33.6 s |
+
+These figures are from before [the fix for dense deltas](bugs/t3-dense-deltas.md). At 8a99d39, in one run on crowded cores, every delta was within what it is allowed, at 1.08 to 1.09 times its size:
+4 MB took 6.3 to 7.5 s, 20% took 8.2, 80% took 35.4, and those in a row 20.0 to 22.5. The trainer was slower there, so they hardly queued.
+
+## Beside libtorrent
+
+`python -m benchmarks.fanout real --workers N --versions 5`, on an EPYC machine with 8 cores, at 8e4d657: 2 MB over NICs of 32 Mbit/s. Both clocks run from the moment that the store has
+data until the last worker has checked its last piece.
+
+| Workers | weightrelay | libtorrent 2.1.1 | The machine's CPU time: ours; libtorrent's |
+|---|---|---|---|
+| 10 | 0.99 s | 0.89 s | 3.9; 0.8 s |
+| 30 | 1.12 s | 1.01 s | 7.2; 2.7 s |
+| 100 | **2.47 s** | 1.29 s | 17.6; 7.8 s |
+
+Both send about the same bytes. At 100 workers the difference is CPU, since 17.6 s on 8 cores can't take less than 2.2 s. Within our clock are TLS, signatures, decoding
+into 28 MB on each worker, and a debug line for each request. libtorrent does none of those. We have not profiled how our time divides among them.
+
+## The promises, under faults
+
+`make faults`, plain and with `--crowds`, `--gateway` and `--bucket`, and `make simulate`, on the Xeon, with fresh seeds. Disks there are in memory.
+
+| At | Faults | Rollouts checked | Violations | Simulated schedules |
+|---|---|---|---|---|
+| 08547bb | 245 | 112,247 | 0 | 1,390, of which **1** failed. A worker refused for 80 ms, which 417f55a fixed. |
+| fbe0463 | 109 | 48,443 | 0 | 1,215 |
+| 6a46067, only `--crowds` | 31 | 18,584 | 0 | 160 |
+
+Another 104 faults, struck in the middle of transfers of up to 800 MB, gave no wrong answer either. They showed two of [the known gaps](../docs/guarantees.md#6-within-30-seconds) in the 30 s.
+
+## The codec
+
+`make bench-codec ARGS="--folder DIR"`, on the Xeon while idle, at 9fb34b3: one run, 400 MB. The real updates are
+GRPO steps. Speeds are times XOR + zstd-1's on the same core, to encode / apply. [More](classes.md#where-it-stands).
+
+| Changed | Bits for each change | Over the entropy | XOR + zstd-1 | Our baseline | AVX-512 | AVX2 | Portable, as on arm64 |
+|---|---|---|---|---|---|---|---|
+| real, 1.5% | 6.50 | 3.4% | 20.96 | 10.26 | 1.49 / 1.33 | 1.19 / 1.38 | **0.61 / 0.41** |
+| real, 3.8% | 5.69 | 1.9% | 18.69 | 8.57 | 2.60 / 2.15 | 1.94 / 2.09 | **0.93 / 0.58** |
+| real, 10% | 4.90 | 1.2% | 15.85 | 7.14 | 3.95 / 2.70 | 2.42 / 2.48 | 1.30 / **0.70** |
+| 0.5% | 6.90 | 7.9% | | 13.24 | **0.83** / 1.40 | **0.74** / 1.12 | **0.41 / 0.37** |
+| 3% | 6.04 | 2.1% | | 8.89 | 2.01 / 2.04 | 1.69 / 1.90 | **0.88 / 0.57** |
+| 30% | 4.44 | 0.9% | | 5.73 | 3.97 / 3.31 | 2.36 / 2.53 | 1.24 / **0.59** |
+| 80% | 4.93 | 1.4% | | 5.71 | 2.77 / 1.37 | 1.46 / 1.03 | **0.67 / 0.22** |
+
+The entropy is that given the base's exponent. XOR + zstd's bits are from [an earlier run](planes.md) on
+the same files. Below 5 to 10% changed, our baseline encoded faster.
+
+Keyframes of the real weights: `make bench-codec ARGS="--only keyframe --size 200MB --rounds 3 --folder DIR"`, one
+core of the Xeon, by eae4dc0. We had hoped to encode at 2 GB/s. [More](keyframes.md#beside-zipnn).
+
+| | Of raw | Encode / decode, GB/s |
+|---|---|---|
+| weightrelay | 66.68% | **1.55** / 2.65 |
+| ZipNN 0.5.4 | 66.69% | 0.74 / 1.17 |
+| zstd-1 | 78.23% | 0.77 / 0.70 |
+
+## At full speed: 7 GB over 10 Gbit/s
+
+`make bench-fleet PROFILE=slice ARGS="--versions 4 --compare stages"`, EPYC, by b95ddaa: a trainer and two workers
+with 8 cores each. Folders were in memory, so no fsync is timed. [More](slice.md).
+
+| Run | 1 | 2 | 3 | Aim |
+|---|---|---|---|---|
+| Time-to-fleet, median of three | 2.2 s | 2.1 s | 1.8 s | |
+| Encoding alone | 0.88 s | 0.85 s | 0.85 s | |
+| Encoding while the workers apply, on the same memory | 1.52 s | 1.72 s | 1.64 s | |
+| The path's share of the codec's speed | **41%** | **41%** | **48%** | 70% |
+
+Three runs at 446b842 took 1.59 to 1.88 s, or 46 to 55%.
+
+What a region takes in over 150 ms: `make bench-link ARGS="intake --relays N --idle-s 3"`, EPYC, with folders in
+memory. The aim is 9 Gbit/s, and it is missed: a relay's event loop is the limit. [More](transport.md).
+
+| Gbit/s, in each run | One relay | Two | Four |
+|---|---|---|---|
+| A keyframe's pieces, 11 MB each | **4.7, 4.8** | **3.6, 4.2** | **2.2** |
+| The same on new connections | **4.8, 4.4** | **4.0, 3.7** | **2.4** |
+| A delta's pieces, 1.4 MB each | **2.7, 2.7** | **3.6, 3.5** | **3.1** |
+
+## The gateway and the engines
+
+All on four to six cores of the Xeon, under heavy load.
+
+`make bench-gateway ARGS="latency --requests 400"`, by 216f101. The aim is 2 ms at the median and 10 at p99.
+[More](gateway.md#what-it-adds).
+
+| Added to a request, median / p99 | Streamed | Whole |
+|---|---|---|
+| 16 tokens | 0.88 / 2.15 ms | 1.98 / 3.40 ms |
+| The same, beside 32 streams | 1.00 / 2.95 ms | **2.08** / 7.01 ms |
+| 256 tokens, 80 µs apart | -1.46 / **11.2 ms** | **10.1 / 23.7 ms** |
+
+`make bench-gateway ARGS=policies`, by 216f101: a paced stand-in for an engine, with time scaled, so this is a model.
+
+| Engine time wasted at swaps, if the median rollout takes | 5 s | 40 s |
+|---|---|---|
+| Drain all | 49% | 66% |
+| Drain for 10 s, and discard the rest | 19% | 49% |
+| Drain for 10 s, and resume the rest as [segments](../docs/rollouts.md) | 10.5% | 11.6% |
+
+`python -m benchmarks.engine_swaps KIND`, by b220be5: ten swaps of 269 MB on the CPU, with nothing to drain.
+
+| Serving pause | [transformers](engines.md) | [SGLang](engines.md#sglang) | [vLLM](vllm.md#50-swaps-under-load) |
+|---|---|---|---|
+| Median; worst | 5.7; 7.7 ms | 169; 216 ms | 0.49; 1.28 s |
+
+In two runs of 50 swaps and five kills (`python -m tests.engines.vllm_swaps`), all 2,106 of vLLM's samples had the
+logprobs of the version in their tag.
+
+## The RL example
+
+`make example ARGS="--learning-rate X"`, six cores of the Xeon, by 8e01a15: 25 steps of GRPO on SmolLM2-135M, a 4-bit
+release dithered back to BF16. One run each. [More](example.md).
+
+| Learning rate | Reward, first and last five steps | Changed, mean | Delta over the model, mean |
+|---|---|---|---|
+| 1e-5 | 0.30 to 0.80 | 1.8% | 1/138 |
+| 4e-5, the default | 0.32 to 0.87 | 5.2% | 1/56 |
+| 1.6e-4, which cheats | 0.25 to 0.86 | 15.4% | 1/22 |
+
+## Not measured again with the mesh
+
+These figures are the striped trees'. [The journal](trees-measured.md) has their commands, machines and commits.
+
+| | |
+|---|---|
+| 900 workers on as many machines, with 1.4 GB | 3.82 s at the median, and 5.48 s at worst |
+| The same, as a relay and then a store are destroyed | 3.73; 6.36 s |
+| The stand-in with 0.1% packet loss | 3.67; 4.62 s |
+| The stand-in's links and data with XOR + zstd through nginx; with shardcast | 9.9 s; 138 s |
+| A bucket behind the stores | within 5% of their own disks |
+| 500 versions | No node's memory, disk or descriptors grew beyond its limit, with 8 workers. |
+
+The figures for 7 GB above are the trees' too, but for what a region takes in.
+
+**Projected** from those runs of `slice`, 16 threads encode a version of 140 GB in 10 to 13 s, and apply it in 8 to 11 s. **Simulated** with the mesh at that size,
+300 such workers take [12.4 s](mesh-simulation.md#new-versions). No real run checks either.
