@@ -153,7 +153,8 @@ def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
 def test_the_bare_base_of_a_lora_model_is_never_published(
     launch: Launch, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    for name, value in {"RANK": "0", "WORLD_SIZE": "1"}.items():
+    alone = {"RANK": "0", "WORLD_SIZE": "1", "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": "29500"}
+    for name, value in alone.items():
         monkeypatch.setenv(name, value)
     config = launch().config_path
     engine = RelayCheckpointEngine(bucket_size=1, config=str(config))
