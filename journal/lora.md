@@ -69,8 +69,10 @@ Through a real worker, a tiny Qwen2 on vLLM was served 0.7 s after each publish,
 
 A tester who had not read this page compared real workers' logprobs with the live PEFT model's, on the transformers engine and on vLLM's CPU build with default settings.
 The models were SmolLM2-135M and GPT-2 under TRL's GRPO and SFT trainers at 1e-5, and about 25 tiny architectures, among them five mixtures of experts and both Falcons.
+Sixteen of those ran on the vLLM engine alone, without a cluster or the self-check. Most runs on transformers had a shorter lease.
 
-In FP32 the tiny models were within 2e-5, and most within 1e-6. Two steps moved SmolLM2's logprobs by 1.9e-4, and the worker was within 8e-6 (root mean square).
+In FP32 the tiny models were within 2e-5, except Apertus on vLLM, which was off by 1.5e-3 with its adapter and by 1e-3 without.
+Two steps moved SmolLM2's logprobs by 1.9e-4, and the worker was within 8e-6 (root mean square).
 In BF16 on vLLM it was within 0.05 to 0.11, where the adapter's effect was 0.2 to 0.5. The same figure without an adapter was not measured.
 rsLoRA, patterns, saved modules, embeddings, two adapters, TRL's reference adapter, the prefix cache, `segments` across a swap, a killed vLLM, `attach` and `export` were right.
 So were an adapter that came, changed its rank and went, rollbacks across those, and a cluster that the last release had filled with a merged version.
