@@ -135,7 +135,7 @@ class TestAFaultInTheValues:
                 self.check(driver, name, more)
         assert ids(driver.ask(held)) == said
 
-    @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only its load tells")
+    @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="H25: its load tells")
     def test_it_is_told_for_a_new_configuration_too(self, served: tuple[Driver, Load]) -> None:
         with pytest.raises(BadWeights, match=self.HEAD):
             self.check(served[0], self.HEAD, 0.5, layer_norm_eps=1e-3)
