@@ -15,13 +15,15 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 
 
-def connections_to_stores(local: LocalCluster, relay: str) -> int:
+def connections_to_stores(local: LocalCluster, relay: str) -> list[int]:
+    """How many to each store, the fewest first."""
     stores = load_cluster(local.dir / "cluster-us.toml").stores
     ports = {split_address(store.address)[1] for store in stores}
     process = Path(f"/proc/{local.pid(relay)}")
     own = {fd.resolve().name for fd in (process / "fd").iterdir()}
     rows = [line.split() for line in (process / "net/tcp").read_text().splitlines()[1:]]
-    return sum(f"socket:[{row[9]}]" in own and int(row[2][-4:], 16) in ports for row in rows)
+    reached = [int(row[2][-4:], 16) for row in rows if f"socket:[{row[9]}]" in own]
+    return sorted(map(reached.count, ports))
 
 
 def test_a_relay_crosses_its_link_on_few_connections(launch: Launch, train: Train) -> None:
@@ -30,9 +32,11 @@ def test_a_relay_crosses_its_link_on_few_connections(launch: Launch, train: Trai
     trainer = train(local, size_bytes=40_000_000)
     trainer.assert_served(trainer.publish().number)
     # One to each store for pieces, one for notifications, and one for the head. A slow read of the
-    # head is hedged on two more until it is answered. Any that a burst left idle would stay 15 s.
-    assert 1 <= connections_to_stores(local, "us-relay-1") <= 5 + 2
-    wait_until(lambda: connections_to_stores(local, "us-relay-1") <= 5, "5 connections", 5)
+    # head is hedged on both other stores until it is answered, and only that may make over 6.
+    at_once = connections_to_stores(local, "us-relay-1")
+    assert 1 <= sum(at_once) <= 6 or at_once == [2, 2, 3]
+    # Any that a burst left idle would stay 15 s.
+    wait_until(lambda: sum(connections_to_stores(local, "us-relay-1")) <= 5, "5 connections", 5)
 
 
 def test_sending_a_piece_makes_no_copy_of_it(launch: Launch) -> None:
