@@ -352,18 +352,18 @@ def test_ranks_must_give_a_new_step_for_new_weights(launch: Launch) -> None:
     assert on_two_ranks(launch(regions=0, settings=QUICK), train) == [[1, 2, 6, 7]] * 2
 
 
-RESUMES: dict[str, Callable[[weightrelay.Publisher, Any], weightrelay.Version]] = {
-    "publish": lambda it, weights: it.publish(weights, step=1),
-    "submit": lambda it, weights: it.submit(weights, step=2).result(),
-    "keyframe": lambda it, weights: it.publish(weights, step=1, keyframe=True),
-    "another branch": lambda it, weights: it.publish(weights, step=50, begins_run=True),
-    "no step": lambda it, weights: it.publish(weights, labels={"update": "a"}, begins_run=True),
+RESUMES: dict[str, tuple[str, dict[str, Any]]] = {
+    "publish": ("publish", {"step": 1}),
+    "submit": ("submit", {"step": 2}),
+    "keyframe": ("publish", {"step": 1, "keyframe": True}),
+    "another branch": ("publish", {"step": 50, "begins_run": True}),
+    "no step": ("publish", {"labels": {"update": "a"}, "begins_run": True}),
 }
 
 
-@pytest.mark.parametrize("resume", RESUMES.values(), ids=RESUMES)
+@pytest.mark.parametrize(("call", "options"), RESUMES.values(), ids=RESUMES)
 def test_a_worker_that_lags_serves_nothing_that_a_new_run_has_abandoned(
-    launch: Launch, resume: Callable[[weightrelay.Publisher, Any], weightrelay.Version]
+    launch: Launch, call: str, options: dict[str, Any]
 ) -> None:
     local, rng = launch(settings=QUICK), np.random.default_rng(0)
     steps = rng.random((2, 900, 1000), np.float32)  # A chunk lies across the ranks' rows.
@@ -374,7 +374,9 @@ def test_a_worker_that_lags_serves_nothing_that_a_new_run_has_abandoned(
 
     def train(publisher: weightrelay.Publisher, rank: int) -> weightrelay.Version:
         rows = weightrelay.Rows(np.split(steps[0], 2)[rank], start=450 * rank, total=900)
-        return resume(publisher, {"w": rows})
+        if call == "submit":
+            return publisher.submit({"w": rows}, **options).result()
+        return publisher.publish({"w": rows}, **options)
 
     local.pause("us-worker-1")
     first, same = on_two_ranks(local, train)
@@ -383,6 +385,7 @@ def test_a_worker_that_lags_serves_nothing_that_a_new_run_has_abandoned(
         assert weights.hash == first.hash
     assert first == same
     assert (first.number, first.hash) == (abandoned.number + MAX_BEHIND + 1, kept.hash)
+    assert first.step == options.get("step")
     assert first.run > abandoned.run
     assert served_by(local, "us-worker-1", first.number) == (first.number, steps[0].tobytes())
 
