@@ -24,9 +24,9 @@ stage() {
     } 9>>"$records/times"
 }
 
-# For a stage that was started in the background.
+# wait_for PID: a lane can't `wait` for a stage in the background, which is no child of its own.
 wait_for() {
-    until grep -q "^$1 " "$records/times"; do sleep 1; done
+    tail --pid "$1" --follow /dev/null
 }
 
 all_have_passed() {
