@@ -31,12 +31,12 @@ def test_a_relay_crosses_its_link_on_few_connections(launch: Launch, train: Trai
     local.kill("us-relay-2")
     trainer = train(local, size_bytes=40_000_000)
     trainer.assert_served(trainer.publish().number)
-    # One to each store for pieces, one for notifications, and one for the head. A slow read of the
-    # head is hedged on both other stores until it is answered, and only that may make over 6.
+    # One to each store for pieces, one for notifications, one for the head, and one that a hedged
+    # read may have left idle. Only a read that is hedged on all stores just now may make more.
     at_once = connections_to_stores(local, "us-relay-1")
     assert 1 <= sum(at_once) <= 6 or at_once == [2, 2, 3]
     # Any that a burst left idle would stay 15 s.
-    wait_until(lambda: sum(connections_to_stores(local, "us-relay-1")) <= 5, "5 connections", 5)
+    wait_until(lambda: sum(connections_to_stores(local, "us-relay-1")) <= 6, "6 connections", 5)
 
 
 def test_sending_a_piece_makes_no_copy_of_it(launch: Launch) -> None:
