@@ -213,6 +213,7 @@ class Ledger:
             new.oldest_kept <= max(old.oldest_kept, self._released_while_lost) or not old.head,
             "1: a restore released versions that were kept",
         )
+        self._released_while_lost = 0  # It is no excuse for a later restore.
         self._committed[new.version] = new.head
         self._check_copies(self.chain(), made_s)
 
