@@ -261,6 +261,12 @@ Which message it was can't be told without the first records.
 A window now allows at least one packet, 1,500 bytes, for each relay. That changes nothing for one of over 0.3 s. The doctored record passes, and with 3,100 bytes it fails.
 Joining the short window to the next was tried first, and was too lax: it let 60,000 bytes through.
 
+## The stores' scenarios, after holds and kept versions
+
+Seed 577816, once, three at a time beside other load: the 20 scenarios on stores, disks, rollbacks, restores and buckets at 3426c9f, and `rotation` at 0e05989. Nothing was broken or unsure.
+42 promises were exercised, by 272 faults, 400 publishes, 18,103 rollouts and 3,043 pins. 41 of 42 lies were caught: D26's needs `layouts`, which was not run. The check of D8 still
+excused a keyframe, short disks and a restore. With those excuses removed, the same records held.
+
 ## How long it takes
 
 In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
