@@ -29,4 +29,4 @@ Token ids that end with a true U+FFFD get it again at the start of the text. Aft
 **Still open (W24).** In an echo, whole characters that share their tokens with the split one are in both the prompt's text and the reply's. Shortening the
 echo would lose them with `max_tokens` 0, which the gate can't tell from 1. That was reasoned, and not run.
 
-A second tester's 70 requests and 36 cuts with byte fallback were right. But a prompt that ends in 300 special tokens lost the reply's first space there, while 9 did no harm. By reading, that came with this fix. It is open.
+A second tester's 70 requests and 36 cuts with byte fallback were right. But a prompt that ends in 300 special tokens lost the reply's first space there, while 9 did no harm. By reading, that came with this fix. It went with it too, when [replies became the engine's own](../replies.md).
