@@ -241,8 +241,8 @@ BROKEN = {
         [
             Patch(
                 "worker/serving/loader.py",
-                "        _cut(held)\n        if not await",
-                "        if not held and await",
+                "        patience_s = self._cut(held)\n        if not await",
+                "        patience_s = 0.0\n        if not held and await",
             )
         ],
     ),
