@@ -1,1 +1,48 @@
 # CI in lanes
+
+## The problem
+
+`.ci/run` took 39 minutes on 32 cores, and it runs twice before anything lands. Its nine stages ran one after another, and most left cores idle: `make test` used 12,
+and the three fault campaigns 8, 3 and 4 clusters. No stage's time was known.
+
+## What each stage costs
+
+On a 32-core EPYC (Zen 5) VM. The first two columns are from before this change, with each stage pinned to a few cores beside other load, so they are pessimistic. The last is from the first run of the lanes on an idle machine.
+
+| Stage | Processor minutes | Seconds, on cores | Seconds in its lane |
+|---|---|---|---|
+| Installing, from a fresh clone | | 108 for the tools, and then 205 for the engines | 134, and the engines by 189 |
+| `lint` | | | 26 |
+| `test` | 102 | 715 on 10 | 694 |
+| The fault campaign | 51 | 390 on 10 | 263 |
+| With a gateway; with a bucket | 7; 20 | 139; 189 on 5 each | 39; 52 |
+| `test-deploy` | 33 | 435 on 5 | 247 |
+| `test-engines` | 31 | 675 on 12 | 552, with more tests |
+| `test-checker` | 26 | 375 on 5 | 251 |
+| `test-known` | 13 | 242 on 5 | 225 |
+| `test-bench`; `test-verl` | 3; 1 | 130; 57 | 100; 63 |
+
+That is about 290 processor minutes, so 32 cores can't do it in under 9, and the tools must be installed first.
+
+## The options
+
+| | Result |
+|---|---|
+| Everything at once, unpinned | Not run as such. But beside other work, at a load of 80 to 150, the campaigns and the checker's tests of the real system reported workers "cut off for 4 s", on the old code as on the new. Their lease is 4 s, and starved nodes break it. |
+| Four lanes of 10, 12, 5 and 5 cores | By the costs above, the campaigns fit only behind `test`, which would end at 19.5 minutes. |
+| **Three lanes of 10, 11 and 11** | 1,079 s. The lanes ended at 849, 987 and 1,079 s, so `test-known` and `test-bench` then changed places. |
+| A higher priority, to run beside other work | We tried `nice`, but the kernel schedules each session as a group, and the run starved all the same. It took 1,375 s. |
+
+Three things made the lanes possible. Installing the engines used to build the kernel in place, so every test waited for 3.5 GB; now the build is a step of its own, of 20 s.
+The engines' tests used a quarter of their cores, and now run one for each two cores. The drills ran one test for each three cores, and now two, since they passed with one core each.
+The campaigns keep their seeds and their numbers of clusters, which decide their schedules.
+
+A machine with under 32 cores runs the lanes one after another. That was tried only with stand-in commands, on 2 cores. There, as on 32, each stage's failure failed the run. The first version hung if
+the background install was killed.
+
+## What is left
+
+`test` is the next limit. All three lanes are now within a minute of each other, so a new minute of tests costs CI a minute.
+
+In that first idle run, a paused reader in `test_a_layout_shrinks_no_file_under_a_reader_that_is_paused_in_a_pin` died of SIGHUP, and nothing else in its process group did. We found no sender, and 72 more runs of its cases passed.
+Process ids wrap at 32,768, and faster with three lanes, so a signal to a stale id is our guess.

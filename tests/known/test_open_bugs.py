@@ -1,4 +1,4 @@
-"""The README's known issues. Each script in `scripts/` shows one on real or simulated nodes.
+"""The known issues. Each script in `scripts/` shows one on real or simulated nodes.
 
 A script exits with 1 while its bug shows, with 0 once the system behaves, and with 2 if it has
 failed by itself, which fails the test. The fix of a bug replaces its script with a quick test.

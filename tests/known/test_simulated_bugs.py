@@ -1,4 +1,4 @@
-"""The README's known issues that show on virtual time."""
+"""The known issues that show on virtual time."""
 
 from dataclasses import replace
 from unittest.mock import patch
