@@ -30,7 +30,7 @@ That is about 290 processor minutes, so 32 cores can't do it in under 9, and the
 |---|---|
 | Everything at once, unpinned | Not run as such. But beside other work, at a load of 80 to 150, the campaigns and the checker's tests of the real system reported workers "cut off for 4 s", on the old code as on the new. Their lease is 4 s, and starved nodes break it. |
 | Four lanes of 10, 12, 5 and 5 cores | By the costs above, the campaigns fit only behind `test`, which would end at 19.5 minutes. |
-| **Three lanes of 10, 11 and 11** | 1,079 s. The lanes ended at 849, 987 and 1,079 s, so `test-known` and `test-bench` then changed places. |
+| **Three lanes of 10, 11 and 11** | 1,079 s. The lanes ended at 849, 987 and 1,079 s, so `test-known` and `test-bench` then changed places: **977 s**. |
 | A higher priority, to run beside other work | We tried `nice`, but the kernel schedules each session as a group, and the run starved all the same. It took 1,375 s. |
 
 Three things made the lanes possible. Installing the engines used to build the kernel in place, so every test waited for 3.5 GB; now the build is a step of its own, of 20 s.
@@ -46,3 +46,6 @@ the background install was killed.
 
 In that first idle run, a paused reader in `test_a_layout_shrinks_no_file_under_a_reader_that_is_paused_in_a_pin` died of SIGHUP, and nothing else in its process group did. We found no sender, and 72 more runs of its cases passed.
 Process ids wrap at 32,768, and faster with three lanes, so a signal to a stale id is our guess.
+
+The second run failed in a drill of `restore`, which had committed and then reported "the log is being restored". By reading, a store that had just started gave the confirmation the result of
+a check that it had begun earlier. A refusal from shared work that began before the call is now checked again. A test shows that order of events.

@@ -8,10 +8,13 @@ that they have run ever since the last such check (`log/tethers.py`).
 
 import asyncio
 import math
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from functools import partial
+from typing import Any
 
 from weightrelay.config import Settings
-from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.errors import BadLog, Unavailable, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.tethers import PROMPT_S, Tethers
@@ -80,7 +83,7 @@ class Reader:
         """Raises unless this store's mark is as good as any that it may have lost."""
         await self._compare_first()
         if not self._high_water.caught_up:
-            await self._catching_up.join(None, self._catch_up)
+            await _join_or_repeat(self._catching_up, self._catch_up)
 
     @property
     def has_caught_up(self) -> bool:
@@ -157,7 +160,7 @@ class Reader:
 
     async def _compare_first(self) -> None:
         if not self._has_compared:
-            await self._comparing.join(None, self._compare)
+            await _join_or_repeat(self._comparing, self._compare)
 
     async def _compare(self) -> None:
         for mark in await self._stores.marks_in_reach(but=self._compared):
@@ -243,3 +246,15 @@ class Reader:
         if state.head and state.version not in self._first_read_at_s:
             self._first_read_at_s[state.version] = self._read_at_s
         return state
+
+
+async def _join_or_repeat(
+    flights: SingleFlight[None, None], work: Callable[[], Coroutine[Any, Any, None]]
+) -> None:
+    """Work that began before this call may have read the log before a restore ended. Its refusal
+    says nothing of the log as it is now."""
+    if None in flights:
+        with suppress(BadLog):
+            await flights.join(None, work)
+            return
+    await flights.join(None, work)
