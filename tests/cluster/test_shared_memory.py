@@ -209,7 +209,7 @@ def test_a_smaller_model_waits_for_a_reader_that_is_paused_in_a_pin(start: Start
         host.tensors["w"] = host.tensors["w"][: MODEL_BYTES * 3 // 4]
         host.publish(new_layout=True)
         host.local.start(WORKER)
-        wait_until(lambda: "a deleted buffer" in host.local.status(WORKER)["reason"])
+        wait_until(lambda: "a deleted buffer" in str(host.local.status(WORKER)["reason"]))
         assert_reads_on_and_is_told(reader)
     host.assert_serves_the_head()
 
@@ -237,7 +237,7 @@ def test_a_stopped_worker_serves_again_once_a_paused_reader_wakes(start: Start) 
     with paused_reader(host, in_a_pin=True) as reader:
         host.local.stop(WORKER)
         host.local.start(WORKER)
-        wait_until(lambda: "a deleted buffer" in host.local.status(WORKER)["reason"])
+        wait_until(lambda: "a deleted buffer" in str(host.local.status(WORKER)["reason"]))
         assert_reads_on_and_is_told(reader)
     host.assert_serves_the_head()
 
@@ -287,7 +287,7 @@ def test_a_worker_waits_for_memory_that_another_program_holds_and_says_so(start:
     with path.open("rb"):
         host.local.kill(WORKER)
         host.local.start(WORKER)
-        wait_until(lambda: "a deleted buffer" in host.local.status(WORKER)["reason"])
+        wait_until(lambda: "a deleted buffer" in str(host.local.status(WORKER)["reason"]))
     host.assert_serves_the_head()
 
 
