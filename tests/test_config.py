@@ -4,6 +4,7 @@ import pytest
 
 from weightrelay.config import Settings, parse_cluster
 from weightrelay.errors import BadConfig
+from weightrelay.weights.parts import WHOLE, Part
 
 CLUSTER = """
 cluster = "test"
@@ -43,3 +44,30 @@ def test_the_members_tag_covers_all_that_running_nodes_go_by(old: str, new: str)
     text = 'relays = [{name = "r", address = "r:1", region = "eu"}]' + CLUSTER
     before, after = (parse_cluster(it, Path("c.toml")) for it in (text, text.replace(old, new)))
     assert before.members_tag != after.members_tag
+
+
+def worker(**fields: str) -> str:
+    lines = "".join(f"{key} = '{value}'\n" for key, value in fields.items())
+    relay = "[[relays]]\nname = 'r'\nregion = 'eu'\naddress = 'r:1'\n"
+    return f"{CLUSTER}{relay}[[workers]]\nname = 'w'\nregion = 'eu'\naddress = 'w:1'\n{lines}"
+
+
+def test_a_worker_holds_the_whole_model_unless_it_is_given_a_part() -> None:
+    texts = worker(), worker(replica="a", part="2/3"), worker(replica="a", tensors=r"\.mlp\.")
+    parts = [parse_cluster(text, Path("cluster.toml")).workers[0].model_part for text in texts]
+    assert parts == [WHOLE, Part(2, 3), Part(pattern=r"\.mlp\.")]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"part": "1/2"},
+        {"replica": "a"},
+        {"replica": "a", "part": "3/2"},
+        {"replica": "a", "tensors": "("},
+        {"replica": "a", "part": "1/2", "tensors": "mlp"},
+    ],
+)
+def test_a_replica_goes_with_exactly_one_valid_part(fields: dict[str, str]) -> None:
+    with pytest.raises(BadConfig, match="worker 'w'"):
+        parse_cluster(worker(**fields), Path("cluster.toml"))

@@ -15,6 +15,7 @@ import tomli_w
 from weightrelay.errors import BadConfig
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.freshness import LEAST_INTERVAL_S, MAX_BEHIND
+from weightrelay.weights.parts import WHOLE, Part
 
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=86_400)]
@@ -134,6 +135,31 @@ class RegionNode(Node, frozen=True, kw_only=True):
     region: Name
 
 
+class WorkerNode(RegionNode, frozen=True, kw_only=True):
+    # Hosts that serve one copy of the model between them name the same replica. Each holds
+    replica: Name | None = None
+    # either a pipeline stage, "I/N",
+    part: str | None = None
+    # or the tensors whose names contain a match of this regular expression.
+    tensors: str | None = None
+
+    @property
+    def model_part(self) -> Part:
+        if self.tensors is not None:
+            return Part.by_name(self.tensors)
+        return WHOLE if self.part is None else Part.by_layer(self.part)
+
+    def check(self) -> None:
+        try:
+            if (self.part is not None) + (self.tensors is not None) != (self.replica is not None):
+                raise BadConfig(
+                    "give its `replica` and either `part` or `tensors`, or none of them"
+                )
+            _ = self.model_part
+        except BadConfig as error:
+            raise BadConfig(f"worker {self.name!r}: {error}") from None
+
+
 class ConfigFile(_Section, frozen=True):
     """Where the configuration was read from, and a checksum of what was there."""
 
@@ -162,7 +188,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
     bucket: BucketSettings | None = None
     stores: list[StoreNode]
     relays: list[RegionNode] = []
-    workers: list[RegionNode] = []
+    workers: list[WorkerNode] = []
     # Where browsers and Prometheus reach `weightrelay monitor`, which gives a page of the fleet
     # (a gain that was not measured). It is off because it is one more process, with the operator's
     # keys. Set it for any fleet that people watch. See journal/page.md.
@@ -229,6 +255,7 @@ def parse_cluster(text: str, path: Path) -> Cluster:
 
 
 NodeT = TypeVar("NodeT", bound=Node)
+RegionNodeT = TypeVar("RegionNodeT", bound=RegionNode)
 
 
 def find_node(nodes: list[NodeT], name: str) -> NodeT:
@@ -292,6 +319,8 @@ def _check(cluster: Cluster) -> None:
     for name in cluster.engine.worker_options if cluster.engine else ():
         if all(worker.name != name for worker in cluster.workers):
             raise BadConfig(f"engine.worker_options names {name!r}, which is no worker")
+    for worker in cluster.workers:
+        worker.check()
     for region in {worker.region for worker in cluster.workers}:
         if not cluster.relays_of(region):
             raise BadConfig(f"add a relay to region {region!r}, which has workers")

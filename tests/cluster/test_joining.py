@@ -20,7 +20,7 @@ from tests.waiting import wait_until
 from weightrelay.cli import wait
 from weightrelay.client.trust import WORKER_HOST_NAME
 from weightrelay.codec import packing
-from weightrelay.config import Cluster, RegionNode, StoreNode
+from weightrelay.config import Cluster, RegionNode, StoreNode, WorkerNode
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
@@ -29,7 +29,7 @@ from weightrelay.net.keyring import Role
 from weightrelay.protocol.reports import MAX_REPORT_BYTES
 from weightrelay.worker.unlisted import default_name, find_worker
 
-LISTED = RegionNode(name="listed", region="eu", address="w.lab:1")
+LISTED = WorkerNode(name="listed", region="eu", address="w.lab:1")
 CLUSTER = Cluster(
     cluster="lab",
     etcd=[],

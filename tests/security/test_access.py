@@ -17,9 +17,9 @@ from weightrelay.codec.piece import decode_piece, encode_piece
 from weightrelay.config import (
     Cluster,
     EngineSettings,
-    RegionNode,
     Settings,
     StoreNode,
+    WorkerNode,
     split_address,
 )
 from weightrelay.errors import Unavailable, WeightRelayError
@@ -192,7 +192,7 @@ def test_a_node_passes_only_for_its_own_role(
     local: LocalCluster, name: str, posing_as: str
 ) -> None:
     address = local.address(name)
-    node = RegionNode(name="it", region="us", address=address)
+    node = WorkerNode(name="it", region="us", address=address)
     cluster = replace(
         local.cluster,
         etcd=[address] * (posing_as == "etcd"),

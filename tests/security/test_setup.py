@@ -11,7 +11,15 @@ from msgspec.structs import replace
 
 from tests.cluster.kit import assert_one_clear_line, cli
 from tests.waiting import wait_until
-from weightrelay.config import Cluster, RegionNode, Security, Settings, StoreNode, load_cluster
+from weightrelay.config import (
+    Cluster,
+    RegionNode,
+    Security,
+    Settings,
+    StoreNode,
+    WorkerNode,
+    load_cluster,
+)
 from weightrelay.local.network import loopback_ip
 from weightrelay.local.probe import Probe
 from weightrelay.net.authority import Authority
@@ -32,7 +40,7 @@ def keyless(folder: Path, listen: str | None = None, *, allow_plaintext: bool = 
             StoreNode(name="other", address=f"{ip}:21002", machine="b"),
         ],
         relays=[RegionNode(name="relay", region="eu", address=f"{ip}:21003", listen=listen)],
-        workers=[RegionNode(name="worker", region="eu", address=f"{ip}:21004", listen=listen)],
+        workers=[WorkerNode(name="worker", region="eu", address=f"{ip}:21004", listen=listen)],
     )
     (folder / "cluster.toml").write_text(cluster.to_toml())
     return load_cluster(folder / "cluster.toml")

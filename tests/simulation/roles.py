@@ -39,7 +39,15 @@ from tests.simulation.world import World
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import Decoding, decode_chains
 from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
+from weightrelay.config import (
+    Cluster,
+    RegionNode,
+    RegionNodeT,
+    Settings,
+    StoreNode,
+    WorkerNode,
+    find_node,
+)
 from weightrelay.errors import Corrupt, Fenced, Stale, Uncertain, WeightRelayError
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.client import Client
@@ -201,9 +209,9 @@ class RealFleet(Fleet):
         }
 
     def _configure(self, trainer: str) -> Cluster:
-        def in_regions(names: list[str]) -> list[RegionNode]:
+        def in_regions(kind: type[RegionNodeT], names: list[str]) -> list[RegionNodeT]:
             sites = self.network.sites
-            return [RegionNode(name=n, address=f"{n}:1", region=sites[n]) for n in names]
+            return [kind(name=n, address=f"{n}:1", region=sites[n]) for n in names]
 
         settings = Settings(
             cutoff_s=self.shape.lease_of(trainer),
@@ -218,8 +226,8 @@ class RealFleet(Fleet):
             etcd=[f"{member}:1" for member in MEMBERS],
             settings=settings,
             stores=[StoreNode(name=store, address=f"{store}:1") for store in STORES],
-            relays=in_regions(self.relays),
-            workers=in_regions(self.workers),
+            relays=in_regions(RegionNode, self.relays),
+            workers=in_regions(WorkerNode, self.workers),
             root_dir=str(self._root),
         )
 

@@ -4,7 +4,16 @@ from typing import Annotated
 
 import typer
 
-from weightrelay.config import PORTS, Cluster, RegionNode, Security, StoreNode, parse_cluster
+from weightrelay.config import (
+    PORTS,
+    Cluster,
+    RegionNode,
+    RegionNodeT,
+    Security,
+    StoreNode,
+    WorkerNode,
+    parse_cluster,
+)
 from weightrelay.errors import BadConfig
 from weightrelay.net.authority import Authority
 
@@ -30,8 +39,8 @@ def run(
             StoreNode(name=f"store-{number}", address=_address("store", host))
             for number, host in enumerate(store, 1)
         ],
-        relays=_in_regions("relay", relay),
-        workers=_in_regions("worker", worker or []),
+        relays=_in_regions(RegionNode, "relay", relay),
+        workers=_in_regions(WorkerNode, "worker", worker or []),
         monitor=monitor and _address("monitor", monitor),
     ).to_toml()
     Authority(parse_cluster(text, path)).create()
@@ -44,7 +53,7 @@ def _address(role: str, host: str) -> str:
     return host if host.rpartition(":")[2].isdigit() else f"{host}:{PORTS[role]}"
 
 
-def _in_regions(role: str, arguments: list[str]) -> list[RegionNode]:
+def _in_regions(kind: type[RegionNodeT], role: str, arguments: list[str]) -> list[RegionNodeT]:
     nodes, counts = [], Counter[str]()
     for argument in arguments:
         region, _, host = argument.partition("=")
@@ -52,5 +61,5 @@ def _in_regions(role: str, arguments: list[str]) -> list[RegionNode]:
             raise BadConfig(f"write --{role} {argument} with its region: REGION=HOST")
         counts[region] += 1
         name = f"{region}-{role}-{counts[region]}"
-        nodes.append(RegionNode(name=name, region=region, address=_address(role, host)))
+        nodes.append(kind(name=name, region=region, address=_address(role, host)))
     return nodes

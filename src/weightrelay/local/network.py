@@ -20,6 +20,9 @@ class Host:
     name: str
     role: Role
     region: str | None = None  # None is the trainer's region, where every link ends.
+    # Of a worker that holds a part of the model.
+    replica: str | None = None
+    part: str | None = None
 
 
 @dataclass(frozen=True)

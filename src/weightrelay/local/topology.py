@@ -4,10 +4,22 @@ from collections.abc import Mapping, Sequence
 from itertools import count
 from pathlib import Path
 
-from weightrelay.config import PORTS, Cluster, RegionNode, Security, Settings, StoreNode
+from msgspec.structs import replace
+
+from weightrelay.config import (
+    PORTS,
+    Cluster,
+    RegionNode,
+    RegionNodeT,
+    Security,
+    Settings,
+    StoreNode,
+    WorkerNode,
+)
 from weightrelay.errors import BadConfig
 from weightrelay.local.etcd import Member
 from weightrelay.local.network import Host, Placement, Role
+from weightrelay.weights.parts import MAX_PARTS
 
 REGIONS = ("us", "eu", "ap", "sa", "af", "me")
 ETCD_MEMBERS = 3
@@ -26,8 +38,12 @@ def plan_hosts(
     relays: int = RELAYS_PER_REGION,
     monitor: bool = False,
     bucket: bool = False,
+    hosts_per_replica: int = 1,
 ) -> list[Host]:
     """The trainer's region comes first, so its ports stay the same when the fleet is resized."""
+    if not 1 <= hosts_per_replica <= MAX_PARTS:
+        raise BadConfig(f"ask for between 1 and {MAX_PARTS} hosts in each replica")
+    workers *= hosts_per_replica
     most = len(_NODE_PORTS) - 2 * ETCD_MEMBERS - STORES
     if regions < 0 or workers < 0 or regions * (relays + workers) > most:
         raise BadConfig(f"ask for between 0 and {most} relays and workers in all")
@@ -39,8 +55,16 @@ def plan_hosts(
     for index in range(regions):
         region = REGIONS[index] if index < len(REGIONS) else f"region{index + 1}"
         hosts += [Host(f"{region}-relay-{n + 1}", "relay", region) for n in range(relays)]
-        hosts += [Host(f"{region}-worker-{n + 1}", "worker", region) for n in range(workers)]
+        hosts += [_worker(region, n, hosts_per_replica) for n in range(workers)]
     return hosts
+
+
+def _worker(region: str, index: int, hosts_per_replica: int) -> Host:
+    name, (replica, stage) = f"{region}-worker-{index + 1}", divmod(index, hosts_per_replica)
+    if hosts_per_replica == 1:
+        return Host(name, "worker", region)
+    part = f"{stage + 1}/{hosts_per_replica}"
+    return Host(name, "worker", region, f"{region}-replica-{replica + 1}", part)
 
 
 def plan_cluster(
@@ -59,9 +83,9 @@ def plan_cluster(
     def having(role: Role) -> list[Host]:
         return [host for host in hosts if host.role == role]
 
-    def region_nodes(role: Role) -> list[RegionNode]:
+    def region_nodes(kind: type[RegionNodeT], role: Role) -> list[RegionNodeT]:
         return [
-            RegionNode(name=host.name, address=address(host), region=str(host.region))
+            kind(name=host.name, address=address(host), region=str(host.region))
             for host in having(role)
         ]
 
@@ -79,8 +103,11 @@ def plan_cluster(
             StoreNode(name=host.name, address=address(host), machine=host.name)
             for host in having("store")
         ],
-        relays=region_nodes("relay"),
-        workers=region_nodes("worker"),
+        relays=region_nodes(RegionNode, "relay"),
+        workers=[
+            replace(node, replica=host.replica, part=host.part)
+            for node, host in zip(region_nodes(WorkerNode, "worker"), having("worker"), strict=True)
+        ],
         monitor=f"{placements[MONITOR].ip}:{PORTS['monitor']}" if having("monitor") else None,
     )
     return cluster, members

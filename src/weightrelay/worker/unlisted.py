@@ -6,7 +6,7 @@ import socket
 
 import msgspec
 
-from weightrelay.config import PORTS, Cluster, RegionNode, join_address, split_address
+from weightrelay.config import PORTS, Cluster, WorkerNode, join_address, split_address
 from weightrelay.errors import BadConfig
 
 NAME_VARIABLE = "WEIGHTRELAY_NAME"
@@ -23,13 +23,38 @@ def default_name() -> str:
 
 
 def find_worker(
-    cluster: Cluster, name: str | None, region: str | None, address: str | None
-) -> RegionNode:
+    cluster: Cluster,
+    name: str | None,
+    region: str | None,
+    address: str | None,
+    *,
+    replica: str | None = None,
+    part: str | None = None,
+    tensors: str | None = None,
+) -> WorkerNode:
     """As the configuration lists it, if it does, and unless the arguments say otherwise."""
     name = name or default_name()
     listed = next((worker for worker in cluster.workers if worker.name == name), None)
     if listed and not address and region in (None, listed.region):
-        return listed
+        fields = msgspec.structs.asdict(listed)
+    else:
+        fields = _place(cluster, name, region, address, listed)
+    if listed:
+        replica = replica or listed.replica
+        if part is None and tensors is None:
+            part, tensors = listed.part, listed.tensors
+    fields |= {"replica": replica, "part": part, "tensors": tensors}
+    try:
+        node = msgspec.convert(fields, WorkerNode)
+    except msgspec.ValidationError as error:
+        raise BadConfig(f"fix --name or --address, or --replica: {error}") from None
+    node.check()
+    return node
+
+
+def _place(
+    cluster: Cluster, name: str, region: str | None, address: str | None, listed: WorkerNode | None
+) -> dict[str, str | None]:
     if not (region := region or (listed.region if listed else None)):
         raise BadConfig(f"the configuration has no {name!r}: give --region to join without that")
     if not (relays := cluster.relays_of(region)):
@@ -39,11 +64,7 @@ def find_worker(
     host = host or _host_facing([relay.address for relay in relays])
     if any(node.name == name for node in (*cluster.stores, *cluster.relays)):
         raise BadConfig(f"a store or a relay is called {name!r}: give the worker another --name")
-    fields = {"name": name, "region": region, "address": join_address(host, port)}
-    try:
-        return msgspec.convert(fields, RegionNode)
-    except msgspec.ValidationError as error:
-        raise BadConfig(f"fix --name or --address: {error}") from None
+    return {"name": name, "region": region, "address": join_address(host, port)}
 
 
 def _host_and_port(address: str) -> tuple[str, int]:

@@ -1,0 +1,190 @@
+"""Which tensors a host holds, when a model is served across several.
+
+A part is a rule, and not a list of names, so that it still applies when the layout changes. Every
+part also holds the model's small files.
+"""
+
+import re
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from functools import lru_cache
+from operator import attrgetter
+
+from weightrelay.errors import BadConfig
+from weightrelay.weights.layout import Chunk, Layout, Tensor
+
+MAX_PARTS = 1024
+MAX_PATTERN_LENGTH = 1000
+
+# These are matched against a name with a dot before it.
+_EMBEDDING = re.compile(
+    r"\.(embed|embed_tokens|embed_in|embed_positions|embeddings?|\w+_embeddings|wte|wpe)\."
+)
+_FINAL_NORM = re.compile(r"\.(norm|norm_f|ln_f|final_\w*norm)\.")
+_HEAD = re.compile(r"\.(lm_head|embed_out)\.|^\.(head|output|score)\.")
+
+
+@dataclass(frozen=True, slots=True)
+class Part:
+    """The tensors whose names contain a match of `pattern`, or else pipeline stage `number` of
+    `count`. By default, the whole model."""
+
+    number: int = 1
+    count: int = 1
+    pattern: str | None = None
+
+    @classmethod
+    def by_layer(cls, fraction: str) -> "Part":
+        match = re.fullmatch(r"([0-9]{1,4})/([0-9]{1,4})", fraction)
+        if not match or not 1 <= int(match[1]) <= int(match[2]) <= MAX_PARTS:
+            raise BadConfig(f"give the part as I/N, with I from 1 to N, and not {fraction[:40]!r}")
+        return cls(int(match[1]), int(match[2]))
+
+    @classmethod
+    def by_name(cls, pattern: str) -> "Part":
+        if len(pattern) > MAX_PATTERN_LENGTH:
+            raise BadConfig(f"shorten the tensors' pattern to {MAX_PATTERN_LENGTH} characters")
+        try:
+            re.compile(pattern)
+        except (re.error, OverflowError, RecursionError) as error:
+            raise BadConfig(f"fix the tensors' pattern {pattern!r}: {error}") from None
+        return cls(pattern=pattern)
+
+    @classmethod
+    def parse(cls, name: str) -> "Part":
+        """The inverse of `str`."""
+        return cls.by_name(name[1:]) if name.startswith("~") else cls.by_layer(name)
+
+    def __str__(self) -> str:
+        return f"{self.number}/{self.count}" if self.pattern is None else f"~{self.pattern}"
+
+    def tensors(self, layout: Layout) -> tuple[Tensor, ...]:
+        """In the layout's order."""
+        if self.pattern is not None:
+            search = re.compile(self.pattern).search
+            return tuple(t for t in layout.tensors if t.is_file or search(t.name))
+        if self.count == 1:
+            return layout.tensors
+        elsewhere = self._of_other_stages(layout.weights)
+        return tuple(tensor for tensor in layout.tensors if tensor.name not in elsewhere)
+
+    def layers(self, layer_count: int) -> range:
+        """As vLLM deals them: the last stage has the head, so the stages before it take the
+        layers that are left over, the latest first."""
+        each, left_over = divmod(layer_count, self.count)
+        sizes = [each + (1 <= self.count - n <= left_over) for n in range(1, self.count + 1)]
+        return range(sum(sizes[: self.number - 1]), sum(sizes[: self.number]))
+
+    def _of_other_stages(self, weights: Layout) -> set[str]:
+        """A tensor that is not recognised, such as a vision tower's, goes to every stage."""
+        stack, layers = _decoder_layers(weights)
+        numbers = sorted(set(layers.values()))
+        mine = {numbers[index] for index in self.layers(len(numbers))}
+        names = {name for name, layer in layers.items() if layer not in mine}
+        outer = [tensor.name for tensor in weights.tensors if layer_of(tensor.name) is None]
+        embeddings, norms, heads = (
+            _beside(stack, kind, outer) for kind in (_EMBEDDING, _FINAL_NORM, _HEAD)
+        )
+        is_first, is_last = self.number == 1, self.number == self.count
+        if not (is_first or (is_last and not heads)):  # With no head, the embedding is tied.
+            names.update(embeddings)
+        if not is_last:
+            names.update(norms, heads)
+        return names
+
+
+WHOLE = Part()
+
+
+class Selection:
+    """What a part holds of one layout. Chunks keep the indexes that they have in the whole, since
+    manifests and pieces use those. Work on it takes time in proportion to the part."""
+
+    def __init__(self, part: Part, whole: Layout) -> None:
+        tensors = part.tensors(whole)
+        self.whole = whole
+        self.layout = whole if len(tensors) == len(whole.tensors) else Layout(tensors)
+        self.runs: list[range] = []  # of chunks, in order, and each as long as it can be
+        for chunks in filter(None, (whole.chunks_of(tensor.name) for tensor in tensors)):
+            is_next = self.runs and self.runs[-1].stop == chunks.start
+            self.runs.append(range((self.runs.pop() if is_next else chunks).start, chunks.stop))
+        self._stops = [run.stop for run in self.runs]
+
+    def clip(self, span: range) -> list[range]:
+        """The runs of its own chunks among these."""
+        runs, position = [], bisect_right(self._stops, span.start)
+        while position < len(self.runs) and (run := self.runs[position]).start < span.stop:
+            runs.append(range(max(run.start, span.start), min(run.stop, span.stop)))
+            position += 1
+        return runs
+
+    def chunks(self, span: range) -> list[Chunk]:
+        """Its own, among these."""
+        return [
+            chunk for run in self.clip(span) for chunk in self.whole.chunks[run.start : run.stop]
+        ]
+
+    def touching(self, spans: Mapping[int, range]) -> dict[int, range]:
+        """Those that have one of its chunks. They must be in order, and leave no chunk out."""
+        numbers, stops = list(spans), list(map(attrgetter("stop"), spans.values()))
+        found: dict[int, range] = {}
+        for run in self.runs:
+            position = bisect_right(stops, run.start)
+            while position < len(numbers) and (span := spans[numbers[position]]).start < run.stop:
+                found[numbers[position]] = span
+                position += 1
+        return found
+
+    def takes_over_from_others(self, earlier: "Selection") -> bool:
+        """Whether it has a tensor that was in another part before the layout changed."""
+        if earlier.whole == self.whole:
+            return False
+        was_elsewhere = earlier.whole.starts_bytes.keys() - earlier.layout.starts_bytes.keys()
+        return not was_elsewhere.isdisjoint(self.layout.starts_bytes)
+
+
+@lru_cache(maxsize=4)
+def select(part: Part, whole: Layout) -> Selection:
+    return Selection(part, whole)
+
+
+def layer_of(name: str) -> int | None:
+    """The first number among the dotted words of a tensor's name, as in `model.layers.7.mlp`."""
+    match = re.search(r"\.(0|[1-9][0-9]{0,8})\.", name)
+    return int(match[1]) if match else None
+
+
+def check_cover(parts: Iterable[Part], layout: Layout) -> None:
+    """Raises BadConfig, with a tensor's name, unless each tensor is in one of the parts."""
+    held = {tensor.name for part in set(parts) for tensor in part.tensors(layout)}
+    left_out = [tensor.name for tensor in layout.weights.tensors if tensor.name not in held]
+    if left_out:
+        others = f" and {len(left_out) - 1} more" if len(left_out) > 1 else ""
+        raise BadConfig(
+            f"no part holds tensor {left_out[0]!r}{others}: add a host, or widen a part"
+        )
+
+
+def _beside(stack: str, kind: re.Pattern[str], names: list[str]) -> list[str]:
+    """Those of this kind in a module that contains the stack. A vision tower has embeddings and
+    norms too, and the first stage can't run it without them."""
+    found = ((name, kind.search(f".{name}")) for name in names)
+    return [
+        name for name, it in found if it and f"{stack}.".startswith(it.string[: it.start() + 1])
+    ]
+
+
+def _decoder_layers(weights: Layout) -> tuple[str, dict[str, int]]:
+    """The largest stack of layers, as in `.model.layers`, and the layer of each of its tensors. A
+    multimodal model has several stacks."""
+    found: list[tuple[str, Tensor, int]] = []
+    sizes_bytes: Counter[str] = Counter()
+    for tensor in weights.tensors:
+        if (layer := layer_of(tensor.name)) is not None:
+            stack = f".{tensor.name}".partition(f".{layer}.")[0]
+            found.append((stack, tensor, layer))
+            sizes_bytes[stack] += tensor.size_bytes
+    largest = max(sizes_bytes, key=sizes_bytes.__getitem__, default="")
+    return largest, {tensor.name: layer for stack, tensor, layer in found if stack == largest}
