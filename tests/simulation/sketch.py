@@ -491,7 +491,7 @@ class Operator(Node):
         version = max(state.version, *(d.seen.version for d in disks), max(held)[0].version)
         attempt = Attempt(version + 1, state.fence, self.rng.getrandbits(63))
         labels = {**old.labels, "restored_from": str(old.version)}
-        manifest = _manifest(attempt, old.entry, old.layout, old.chunk_hashes, 10, labels)
+        manifest = _manifest(attempt, old.entry, old.layout, bytes(old.chunk_hashes), 10, labels)
         await self.upload(manifest, keyframe)
         last = log.last_seen([disk.seen for disk in disks])
         oldest = last.keyframes[:1]

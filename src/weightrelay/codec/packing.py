@@ -1,14 +1,18 @@
-"""Zstandard for layouts and headers, such that a few bytes can't expand into very many."""
+"""Zstandard for layouts, headers and tables, such that a few bytes can't expand into very many."""
 
 import struct
 
+import numpy as np
 import zstandard
+from numpy.typing import ArrayLike, NDArray
 
 from weightrelay.errors import Corrupt
 
 _FREE_BYTES = 1 << 20
 _MAX_RATIO = 64
 _SKIPPABLE = struct.Struct("<4sI")  # a frame that every decoder passes over
+_NUMBER_BYTES = 3
+_PLACE_VALUES = np.array([1, 1 << 8, 1 << 16], np.int64)
 
 
 def pack(plain: bytes) -> bytes:
@@ -32,3 +36,22 @@ def unpack(packed: bytes | memoryview, limit_bytes: int, what: str) -> bytes:
     except zstandard.ZstdError as error:
         raise Corrupt(f"{what} is malformed ({error})") from None
     return bytes(plain)
+
+
+def pack_numbers(numbers: ArrayLike) -> bytes:
+    """Each is below 2**24. Their lowest bytes come first, then the middle and the highest ones, so
+    that a run of zeros, or of numbers that are alike, costs next to nothing."""
+    planes = np.asarray(numbers).astype("<u4").view(np.uint8).reshape(-1, 4).T
+    if planes[_NUMBER_BYTES].any():
+        raise ValueError("a number is too large for a table")
+    return zstandard.compress(planes[:_NUMBER_BYTES].tobytes(), 1)
+
+
+def unpack_numbers(packed: bytes | memoryview, most: int, what: str) -> NDArray[np.int64]:
+    try:
+        if not 0 <= zstandard.frame_content_size(packed) <= _NUMBER_BYTES * most:
+            raise Corrupt(f"{what} is too large")
+        planes = np.frombuffer(zstandard.decompress(packed), np.uint8).reshape(_NUMBER_BYTES, -1)
+    except (zstandard.ZstdError, ValueError) as error:
+        raise Corrupt(f"{what} is malformed ({error})") from None
+    return _PLACE_VALUES @ planes

@@ -1,43 +1,43 @@
 """A piece: a run of coded chunks, with its own name and checksum. See docs/format.md."""
 
-import math
 import re
 import struct
-from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import lru_cache
-from itertools import accumulate, pairwise, starmap
+from functools import cached_property
+from itertools import pairwise
 
 import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
-from weightrelay.codec import envelope
+from weightrelay.codec import envelope, packing
+from weightrelay.codec.placement import MAX_PIECES as MAX_PIECES
+from weightrelay.codec.placement import MAX_RANGE_BYTES as MAX_RANGE_BYTES
+from weightrelay.codec.placement import MAX_SPAN_BYTES as MAX_SPAN_BYTES
+from weightrelay.codec.placement import MAX_SPAN_CHUNKS as MAX_SPAN_CHUNKS
+from weightrelay.codec.placement import PIECES_PER_RANGE as PIECES_PER_RANGE
+from weightrelay.codec.placement import all_spans as all_spans
+from weightrelay.codec.placement import cut_range as cut_range
+from weightrelay.codec.placement import plan_delta_pieces as plan_delta_pieces
+from weightrelay.codec.placement import plan_spans as plan_spans
 from weightrelay.errors import Corrupt
-from weightrelay.weights.layout import CHUNK_BYTES, Layout
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.weights.layout import CHUNK_BYTES, Column
 
-MAGIC, _SLICE_MAGIC = b"WRP1", b"WRS1"
+MAGIC, _SLICE_MAGIC = b"WRP2", b"WRS2"
+_PLAIN_MAGIC, _PLAIN_SLICE_MAGIC = b"WRP1", b"WRS1"  # with a plain table of sizes, and no hashes
+_MAGICS = (MAGIC, _SLICE_MAGIC, _PLAIN_MAGIC, _PLAIN_SLICE_MAGIC)
 # magic, attempt (version, fence, nonce), index, compacted, first chunk, chunk count
 _HEADER = struct.Struct("<4sQQQIBII")
 # A slice's header goes on: the index of the first slice, and how many there are.
 _SLICES = struct.Struct("<II")
+# The bytes of the table of sizes, and how many hashes follow that.
+_TABLES = struct.Struct("<HH")
 
-# A span is a run of chunks that a thread codes at one go. A keyframe's piece holds one, so that it
-# is cheap to keep in memory. A delta is planned in ranges of several spans, since each piece costs
-# every node a request. A range is usually one piece, but see `cut_range`.
-MAX_SPAN_BYTES = 16 << 20
-MAX_SPAN_CHUNKS = 4096
-MAX_RANGE_BYTES = 8 * MAX_SPAN_BYTES  # of the weights
-PIECES_PER_RANGE = 16
-MAX_PIECES = 1 << 19  # Every index is below this, which is enough for 3 TB of weights.
 # The largest piece is a span that doesn't shrink at all, with its framing. A delta's is at most a
 # sixteenth of a range and one chunk more.
 MAX_PIECE_BYTES = MAX_SPAN_BYTES + CHUNK_BYTES
-# A usual step codes to between 1.1 and 2% of the weights. A range that codes to more is cut.
-_CUT_SHARE = 0.025
-# Each hop stores a whole piece before it forwards it, so even a small model needs many. But a
-# delta's piece must stay large beside the request that fetches it.
-_LEAST_SPANS, _LEAST_SPAN_BYTES = 128, CHUNK_BYTES // 2
-_LEAST_RANGES, _LEAST_RANGE_BYTES = 64, 4 * CHUNK_BYTES
 
 
 class Attempt(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -102,19 +102,31 @@ def is_compacted(item: Item) -> bool:
     return isinstance(item, PieceName) and item.compacted
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, eq=False)
 class Piece:
     """A chunk's coding may be too large for one piece. Consecutive pieces, called slices, then have
     the same span, and each holds a part of the coding. They are decoded after `join_slices`."""
 
     name: PieceName
     span: range  # of chunk indexes: in a delta, not necessarily whole spans
-    coded: Sequence[memoryview]
+    payload: memoryview  # the coded chunks, end to end
+    sizes_bytes: Column  # of each coded chunk: 0 if it is unchanged
+    hashes: memoryview  # of the chunks whose size is not 0; or of none, as in a keyframe
     sealed: envelope.Opened
     slices: range  # the indexes of the pieces that hold the span: usually this one's alone
 
+    @cached_property
+    def edges_bytes(self) -> Column:
+        """Where each coded chunk begins in the payload, and where the last one ends."""
+        return np.concatenate(([0], self.sizes_bytes.cumsum()))
+
+    @property
+    def coded(self) -> list[memoryview]:
+        return [self.payload[start:end] for start, end in pairwise(self.edges_bytes.tolist())]
+
     def chunk(self, index: int) -> memoryview:
-        return self.coded[index - self.span.start]
+        position = index - self.span.start
+        return self.payload[self.edges_bytes[position] : self.edges_bytes[position + 1]]
 
 
 def encode_piece(
@@ -123,55 +135,92 @@ def encode_piece(
     coded: Sequence[bytes | memoryview],
     sign: envelope.Sign = envelope.unsigned,
     slices: Sequence[int] = (),
+    *,
+    sizes_bytes: ArrayLike | None = None,
+    hashes: bytes | memoryview | NDArray[np.uint8] = b"",
 ) -> bytes:
+    """`coded` has each chunk's coding. With `sizes_bytes`, it may be cut anywhere.
+
+    A delta's piece is given the hashes of all its chunks, and keeps those of the changed ones. Of
+    slices the last one does, since it has a byte of every coding.
+    """
+    sizes = np.asarray(list(map(len, coded)) if sizes_bytes is None else sizes_bytes, np.int64)
     attempt = msgspec.structs.astuple(name.attempt)
     magic = _SLICE_MAGIC if len(slices) > 1 else MAGIC
-    header = _HEADER.pack(magic, *attempt, name.index, name.compacted, first_chunk, len(coded))
+    header = _HEADER.pack(magic, *attempt, name.index, name.compacted, first_chunk, len(sizes))
     if magic == _SLICE_MAGIC:
         header += _SLICES.pack(slices[0], len(slices))
-    sizes = struct.pack(f"<{len(coded)}I", *map(len, coded))
-    return envelope.seal([header, sizes, *coded], sign)
+    table, changed = packing.pack_numbers(sizes), b""
+    if len(hashes) and name.index == max(slices, default=name.index):
+        changed = np.frombuffer(bytes(hashes), f"V{HASH_BYTES}")[sizes > 0].tobytes()
+    header += _TABLES.pack(len(table), len(changed) // HASH_BYTES)
+    return envelope.seal([header, table, changed, *coded], sign)
 
 
 def decode_piece(data: bytes | memoryview) -> Piece:
-    """Checks the checksum and the framing. The chunks stay coded, as views of `data`."""
+    """Checks the checksum and the framing. The chunks stay coded, as a view of `data`."""
     sealed = envelope.unseal(data, "a piece")
-    body = sealed.body
-    if len(body) < _HEADER.size or body[:4] not in (MAGIC, _SLICE_MAGIC):
+    rest = sealed.body
+
+    def take(size_bytes: int) -> memoryview:
+        nonlocal rest
+        if size_bytes > len(rest):
+            raise Corrupt("a piece has a malformed header")
+        taken, rest = rest[:size_bytes], rest[size_bytes:]
+        return taken
+
+    if len(rest) < _HEADER.size or rest[:4] not in _MAGICS:
         raise Corrupt("not a piece, or one in a newer format: upgrade weightrelay")
-    magic, version, fence, nonce, index, compacted, first, count = _HEADER.unpack_from(body)
-    table_start = _HEADER.size + (_SLICES.size if magic == _SLICE_MAGIC else 0)
-    table_end = table_start + 4 * count
-    if compacted > 1 or count > MAX_SPAN_CHUNKS or table_end > len(body):
+    magic, *attempt, index, compacted, first, count = _HEADER.unpack(take(_HEADER.size))
+    if compacted > 1 or count > MAX_SPAN_CHUNKS:
         raise Corrupt("a piece has a malformed header")
     slices = range(index, index + 1)
-    if magic == _SLICE_MAGIC:
-        first_slice, slice_count = _SLICES.unpack_from(body, _HEADER.size)
+    if magic in (_SLICE_MAGIC, _PLAIN_SLICE_MAGIC):
+        first_slice, slice_count = _SLICES.unpack(take(_SLICES.size))
         slices = range(first_slice, first_slice + slice_count)
         if compacted or index not in slices or not 1 < slice_count <= PIECES_PER_RANGE:
             raise Corrupt("a slice has a malformed header")
-    sizes = struct.unpack_from(f"<{count}I", body, table_start)
-    edges = list(accumulate(sizes, initial=table_end))
-    if edges[-1] != len(body):
+    if magic in (_PLAIN_MAGIC, _PLAIN_SLICE_MAGIC):
+        sizes, hash_count = np.frombuffer(take(4 * count), "<u4").astype(np.int64), 0
+    else:
+        table_bytes, hash_count = _TABLES.unpack(take(_TABLES.size))
+        sizes = packing.unpack_numbers(take(table_bytes), count, "a piece's table")
+    hashes = take(HASH_BYTES * hash_count)
+    if len(sizes) != count or hash_count not in (0, np.count_nonzero(sizes)):
+        raise Corrupt("a piece's tables do not match its chunks")
+    if sizes.sum() != len(rest):
         raise Corrupt("a piece's chunks do not add up to its size")
-    name = PieceName(Attempt(version, fence, nonce), index, bool(compacted))
-    coded = [body[start:end] for start, end in pairwise(edges)]
-    return Piece(name, range(first, first + count), coded, sealed, slices)
+    name = PieceName(Attempt(*attempt), index, bool(compacted))
+    return Piece(name, range(first, first + count), rest, sizes, hashes, sealed, slices)
 
 
 def piece_named_by(start: bytes) -> PieceName | None:
     """What the first bytes of a file say that it is, if it is a piece."""
-    if len(start) < _HEADER.size or start[:4] not in (MAGIC, _SLICE_MAGIC):
+    if len(start) < _HEADER.size or start[:4] not in _MAGICS:
         return None
     _, version, fence, nonce, index, compacted, _, _ = _HEADER.unpack_from(start)
     return PieceName(Attempt(version, fence, nonce), index, bool(compacted))
 
 
-def cut_slices(coded: Sequence[bytes], count: int) -> list[list[memoryview]]:
+def cut_slices(coded: Sequence[bytes | memoryview], count: int) -> list[list[memoryview]]:
     """For each of `count` slices, its part of each chunk's coding."""
     return [
         [memoryview(it)[len(it) * part // count : len(it) * (part + 1) // count] for it in coded]
         for part in range(count)
+    ]
+
+
+def slice_payload(
+    payload: bytes | memoryview, sizes_bytes: ArrayLike, count: int
+) -> list[tuple[list[memoryview], Column]]:
+    """For each of `count` slices, what `encode_piece` takes as `coded` and `sizes_bytes`."""
+    sizes, whole = np.asarray(sizes_bytes, np.int64), memoryview(payload)
+    if count == 1:
+        return [([whole], sizes)]
+    cuts = [sizes.cumsum() - sizes + sizes * part // count for part in range(count + 1)]
+    return [
+        ([whole[starts[row] : ends[row]] for row in np.flatnonzero(sizes)], ends - starts)
+        for starts, ends in pairwise(cuts)
     ]
 
 
@@ -182,76 +231,7 @@ def join_slices(pieces: Sequence[Piece]) -> Piece:
         raise Corrupt(f"the slices of {first.name} do not fit together")
     if len(pieces) == 1:
         return first
-    by_chunk = zip(*(piece.coded for piece in pieces), strict=True)
-    return replace(first, coded=[memoryview(b"".join(parts)) for parts in by_chunk])
-
-
-def plan_spans(layout: Layout, within: slice = slice(None)) -> list[range]:
-    """Cuts the chunks `within` into spans, whose size follows the whole layout's."""
-    limit_bytes = min(max(layout.size_bytes // _LEAST_SPANS, _LEAST_SPAN_BYTES), MAX_SPAN_BYTES)
-    chunks = (range(index, index + 1) for index in range(layout.chunk_count)[within])
-    return _join(layout, chunks, limit_bytes)
-
-
-@lru_cache(maxsize=4)
-def all_spans(layout: Layout) -> list[range]:
-    return plan_spans(layout)
-
-
-def plan_delta_pieces(layout: Layout) -> list[range]:
-    """The chunks of each range, which are whole spans. `cut_range` makes a range's pieces."""
-    return _join(layout, all_spans(layout), _range_bytes(layout))
-
-
-def cut_range(
-    layout: Layout, number: int, first_chunk: int, sizes_bytes: Sequence[int]
-) -> dict[range, range]:
-    """Cuts a delta's range, given each chunk's coded size. Maps the indexes of one piece, or of
-    several slices, to the chunks that they hold.
-
-    Changes may sit in a few tensors, and every hop would then wait for one piece that is most of
-    the delta. So a range is cut into the fewest pieces that are each of a usual size, but no more
-    than PIECES_PER_RANGE, and the largest is made as small as it can be.
-    Each range has indexes of its own, so the ranks that pack them need not agree on anything.
-    """
-
-    def count_at(limit_bytes: int) -> int:
-        return sum(_runs(sizes_bytes, limit_bytes).values())
-
-    limit_bytes = int(_CUT_SHARE * _range_bytes(layout))
-    if (count := min(count_at(limit_bytes), PIECES_PER_RANGE)) > 1:
-        limits = range(sum(sizes_bytes) + 1)
-        limit_bytes = bisect_left(limits, True, lo=1, key=lambda limit: count_at(limit) <= count)
-    runs = _runs(sizes_bytes, limit_bytes)
-    indexes = pairwise(accumulate(runs.values(), initial=number * PIECES_PER_RANGE))
-    chunks = pairwise(first_chunk + start for start in [*runs, len(sizes_bytes)])
-    return dict(zip(starmap(range, indexes), starmap(range, chunks), strict=True))
-
-
-def _runs(sizes_bytes: Sequence[int], limit_bytes: int) -> dict[int, int]:
-    """Fills each piece to the limit. Gives where each run of chunks starts, and how many pieces it
-    takes: one, unless a single chunk is over the limit. Unchanged chunks never need their own."""
-    start, filled_bytes, runs = 0, 0, {0: 1}
-    for position, size_bytes in enumerate(sizes_bytes):
-        if size_bytes and filled_bytes and filled_bytes + size_bytes > limit_bytes:
-            start, filled_bytes = position, 0
-        if size_bytes and not filled_bytes:
-            runs[start] = math.ceil(size_bytes / limit_bytes)
-        filled_bytes += size_bytes
-    return runs
-
-
-def _range_bytes(layout: Layout) -> int:
-    return min(max(layout.size_bytes // _LEAST_RANGES, _LEAST_RANGE_BYTES), MAX_RANGE_BYTES)
-
-
-def _join(layout: Layout, runs: Iterable[range], limit_bytes: int) -> list[range]:
-    """Joins each run to the one before it, as long as the two stay within the limits."""
-    joined: list[range] = []
-    for run in runs:
-        both = range(joined[-1].start if joined else run.start, run.stop)
-        if joined and len(both) <= MAX_SPAN_CHUNKS and layout.span_bytes(both) <= limit_bytes:
-            joined[-1] = both
-        else:
-            joined.append(run)
-    return joined
+    sizes = np.sum([piece.sizes_bytes for piece in pieces], axis=0)
+    changed = (first.span.start + np.flatnonzero(sizes)).tolist()
+    payload = b"".join(piece.chunk(index) for index in changed for piece in pieces)
+    return replace(first, payload=memoryview(payload), sizes_bytes=sizes, hashes=pieces[-1].hashes)

@@ -1,10 +1,11 @@
 """The model that synthetic weights belong to: Llama 70B's tensors, scaled down to a given size."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from enum import StrEnum
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from weightrelay.weights.dtypes import DTYPES

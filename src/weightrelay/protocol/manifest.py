@@ -8,28 +8,32 @@ import contextlib
 from bisect import bisect_right
 from collections.abc import Iterable
 from functools import cached_property, lru_cache
-from itertools import accumulate, pairwise, starmap
+from itertools import pairwise, starmap
+from operator import attrgetter
 from typing import Annotated
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from weightrelay.codec import envelope, packing
-from weightrelay.codec.piece import (
-    MAX_PIECE_BYTES,
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt
+from weightrelay.codec.placement import (
     MAX_PIECES,
     MAX_RANGE_BYTES,
+    MAX_SPAN_BYTES,
     MAX_SPAN_CHUNKS,
     PIECES_PER_RANGE,
-    Attempt,
     all_spans,
+    plan_spans,
 )
 from weightrelay.errors import Corrupt
 from weightrelay.weights.hashing import HASH_BYTES, hash_weights
-from weightrelay.weights.layout import ChunkKey, Layout
+from weightrelay.weights.layout import ChunkKey, Column, Layout
 
-MAGIC, _OLDER_MAGIC = b"WRM2", b"WRM1"
+MAGIC, _SPANLESS_MAGIC, _OLDER_MAGIC = b"WRM3", b"WRM2", b"WRM1"
 MAX_MANIFEST_BYTES = 128 << 20  # for 3 TB of weights
-MAX_LAYOUT_BYTES = 32 << 20
+MAX_LAYOUT_BYTES = 128 << 20  # for over a million tensors
 _LONGEST_ATTEMPT_BYTES = 28
 
 # JSON, in which etcd keeps the log, can spell numbers that no message could carry.
@@ -50,7 +54,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
         return self.attempt.version
 
 
-class PieceInfo(msgspec.Struct, frozen=True, array_like=True):
+class PieceInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     index: int  # A delta's indexes have gaps.
     chunk_count: int  # 0 in a slice that continues the piece before it
     size_bytes: int
@@ -65,21 +69,32 @@ class _Body(msgspec.Struct, frozen=True, array_like=True):
     attempt: Attempt
     base: Entry | None
     labels: dict[str, str]
-    layout: bytes  # compressed
-    chunk_hashes: bytes
+    layout: memoryview  # packed
+    chunk_hashes: memoryview
     pieces: list[PieceInfo]
+    spans: bytes = b""  # how many chunks each has, packed
+
+
+class _Seal(msgspec.Struct, frozen=True, array_like=True):
+    labels: dict[str, str]
+    signature: bytes
 
 
 class Manifest:
-    def __init__(self, encoded: bytes, verify: envelope.Verify | None = None) -> None:
-        """Raises Corrupt unless `encoded` is a manifest that agrees with itself."""
+    """Its tables are views of `encoded`, since a node has dozens open, of up to 128 MB each."""
+
+    def __init__(
+        self, encoded: bytes, verify: envelope.Verify | None = None, layout: Layout | None = None
+    ) -> None:
+        """Raises Corrupt unless `encoded` is a manifest that agrees with itself. Only its maker may
+        give the layout, to save decoding that."""
         self.encoded = encoded
         self.sealed = envelope.unseal(encoded, "a manifest")
         if verify:  # First, since parsing costs many times a manifest's size.
             verify(self.sealed.body_hash, self.sealed.signature)
         if self.sealed.body[:4] == _OLDER_MAGIC:
             raise Corrupt("a manifest is in the older format WRM1, which is no longer read")
-        if self.sealed.body[:4] != MAGIC:
+        if self.sealed.body[:4] not in (MAGIC, _SPANLESS_MAGIC):
             raise Corrupt("not a manifest, or one in a newer format: upgrade weightrelay")
         try:
             body = msgspec.msgpack.decode(self.sealed.body[4:], type=_Body)
@@ -89,20 +104,18 @@ class Manifest:
         self.version = body.attempt.version
         self.base = body.base
         self.labels = body.labels
-        self.layout: Layout = _decompress_layout(body.layout)
+        self.layout: Layout = layout or _unpack_layout(bytes(body.layout))
         self.chunk_hashes = body.chunk_hashes
-        self._runs = _runs_of(body.pieces)
-        counts = (piece.chunk_count for piece in body.pieces if piece.chunk_count)
-        self._edges = list(accumulate(counts, initial=0))
-        # Both are by index, in the order of the chunks. Slices of one run have the same chunks.
-        self.pieces: dict[int, PieceInfo] = {piece.index: piece for piece in body.pieces}
-        self.piece_chunks: dict[int, range] = {
-            index: chunks
-            for run, chunks in zip(self._runs, starmap(range, pairwise(self._edges)), strict=True)
-            for index in run
-        }
-        self.size_bytes = sum(piece.size_bytes for piece in body.pieces)
+        self._body = body
+        indexes, counts, sizes_bytes = _columns(body.pieces)
+        self._edges = np.concatenate(([0], counts[counts > 0].cumsum()))  # of the runs of chunks
+        self._firsts, self._slices = _runs_of(indexes, counts)
+        self.size_bytes = int(sizes_bytes.sum())
         self._check()
+        if bool(body.spans) != (self.sealed.body[:4] == MAGIC):
+            raise Corrupt("malformed manifest: its spans do not match its format")
+        # However the trainer cut its own pieces, a compacted one holds one span.
+        self.spans, self.compacted_chunks = _unpack_spans(self.layout, body.spans)
 
     @classmethod
     def make(
@@ -110,14 +123,38 @@ class Manifest:
         attempt: Attempt,
         base: Entry | None,
         layout: Layout,
-        chunk_hashes: bytes,
+        chunk_hashes: bytes | memoryview,
         pieces: Iterable[PieceInfo],
         labels: dict[str, str],
         sign: envelope.Sign = envelope.unsigned,
     ) -> "Manifest":
-        packed_layout = packing.pack(layout.encoded)
-        body = _Body(attempt, base, labels, packed_layout, chunk_hashes, list(pieces))
-        return cls(envelope.seal([MAGIC, msgspec.msgpack.encode(body)], sign))
+        packed, spans = _pack_layout(layout)
+        body = _Body(attempt, base, labels, packed, memoryview(chunk_hashes), list(pieces), spans)
+        return cls(envelope.seal([MAGIC, msgspec.msgpack.encode(body)], sign), layout=layout)
+
+    @property
+    def seal(self) -> bytes:
+        """All that a delta's pieces and its base's manifest do not tell. See `assembly`."""
+        return msgspec.msgpack.encode(_Seal(self.labels, self.sealed.signature))
+
+    def successor(
+        self,
+        attempt: Attempt,
+        chunk_hashes: memoryview,
+        pieces: list[PieceInfo],
+        seal: bytes,
+        verify: envelope.Verify,
+    ) -> "Manifest":
+        """The manifest of a delta on this version, with the same layout. Raises Corrupt unless that
+        is, byte for byte, what the trainer signed."""
+        try:
+            told = msgspec.msgpack.decode(seal, type=_Seal)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            raise Corrupt(f"malformed seal: {error}") from None
+        own = self._body
+        body = _Body(attempt, self.entry, told.labels, own.layout, chunk_hashes, pieces, own.spans)
+        encoded = envelope.seal([MAGIC, msgspec.msgpack.encode(body)], lambda _: told.signature)
+        return Manifest(encoded, verify, self.layout)
 
     @cached_property
     def hash(self) -> str:
@@ -128,24 +165,32 @@ class Manifest:
         before_bytes = self.base.total_bytes if self.base else 0
         return Entry(self.attempt, self.hash, self.sealed.checksum, before_bytes + self.size_bytes)
 
-    @property
-    def spans(self) -> list[range]:
-        return all_spans(self.layout)
+    @cached_property
+    def hashes(self) -> NDArray[np.uint8]:
+        """`chunk_hashes`, with a row for each chunk."""
+        return np.frombuffer(self.chunk_hashes, np.uint8).reshape(-1, HASH_BYTES)
 
     @cached_property
-    def compacted_chunks(self) -> dict[int, range]:
-        """However the trainer cut its own pieces, a compacted one holds one span."""
-        return dict(enumerate(self.spans))
+    def pieces(self) -> dict[int, PieceInfo]:
+        """By index, in the order of the chunks."""
+        return {piece.index: piece for piece in self._body.pieces}
+
+    @cached_property
+    def piece_chunks(self) -> dict[int, range]:
+        """In the same order. The slices of one run have the same chunks."""
+        starts, stops = (it.repeat(self._slices) for it in (self._edges[:-1], self._edges[1:]))
+        return dict(zip(self.pieces, map(range, starts.tolist(), stops.tolist()), strict=True))
 
     def pieces_of(self, chunk_index: int) -> range:
         """The index of the trainer's piece that holds this chunk, or those of its slices."""
-        return self._runs[bisect_right(self._edges, chunk_index) - 1]
+        run = bisect_right(self._edges.data, chunk_index) - 1
+        return range(first := self._firsts.item(run), first + self._slices.item(run))
 
     def chunk_hash(self, index: int) -> bytes:
-        return self.chunk_hashes[index * HASH_BYTES : (index + 1) * HASH_BYTES]
+        return self.span_hashes(range(index, index + 1))
 
     def span_hashes(self, span: range) -> bytes:
-        return self.chunk_hashes[span.start * HASH_BYTES : span.stop * HASH_BYTES]
+        return bytes(self.chunk_hashes[span.start * HASH_BYTES : span.stop * HASH_BYTES])
 
     def hash_at(self, key: ChunkKey) -> bytes | None:
         """The hash of the chunk with this key, if this version has one."""
@@ -156,10 +201,7 @@ class Manifest:
         count, covered = self.layout.chunk_count, self._edges[-1]
         if len(self.chunk_hashes) != count * HASH_BYTES or covered != count:
             raise Corrupt("malformed manifest: its chunks do not match its layout")
-        if not all(
-            0 <= piece.chunk_count <= MAX_SPAN_CHUNKS and 0 < piece.size_bytes <= MAX_PIECE_BYTES
-            for piece in self.pieces.values()
-        ) or any(self.layout.span_bytes(it) > MAX_RANGE_BYTES for it in self.piece_chunks.values()):
+        if (np.diff(self.layout.chunk_edges_bytes[self._edges]) > MAX_RANGE_BYTES).any():
             raise Corrupt("malformed manifest: a piece is empty or too large")
         if self.base and not (self.base.version < self.version and self.base.total_bytes < 1 << 62):
             raise Corrupt("malformed manifest: its base does not come before it")
@@ -167,7 +209,7 @@ class Manifest:
 
 def attempt_named_by(start: bytes) -> Attempt | None:
     """What the first bytes of a file say that it is, if it is a manifest."""
-    if start[:4] == MAGIC:
+    if start[:4] in (MAGIC, _SPANLESS_MAGIC):
         # The attempt follows the byte that opens the body. How long it is depends on its numbers.
         for end in range(6, 6 + _LONGEST_ATTEMPT_BYTES):
             with contextlib.suppress(msgspec.DecodeError):
@@ -175,22 +217,66 @@ def attempt_named_by(start: bytes) -> Attempt | None:
     return None
 
 
-def _runs_of(pieces: list[PieceInfo]) -> list[range]:
-    """For each run of chunks, the indexes of the pieces that hold it."""
-    indexes = [piece.index for piece in pieces]
-    if not all(one < later for one, later in pairwise([-1, *indexes, MAX_PIECES])):
-        raise Corrupt(f"malformed manifest: its pieces' indexes must rise, below {MAX_PIECES}")
-    runs: list[range] = []
-    for piece in pieces:
-        if piece.chunk_count:
-            runs.append(range(piece.index, piece.index + 1))
-        elif runs and runs[-1].stop == piece.index and len(runs[-1]) < PIECES_PER_RANGE:
-            runs[-1] = range(runs[-1].start, piece.index + 1)
-        else:
-            raise Corrupt("malformed manifest: a slice does not continue the piece before it")
-    return runs
+def _columns(pieces: list[PieceInfo]) -> tuple[Column, Column, Column]:
+    """The pieces' indexes, chunk counts and sizes."""
+
+    def column(field: str, least: int, most: int, complaint: str) -> Column:
+        values = list(map(attrgetter(field), pieces))
+        if values and not least <= min(values) <= max(values) <= most:
+            raise Corrupt(f"malformed manifest: {complaint}")
+        return np.array(values, np.int64)
+
+    must_rise = f"its pieces' indexes must rise, below {MAX_PIECES}"
+    indexes = column("index", 0, MAX_PIECES - 1, must_rise)
+    if (np.diff(indexes) <= 0).any():
+        raise Corrupt(f"malformed manifest: {must_rise}")
+    counts = column("chunk_count", 0, MAX_SPAN_CHUNKS, "a piece is empty or too large")
+    return (
+        indexes,
+        counts,
+        column("size_bytes", 1, MAX_PIECE_BYTES, "a piece is empty or too large"),
+    )
 
 
-@lru_cache(maxsize=4)  # Versions nearly always share a layout, and a large one is costly to build.
-def _decompress_layout(packed: bytes) -> Layout:
+def _runs_of(indexes: Column, counts: Column) -> tuple[Column, Column]:
+    """For each run of chunks, the index of the first piece that holds it, and how many do."""
+    starts = np.flatnonzero(counts)
+    slices = np.diff(starts, append=len(counts))
+    follows = np.diff(indexes, prepend=-2) == 1
+    if not follows[counts == 0].all() or (slices > PIECES_PER_RANGE).any():
+        raise Corrupt("malformed manifest: a slice does not continue the piece before it")
+    return indexes[starts], slices
+
+
+# Versions nearly always share a layout, and a large one is costly to pack and to build.
+
+
+@lru_cache(maxsize=4)
+def _pack_layout(layout: Layout) -> tuple[memoryview, bytes]:
+    """Also its spans."""
+    spans = packing.pack_numbers(list(map(len, all_spans(layout))))
+    return memoryview(packing.pack(layout.encoded)), spans
+
+
+@lru_cache(maxsize=4)
+def _unpack_layout(packed: bytes) -> Layout:
     return Layout.decode(packing.unpack(packed, MAX_LAYOUT_BYTES, "a manifest's layout"))
+
+
+@lru_cache(maxsize=4)
+def _unpack_spans(layout: Layout, packed: bytes) -> tuple[list[range], dict[int, range]]:
+    """In order, and by number."""
+    if packed:
+        counts = packing.unpack_numbers(packed, layout.chunk_count, "a manifest's table of spans")
+        edges = np.concatenate(([0], counts.cumsum()))
+        if (
+            edges[-1] != layout.chunk_count
+            or len(counts) > MAX_PIECES
+            or ((counts < 1) | (counts > MAX_SPAN_CHUNKS)).any()
+            or (np.diff(layout.chunk_edges_bytes[edges]) > MAX_SPAN_BYTES).any()
+        ):
+            raise Corrupt("malformed manifest: its spans do not match its layout")
+        spans = list(starmap(range, pairwise(edges.tolist())))
+    else:
+        spans = plan_spans(layout)
+    return spans, dict(enumerate(spans))

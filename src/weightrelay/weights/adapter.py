@@ -77,7 +77,7 @@ def padded(config: bytes) -> bytes:
     return config + b" " * (-len(config) % PAGE_BYTES)
 
 
-def base_hash(layout: Layout, chunk_hashes: bytes) -> str:
+def base_hash(layout: Layout, chunk_hashes: bytes | memoryview) -> str:
     """The hash that the base alone would have, by the manifest. It reads no weights."""
     hashes = memoryview(chunk_hashes)
     return _hash_base(layout, lambda it: bytes(hashes[it.index * HASH_BYTES :][:HASH_BYTES]))

@@ -11,7 +11,7 @@ def hash_chunk(data: bytes | memoryview) -> bytes:
     return blake3(data).digest()
 
 
-def hash_weights(layout: Layout, chunk_hashes: bytes) -> str:
+def hash_weights(layout: Layout, chunk_hashes: bytes | memoryview) -> str:
     """`chunk_hashes` holds every chunk's hash, end to end, in order. Files don't count."""
     weights = layout.weights
     hasher = blake3(derive_key_context="weightrelay 2027-01-04 weights")

@@ -10,15 +10,17 @@ out.
 
 import math
 import re
-from bisect import bisect_right
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
-from functools import cached_property
-from itertools import accumulate, chain, pairwise, starmap
-from typing import overload
+from functools import cached_property, lru_cache
+from itertools import islice, takewhile
+from operator import attrgetter
+from typing import TypeVar, overload
 
 import msgspec
+import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from weightrelay.errors import Corrupt
 from weightrelay.weights.dtypes import DTYPES, DType
@@ -33,9 +35,15 @@ MAX_FILES_BYTES = 128 << 20  # together
 WEIGHTS_FILE = "model.safetensors"  # beside them, in a Hugging Face folder
 TEMPLATES_FOLDER = "additional_chat_templates"  # the only folder that a file may be in
 
+_DTYPE_NUMBERS = {name: number for number, name in enumerate(DTYPES)}
+_LAYER = re.compile(r"\.(0|[1-9][0-9]{0,8})\.")
+_name_of = attrgetter("name")
 
-@dataclass(frozen=True, slots=True)
-class Tensor:
+T = TypeVar("T", bound=np.generic)
+Column = NDArray[np.int64]
+
+
+class Tensor(msgspec.Struct, frozen=True, gc=False):
     name: str
     dtype: DType
     shape: tuple[int, ...]
@@ -49,6 +57,14 @@ class Tensor:
         return self.name.startswith(FILE_PREFIX)
 
 
+class _Row(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    """A tensor as it is encoded."""
+
+    name: str
+    dtype: str
+    shape: tuple[int, ...]
+
+
 class ChunkKey(msgspec.Struct, frozen=True, gc=False):
     """What makes a chunk the same chunk in another layout. A delta's base has the same key."""
 
@@ -59,8 +75,6 @@ class ChunkKey(msgspec.Struct, frozen=True, gc=False):
 
 
 class Chunk(msgspec.Struct, frozen=True, gc=False):
-    """A large model has over 100,000, so the garbage collector is told to pass them over."""
-
     index: int
     tensor: Tensor
     offset_bytes: int  # within the tensor
@@ -82,18 +96,22 @@ class Chunk(msgspec.Struct, frozen=True, gc=False):
 
 
 class Layout:
+    """A model may have 500,000 tensors and a million chunks. So what is known of each is kept in
+    read-only arrays, and whatever is done for each version works on slices of those."""
+
     def __init__(self, tensors: Iterable[Tensor]) -> None:
         """Raises Corrupt if no safetensors file could hold these tensors."""
-        self.tensors = tuple(sorted(tensors, key=lambda t: (t.is_file, -t.dtype.bits, t.name)))
-        for tensor in self.tensors:
-            _check(tensor)
-        if len({tensor.name for tensor in self.tensors}) != len(self.tensors):
-            raise Corrupt("two tensors have the same name")
-        self.files = {t.name.removeprefix(FILE_PREFIX): t for t in self.tensors if t.is_file}
+        weights, files = _in_order(tensors)
+        self.tensors = (*weights, *files)
+        sizes_bytes = _sizes_bytes(self.tensors)
+        self.files = {file.name.removeprefix(FILE_PREFIX): file for file in files}
         _check_files(self.files)
-        self.size_bytes = sum(tensor.size_bytes for tensor in self.tensors)
+        # Where each tensor begins, and the last one ends: in the data, and among the chunks.
+        self.tensor_edges_bytes = _edges(sizes_bytes)
+        self.tensor_chunk_edges = _edges(-(-sizes_bytes // CHUNK_BYTES))
+        self.size_bytes = int(self.tensor_edges_bytes[-1])
         # Known without making the chunks, so that a forged layout is refused before it costs.
-        self.chunk_count = sum(-(-tensor.size_bytes // CHUNK_BYTES) for tensor in self.tensors)
+        self.chunk_count = int(self.tensor_chunk_edges[-1])
 
     def __eq__(self, other: object) -> bool:
         return self is other or (isinstance(other, Layout) and self._digest == other._digest)
@@ -118,57 +136,73 @@ class Layout:
     @cached_property
     def starts_bytes(self) -> dict[str, int]:
         """Where each tensor begins in the data."""
-        starts, start = {}, 0
-        for tensor in self.tensors:
-            starts[tensor.name] = start
-            start += tensor.size_bytes
-        return starts
+        return dict(zip(self.numbers, self.tensor_edges_bytes.tolist(), strict=False))
 
     @cached_property
+    def numbers(self) -> dict[str, int]:
+        """Each tensor's position in `tensors`."""
+        return dict(zip(map(_name_of, self.tensors), range(len(self.tensors)), strict=True))
+
+    @property
     def chunks(self) -> "Chunks":
         return Chunks(self)
 
     def chunks_of(self, name: str) -> range:
         """The indexes of one tensor's chunks."""
-        return self._chunks_by_name[name]
-
-    @cached_property
-    def _chunks_by_name(self) -> dict[str, range]:
-        counts = (-(-tensor.size_bytes // CHUNK_BYTES) for tensor in self.tensors)
-        runs = starmap(range, pairwise(accumulate(counts, initial=0)))
-        return dict(zip(self.starts_bytes, runs, strict=True))
+        number, edges = self.numbers[name], self.tensor_chunk_edges
+        return range(edges.item(number), edges.item(number + 1))
 
     def span_bytes(self, span: range) -> int:
-        """Of a run of chunks, which is not empty."""
-        return self.chunk_edges_bytes[span.stop] - self.chunk_edges_bytes[span.start]
+        """Of a run of chunks."""
+        return self.chunk_edges_bytes.item(span.stop) - self.chunk_edges_bytes.item(span.start)
 
     @cached_property
-    def chunk_edges_bytes(self) -> list[int]:
+    def chunk_tensors(self) -> Column:
+        """The position in `tensors` of each chunk's tensor."""
+        return _frozen(np.repeat(np.arange(len(self.tensors)), np.diff(self.tensor_chunk_edges)))
+
+    @cached_property
+    def chunk_offsets_bytes(self) -> Column:
+        """Where each chunk begins in its tensor."""
+        firsts = self.tensor_chunk_edges[self.chunk_tensors]
+        return _frozen((np.arange(self.chunk_count) - firsts) * CHUNK_BYTES)
+
+    @cached_property
+    def chunk_edges_bytes(self) -> Column:
         """Where each chunk begins in the data, and where the last one ends."""
-        starts = self.starts_bytes
-        runs = (
-            range(starts[t.name], starts[t.name] + t.size_bytes, CHUNK_BYTES) for t in self.tensors
-        )
-        return [*chain.from_iterable(runs), self.size_bytes]
+        starts = self.tensor_edges_bytes[self.chunk_tensors] + self.chunk_offsets_bytes
+        return _frozen(np.append(starts, self.size_bytes))
+
+    @cached_property
+    def chunk_sizes_bytes(self) -> Column:
+        return _frozen(np.diff(self.chunk_edges_bytes))
+
+    @cached_property
+    def chunk_dtypes(self) -> Column:
+        """The position in DTYPES of each chunk's dtype."""
+        numbers = map(_DTYPE_NUMBERS.get, map(attrgetter("dtype.name"), self.tensors))
+        return _frozen(np.fromiter(numbers, np.int64)[self.chunk_tensors])
+
+    def chunks_in(self, other: "Layout") -> Column:
+        """For each chunk here, the index of the one with the same key there, or else -1."""
+        return _match_chunks(self, other)
 
     def find(self, key: ChunkKey) -> Chunk | None:
-        indexes, position = (
-            self._chunks_by_name.get(key.tensor, ()),
-            key.offset_bytes // CHUNK_BYTES,
-        )
+        indexes = self.chunks_of(key.tensor) if key.tensor in self.numbers else ()
+        position = key.offset_bytes // CHUNK_BYTES
         chunk = self.chunks[indexes[position]] if position < len(indexes) else None
         return chunk if chunk and chunk.key == key else None
 
     @cached_property
     def encoded(self) -> bytes:
         """The one spelling of this layout, which the hash covers."""
-        return msgspec.msgpack.encode([(t.name, t.dtype.name, t.shape) for t in self.tensors])
+        return msgspec.msgpack.encode([_Row(t.name, t.dtype.name, t.shape) for t in self.tensors])
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Layout":
         try:
-            rows = msgspec.msgpack.decode(encoded, type=list[tuple[str, str, tuple[int, ...]]])
-            layout = cls(Tensor(name, DTYPES[dtype], shape) for name, dtype, shape in rows)
+            rows = msgspec.msgpack.decode(encoded, type=list[_Row])
+            layout = cls([Tensor(row.name, DTYPES[row.dtype], row.shape) for row in rows])
         except (msgspec.DecodeError, UnicodeError, KeyError) as error:
             raise Corrupt(f"malformed layout: {error}") from None
         if layout.encoded != encoded:
@@ -177,16 +211,14 @@ class Layout:
 
 
 class Chunks(Sequence[Chunk]):
-    """A layout's chunks, each made when it is first asked for. Most nodes deal with only a share of
-    a large model, and making all of 140 GB would stall an event loop for most of a second."""
+    """A layout's chunks as objects, for work on a few of them. Each is made when asked for."""
 
     def __init__(self, layout: Layout) -> None:
-        self._tensors, self._starts_bytes = layout.tensors, layout.starts_bytes
-        self._firsts = [layout.chunks_of(tensor.name).start for tensor in layout.tensors]
-        self._made: list[Chunk | None] = [None] * layout.chunk_count
+        self._tensors, self._numbers = layout.tensors, layout.chunk_tensors.data
+        self._offsets, self._edges = layout.chunk_offsets_bytes.data, layout.chunk_edges_bytes.data
 
     def __len__(self) -> int:
-        return len(self._made)
+        return len(self._numbers)
 
     def __iter__(self) -> Iterator[Chunk]:
         return map(self._at, range(len(self)))
@@ -200,20 +232,72 @@ class Chunks(Sequence[Chunk]):
     def __getitem__(self, index: int | slice) -> Chunk | tuple[Chunk, ...]:
         if isinstance(index, slice):
             return tuple(map(self._at, range(len(self))[index]))
-        return self._made[index] or self._at(index % len(self))
+        return self._at(range(len(self))[index])
 
     def _at(self, index: int) -> Chunk:
-        if (chunk := self._made[index]) is None:
-            number = bisect_right(self._firsts, index) - 1
-            tensor, offset = self._tensors[number], (index - self._firsts[number]) * CHUNK_BYTES
-            start, size = self._starts_bytes[tensor.name] + offset, tensor.size_bytes - offset
-            chunk = self._made[index] = Chunk(index, tensor, offset, start, min(size, CHUNK_BYTES))
-        return chunk
+        tensor, start = self._tensors[self._numbers[index]], self._edges[index]
+        return Chunk(index, tensor, self._offsets[index], start, self._edges[index + 1] - start)
 
 
-def _check(tensor: Tensor) -> None:
-    if tensor.name == "__metadata__":
+def layer_of(name: str) -> int | None:
+    """The first number among the dotted words of a tensor's name, as in `model.layers.7.mlp`."""
+    match = _LAYER.search(name)
+    return int(match[1]) if match else None
+
+
+def _frozen(array: NDArray[T]) -> NDArray[T]:
+    array.flags.writeable = False
+    return array
+
+
+def _edges(sizes: Column) -> Column:
+    return _frozen(np.concatenate(([0], sizes.cumsum())))
+
+
+@lru_cache(maxsize=8)
+def _match_chunks(layout: Layout, other: Layout) -> Column:
+    if layout == other:
+        return _frozen(np.arange(layout.chunk_count))
+    numbers = np.array([other.numbers.get(t.name, -1) for t in layout.tensors], np.int64)
+    tensors, edges = numbers[layout.chunk_tensors], other.tensor_chunk_edges
+    indexes = edges[tensors] + layout.chunk_offsets_bytes // CHUNK_BYTES
+    here = np.flatnonzero((tensors >= 0) & (indexes < edges[tensors + 1]))
+    here = here[layout.chunk_sizes_bytes[here] == other.chunk_sizes_bytes[indexes[here]]]
+    here = here[layout.chunk_dtypes[here] == other.chunk_dtypes[indexes[here]]]
+    matched = np.full(layout.chunk_count, -1)
+    matched[here] = indexes[here]
+    return _frozen(matched)
+
+
+def _in_order(tensors: Iterable[Tensor]) -> tuple[list[Tensor], list[Tensor]]:
+    """The weights, and the files."""
+    by_name = sorted(tensors, key=_name_of)
+    names = set(map(_name_of, by_name))
+    if "__metadata__" in names:
         raise Corrupt("safetensors reserves the name __metadata__: rename that tensor")
+    if len(names) != len(by_name):
+        raise Corrupt("two tensors have the same name")
+    first = bisect_left(by_name, FILE_PREFIX, key=_name_of)
+    files = list(takewhile(attrgetter("is_file"), islice(by_name, first, None)))
+    del by_name[first : first + len(files)]
+    return sorted(by_name, key=attrgetter("dtype.bits"), reverse=True), files
+
+
+def _sizes_bytes(tensors: Sequence[Tensor]) -> Column:
+    """Most tensors share their shape with many others, and each shape is checked once."""
+    known: dict[tuple[int, tuple[int, ...]], int] = {}
+    sizes = []
+    for tensor in tensors:
+        if (size := known.get(kind := (tensor.dtype.bits, tensor.shape))) is None:
+            _check_shape(tensor)
+            size = known[kind] = tensor.size_bytes
+        sizes.append(size)
+    if sum(sizes) >= 1 << 63:
+        raise Corrupt("the tensors have an impossible size together")
+    return np.array(sizes, np.int64)
+
+
+def _check_shape(tensor: Tensor) -> None:
     if (
         len(tensor.shape) > MAX_RANK
         or any(size < 0 for size in tensor.shape)

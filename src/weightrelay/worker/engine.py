@@ -44,7 +44,7 @@ class Load:
     folder: Path  # It again, as model.safetensors, beside the version's small files, if it has any.
     file_names: tuple[str, ...]  # of those. A cleaner may delete them, so don't list the folder.
     undo_writes: Callable[[], None] = lambda: None  # to `data`. It blocks, so call it on a thread.
-    chunk_hashes: bytes = b""  # the manifest's, for `weights.adapter.base_hash`
+    chunk_hashes: bytes | memoryview = b""  # the manifest's, for `weights.adapter.base_hash`
     # For the tag.
     step: int | None = None
     run: int = 0

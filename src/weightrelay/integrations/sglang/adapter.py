@@ -7,12 +7,13 @@ factors, and groups and smaller ranks are filled with zeros.
 """
 
 import re
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.factors import in_dtype, terms_in

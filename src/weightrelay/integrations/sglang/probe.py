@@ -13,10 +13,11 @@ import re
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from weightrelay.errors import Unavailable
 from weightrelay.integrations.sglang.scratch import scratch_in, write_tensors
