@@ -118,12 +118,19 @@ class Scheduler:
         source.deadline_s = self._deadline_for(source, now_s)
 
     def delivered(
-        self, name: str, item: Item, size_bytes: int, now_s: float, since_s: float = math.inf
+        self,
+        name: str,
+        item: Item,
+        size_bytes: int,
+        now_s: float,
+        since_s: float = math.inf,
+        arrived_s: float = math.inf,
     ) -> None:
         """The source has sent the item, and it was not found to be wrong. It had been arriving
-        `since_s`, which under a standing request may be long before it was known to be owed."""
+        `since_s`, which under a standing request may be long before it was known to be owed.
+        Its check began at `arrived_s`, which may be before that of the last reply ended."""
         source, (series, position) = self._sources[name], locate(item)
-        took_s = now_s - min(source.reply_began_s, max(since_s, source.replied_at_s))
+        took_s = now_s - min(source.reply_began_s, max(since_s, source.replied_at_s), arrived_s)
         if not isinstance(source, Store):
             self._region_pace.add(size_bytes, took_s)
             is_telling = size_bytes >= TELLING_BYTES and took_s > self._timing.tick_s

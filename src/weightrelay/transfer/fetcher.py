@@ -2,12 +2,13 @@
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import partial
 from itertools import product
-from typing import Generic, NoReturn, TypeVar
+from typing import Any, Generic, NamedTuple, NoReturn, TypeVar
 
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster
@@ -54,6 +55,8 @@ T = TypeVar("T")
 
 _MAX_ANNOUNCED_BYTES = 16 << 20  # by one source: thousands of versions
 _BYTES_PER_SERIES = 500
+# A connection is read on while this much that has come on it is being checked and written.
+_MOST_CHECKS, _MOST_CHECKED_BYTES = 16, 32 << 20
 
 
 class LeftToRegion(Missing):
@@ -68,6 +71,16 @@ class Presence(Enum):
     DOWN = "it can't be reached, or has missed its heartbeats"
 
 
+class _Reply(NamedTuple):
+    """One that has arrived, and that the scheduler has yet to hear of."""
+
+    item: Item
+    check: asyncio.Future[Any] | None  # None if it is a refusal
+    size_bytes: int = 0
+    since_s: float = math.inf  # see `arriving_since_s`
+    arrived_s: float = math.inf
+
+
 @dataclass(eq=False)
 class _Subscription:
     channel: Channel
@@ -77,7 +90,7 @@ class _Subscription:
     outbox: list[FromSubscriber]
     pinged_at_s: float = field(default_factory=now_s)
     has_work: asyncio.Event = field(default_factory=asyncio.Event)
-    given_up: asyncio.Future[str] = field(default_factory=asyncio.Future)  # why it is to end
+    given_up: asyncio.Future[Exception] = field(default_factory=asyncio.Future)  # why it is to end
     arrived_bytes: int = 0  # on the connection, when they were last counted
     framed_bytes: int = 0  # likewise, when the last whole frame was read
     credited_bytes: int = 0  # that the scheduler has been told of, for the present reply
@@ -85,7 +98,8 @@ class _Subscription:
     all_announced_bytes: int = 0
     reply: bytearray = field(default_factory=bytearray)  # its blocks so far
     arriving_since_s: float = math.inf  # over the link: when a tick first saw a part of it
-    is_checking: bool = False
+    replies: deque[_Reply] = field(default_factory=deque)  # in the order that they came
+    reports: Notifier = field(default_factory=Notifier)  # of those, to the scheduler
     is_across_link: bool = False
     may_ask_to_leave: bool = False
 
@@ -108,6 +122,14 @@ class _Subscription:
             self.all_announced_bytes += _BYTES_PER_SERIES + bitmap_bytes
         if self.all_announced_bytes > _MAX_ANNOUNCED_BYTES:
             raise Corrupt("it announces more than any node holds")
+
+    def may_read_on(self) -> bool:
+        checked_bytes = sum(reply.size_bytes for reply in self.replies)
+        return len(self.replies) < _MOST_CHECKS and checked_bytes < _MOST_CHECKED_BYTES
+
+    async def cancel_checks(self) -> None:
+        replies, self.replies = self.replies, deque()
+        await cancel(reply.check for reply in replies if reply.check)
 
     def is_in_mid_reply(self) -> bool:
         return bool(self.reply) or self.channel.arrived_bytes() > self.framed_bytes
@@ -360,13 +382,13 @@ class Fetcher(Generic[T]):
         """Any byte shows that the source is alive. But only the reply's blocks are progress, and
         the frame that is still arriving, which may be one. Or chatter would put off a deadline."""
         arrived_bytes = max(subscription.channel.arrived_bytes(), subscription.arrived_bytes)
-        if arrived_bytes > subscription.arrived_bytes or subscription.is_checking:
+        if arrived_bytes > subscription.arrived_bytes or subscription.replies:
             subscription.arrived_bytes, subscription.heard_at_s = arrived_bytes, self.clock_s()
         reply_bytes = len(subscription.reply) + max(0, arrived_bytes - subscription.framed_bytes)
         if (new_bytes := reply_bytes - subscription.credited_bytes) > 0:
             subscription.credited_bytes = reply_bytes
             self._scheduler.received(address, new_bytes, self.clock_s())
-        if subscription.is_checking:
+        if subscription.replies:
             self._scheduler.checking(address, self.clock_s())
 
     def _check_heartbeat(self, address: str, subscription: _Subscription) -> None:
@@ -429,6 +451,15 @@ class Fetcher(Generic[T]):
     # Replies.
 
     async def _listen(self, address: str, subscription: _Subscription) -> None:
+        try:
+            await self._read_messages(address, subscription)
+        except Unavailable:  # What has arrived whole needn't be sent again.
+            await subscription.reports.until(lambda: not subscription.replies)
+            raise
+        finally:
+            await subscription.cancel_checks()
+
+    async def _read_messages(self, address: str, subscription: _Subscription) -> None:
         turns = Turns()
         while True:
             await turns.step()
@@ -460,30 +491,53 @@ class Fetcher(Generic[T]):
         self, address: str, subscription: _Subscription, message: Block | Refusal
     ) -> None:
         item = message.series.item_at(message.position)
-        if not self._scheduler.is_reply(address, item, self.clock_s()):
+        is_repeated = any(reply.item == item for reply in subscription.replies)
+        if is_repeated or not self._scheduler.is_reply(address, item, self.clock_s()):
             raise Corrupt(f"it has sent {item}, which was not requested")
         if isinstance(message, Refusal):
             subscription.take_reply()
-            self._scheduler.refused(address, item, self.clock_s())
-            return
-        subscription.reply += message.data
-        if len(subscription.reply) > limit_of(item):
-            raise Corrupt(f"its {item} is too long")
-        if message.is_last:
-            self._count_bytes(address, subscription)
-            data = subscription.take_reply()
-            logger.debug("received %s from %s: %d bytes", item, address, len(data))
-            subscription.is_checking = True
-            await self._hand_over(address, item, data)
-            subscription.is_checking = False
-            since_s = subscription.arriving_since_s
-            self._scheduler.delivered(address, item, len(data), self.clock_s(), since_s)
-            self._prefetched.discard(item)
+            subscription.replies.append(_Reply(item, None))
+            self._report(address, subscription)
+        else:
+            subscription.reply += message.data
+            if len(subscription.reply) > limit_of(item):
+                raise Corrupt(f"its {item} is too long")
+            if message.is_last:
+                self._begin_check(address, subscription, item)
+        while not subscription.may_read_on():
+            await subscription.reports.next()
 
-    async def _hand_over(self, address: str, item: Item, data: bytearray) -> None:
+    def _begin_check(self, address: str, subscription: _Subscription, item: Item) -> None:
+        self._count_bytes(address, subscription)
+        data = subscription.take_reply()
+        logger.debug("received %s from %s: %d bytes", item, address, len(data))
+        check = asyncio.ensure_future(self._accept(address, item, data))
+        check.add_done_callback(lambda _: self._report(address, subscription))
+        since_s = subscription.arriving_since_s
+        subscription.replies.append(_Reply(item, check, len(data), since_s, self.clock_s()))
+
+    def _report(self, address: str, subscription: _Subscription) -> None:
+        """Checks end in any order, but the scheduler times each reply from the one before it."""
+        replies = subscription.replies
+        try:
+            while replies and (replies[0].check is None or replies[0].check.done()):
+                item, check, size_bytes, since_s, arrived_s = replies.popleft()
+                now = self.clock_s()
+                if check is None:
+                    self._scheduler.refused(address, item, now)
+                else:
+                    self._hand_over(item, check)
+                    self._scheduler.delivered(address, item, size_bytes, now, since_s, arrived_s)
+                    self._prefetched.discard(item)
+        except Exception as error:
+            _end_with(subscription, error)
+        subscription.reports.announce()
+        self._changed()
+
+    def _hand_over(self, item: Item, check: asyncio.Future[T]) -> None:
         """Only Corrupt is the source's fault. Any other failure, such as a full disk, is ours."""
         try:
-            value = await self._accept(address, item, data)
+            value = check.result()
         except Corrupt:
             raise
         except (WeightRelayError, OSError) as error:
@@ -513,9 +567,13 @@ async def _speak(subscription: _Subscription) -> None:
 
 
 async def _end(subscription: _Subscription) -> None:
-    raise Unavailable(await subscription.given_up)
+    raise await subscription.given_up
 
 
 def _give_up(subscription: _Subscription, reason: str) -> None:
+    _end_with(subscription, Unavailable(reason))
+
+
+def _end_with(subscription: _Subscription, error: Exception) -> None:
     if not subscription.given_up.done():
-        subscription.given_up.set_result(reason)
+        subscription.given_up.set_result(error)
