@@ -144,7 +144,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a refused item is never announced again", "roles", "transfer/uploader.py",
      "subscriber.announced.pop(message.series, None)", "pass"),
     ("a worker that is behind waits to stall", "service", "worker/swarm/stalls.py",
-     "and is_urgent\n", "and False\n"),
+     "if is_urgent and", "if False and"),
     ("a resumed trainer repeats its weights once too seldom", "resumes", "publisher/resuming.py",
      "last + MAX_BEHIND + 1", "last + MAX_BEHIND"),
     ("steps that go back begin no run", "resumes", "publisher/resuming.py",

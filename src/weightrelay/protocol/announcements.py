@@ -22,6 +22,8 @@ from weightrelay.protocol.log import LogState
 
 ALL = -1  # the bitmap that has every bit set, however many pieces there turn out to be
 
+MAX_OUTLINE_BYTES = 768 << 10
+
 Bitmap = Annotated[bytes, msgspec.Meta(max_length=MAX_PIECES // 8 + 1)]
 Position = Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES)]
 
@@ -134,6 +136,7 @@ class Hello(_Message, frozen=True, tag=1):
     subscribes back. A store learns whose notes a relay is to be given."""
 
     address: Address
+    part_tag: int = 0  # the same for workers that hold the same part of the model: 0 for all of it
 
 
 class Request(_Message, frozen=True, tag=2):
@@ -235,6 +238,8 @@ class PendingVersion(_Message, frozen=True, tag=8):
     attempt: Attempt
     base: Attempt | None  # only if it is a delta, and has the same layout as its base
     ranges: Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES // PIECES_PER_RANGE)] = 0  # of a delta
+    # Only of a cluster's first version: see `outline.py`.
+    outline: Annotated[bytes, msgspec.Meta(max_length=MAX_OUTLINE_BYTES)] = b""
 
 
 # Both ways.

@@ -17,7 +17,7 @@ unchoked by its own wait alone, and only its own word chokes it again.
 import math
 import random
 from collections import Counter
-from collections.abc import Container, Hashable, Iterable
+from collections.abc import Container, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import chain, zip_longest
@@ -140,7 +140,10 @@ class _Round(Generic[W]):
 class Tracker(Generic[W]):
     """A worker is known by its connection, `W`, so that none can speak in another's name."""
 
-    def __init__(self, rng: random.Random, stall_s: float) -> None:
+    def __init__(
+        self, rng: random.Random, stall_s: float, spreading: ItemSet | None = None
+    ) -> None:
+        """What is in `spreading` is shown only to its seeds: see `spreading_s`."""
         self._rng = rng
         self._stall_s = stall_s
         self._workers: dict[W, _Worker] = {}
@@ -148,10 +151,13 @@ class Tracker(Generic[W]):
         self._turns: list[W] = []  # one of each host that has not been seeded in this pass
         self._round = _Round[W](-math.inf)
         self._newest_version = 0
-        self.spreading = ItemSet()  # what is shown only to its seeds: see `spreading_s`
+        self.spreading = spreading or ItemSet()
 
     def __len__(self) -> int:
         return len(self._workers)
+
+    def __iter__(self) -> Iterator[W]:
+        return iter(self._workers)
 
     def join(self, worker: W, address: str, host: str = "") -> list[str]:
         """Returns some peers for it. A worker calls again when it has lost one.

@@ -11,6 +11,7 @@ from weightrelay.net.client import Client
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.outline import make_outline
 from weightrelay.publisher.coordinator import Coordinator, Sealed
 from weightrelay.publisher.files import WithFiles
 from weightrelay.publisher.previous import Options, Previous
@@ -134,7 +135,8 @@ class Leader:
         # Workers pre-apply a pending version only on a base that has the same layout.
         pending_base = base.attempt if base and self._share.has_head_layout else None
         ranges = len(plan_delta_pieces(plan.layout)) if base else 0
-        stores.announce(PendingVersion(attempt, pending_base, ranges))
+        outline = make_outline(attempt, plan.layout, self._sign) if attempt.version == 1 else b""
+        stores.announce(PendingVersion(attempt, pending_base, ranges, outline))
 
         async def put_manifest(sealed: Sealed) -> tuple[Manifest, float]:
             pieces, hashes, changed_bytes = sealed

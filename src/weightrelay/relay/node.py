@@ -167,12 +167,12 @@ class Relay:
         self._prefetcher.on_waiting_worker(waiting)
 
     def _on_message(self, source: str, message: Advice) -> None:
-        """Only stores hear from the trainer. Workers can apply only a delta before its commit."""
+        """Only stores hear from the trainer. Workers can apply only what has a known layout."""
         if (
             isinstance(message, PendingVersion)
             and source in addresses_of(self._client.cluster.stores)
             and self._prefetcher.fetch_pending_version(message)
-            and message.base
+            and (message.base or message.outline)
         ):
             self._seeder.pass_on(message)
 

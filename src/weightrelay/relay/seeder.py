@@ -1,10 +1,16 @@
-"""A relay as its workers' tracker and source. `protocol/tracker.py` makes the decisions."""
+"""A relay as its workers' tracker and source. `protocol/tracker.py` makes the decisions.
+
+Workers can feed each other only if they hold the same part of the model, so each part has a tracker
+of its own. Every piece is seeded in each, and a worker ignores those that don't touch its part. So
+a relay needn't know what a part covers.
+"""
 
 import asyncio
 import math
 import random
 import secrets
 from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -22,9 +28,12 @@ from weightrelay.protocol.announcements import (
     unpack,
 )
 from weightrelay.protocol.timing import TIMING
-from weightrelay.protocol.tracker import Tracker, spreading_s
+from weightrelay.protocol.tracker import MAX_WORKERS, Tracker, spreading_s
 from weightrelay.runtime.clock import now_s
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
+
+# Each costs work for each piece. Further parts share the whole model's, and rely on stalls.
+_MOST_TRACKERS = 256
 
 
 class Seeder(Uploader):
@@ -39,7 +48,10 @@ class Seeder(Uploader):
         """`on_lacking` is told of the items that a stalled worker needs and this relay lacks, and
         whether it needs the later versions too."""
         super().__init__(held, read)
-        self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
+        self._spreading, rng = ItemSet(), random.Random(secrets.randbits(64))
+        self._new_tracker = partial(Tracker[Subscriber], rng, stall_s, self._spreading)
+        self._trackers = {0: self._new_tracker()}  # by the tag of their part
+        self._part_tags: dict[Subscriber, int] = {}
         self._on_lacking, self._on_waiting = on_lacking, on_waiting
         # What each stalled worker last asked for that had not arrived yet. Each bitmap is unpacked
         # once: comparing it then costs no more than the length of what is really held.
@@ -52,7 +64,8 @@ class Seeder(Uploader):
     def seed(self, item: Item, *, has_crossed: bool) -> None:
         """Not a compacted keyframe, which no worker needs unless it says so."""
         if not is_compacted(item):
-            self._tracker.seed(item, is_owner=has_crossed)
+            for tracker in self._trackers.values():
+                tracker.seed(item, is_owner=has_crossed)
 
     def leave_to_spread(self, piece: Item, crossing_s: float) -> None:
         """While more keep coming its seeds may be behind, so it is left three times as long. A
@@ -64,35 +77,39 @@ class Seeder(Uploader):
             if now_s() < min(latest_s, self._next_piece_due_s):
                 loop.call_later(TIMING.deadline_s, show)
             else:
-                self._tracker.spreading.discard(piece)
+                self._spreading.discard(piece)
                 self.announce(locate(piece)[0])
 
         if wait_s:
             self._next_piece_due_s = now_s() + wait_s / 3
-            self._tracker.spreading.add(piece)
+            self._spreading.add(piece)
             loop.call_later(wait_s, show)
 
     def _on_change(self, series: Series) -> None:
         if not self._held[series]:
-            self._tracker.forget(series)
+            for tracker in self._trackers.values():
+                tracker.forget(series)
         for subscriber, (stalled, needed) in list(self._waiting_for.items()):
             if stalled.series == series:
                 self._help_if_held(subscriber, stalled, needed)
 
     def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
-        return self._tracker.shown_to(subscriber, series)
+        return self._tracker_of(subscriber).shown_to(subscriber, series)
+
+    def _tracker_of(self, subscriber: Subscriber) -> Tracker[Subscriber]:
+        return self._trackers[self._part_tags.get(subscriber, 0)]
 
     def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
         if isinstance(message, Hello):
-            peers = self._tracker.join(subscriber, message.address, subscriber.host)
-            subscriber.send(PeerList(peers))
-            self._refresh_if_few()
+            self._join(subscriber, message)
         elif isinstance(message, Waiting):
             self._note_awaited(subscriber, message.series)
             self._on_waiting(message)
         elif isinstance(message, Stalled) and message.is_late:
             series, needed = message.series, unpack(message.needed)
-            self._tracker.make_up(subscriber, series, needed, self._held[series], now_s())
+            self._tracker_of(subscriber).make_up(
+                subscriber, series, needed, self._held[series], now_s()
+            )
             self._announce_to(subscriber, series)
         elif isinstance(message, Stalled) and message.is_dripping:
             if held := unpack(message.needed) & self._held[message.series]:
@@ -107,6 +124,17 @@ class Seeder(Uploader):
             if not message.only_if_held and (lacking := needed & ~self._held[series]):
                 needs_later = message.needs_later and self._do_most_await(series.version)
                 self._on_lacking(series, lacking, needs_later)
+
+    def _join(self, subscriber: Subscriber, hello: Hello) -> None:
+        if subscriber not in self._part_tags and len(self._part_tags) >= MAX_WORKERS:
+            return
+        has_room = hello.part_tag in self._trackers or len(self._trackers) < _MOST_TRACKERS
+        tag = self._part_tags.setdefault(subscriber, hello.part_tag if has_room else 0)
+        if tag not in self._trackers:
+            self._trackers[tag] = self._new_tracker()
+        tracker = self._trackers[tag]
+        subscriber.send(PeerList(tracker.join(subscriber, hello.address, subscriber.host)))
+        self._refresh_if_few(tracker)
 
     def _note_awaited(self, subscriber: Subscriber, series: Series) -> None:
         if not series.compacted:
@@ -126,25 +154,30 @@ class Seeder(Uploader):
             return
         del self._waiting_for[subscriber]
         is_owed = bool(subscriber.owed)
-        peers = self._tracker.help(subscriber, series.version, now_s(), is_owed=is_owed)
+        peers = self._tracker_of(subscriber).help(
+            subscriber, series.version, now_s(), is_owed=is_owed
+        )
         subscriber.send(PeerList(peers))
         self._rescue(subscriber, stalled, held)
 
     def _rescue(self, subscriber: Subscriber, stalled: Stalled, held: int) -> None:
-        self._tracker.rescue(
+        self._tracker_of(subscriber).rescue(
             subscriber, stalled.series, held, now_s(), is_bootstrapping=stalled.is_bootstrapping
         )
         self._announce_all_to(subscriber)
 
     def _on_leave(self, subscriber: Subscriber) -> None:
-        self._tracker.leave(subscriber)
+        tracker, tag = self._tracker_of(subscriber), self._part_tags.pop(subscriber, 0)
+        tracker.leave(subscriber)
         self._waiting_for.pop(subscriber, None)
         self._awaited.pop(subscriber, None)
-        self._refresh_if_few()
+        self._refresh_if_few(tracker)
+        if tag and not tracker:
+            del self._trackers[tag]
 
-    def _refresh_if_few(self) -> None:
-        """A region's only worker is shown everything, and one may just have become or ceased to be
+    def _refresh_if_few(self, tracker: Tracker[Subscriber]) -> None:
+        """A part's only worker is shown everything, and one may just have become or ceased to be
         that."""
-        if len(self._tracker) <= 2:
-            for subscriber in self._subscribers:
+        if len(tracker) <= 2:
+            for subscriber in tracker:
                 self._announce_all_to(subscriber)

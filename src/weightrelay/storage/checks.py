@@ -1,5 +1,7 @@
 """What a manifest, a piece or a chunk must pass before it is used. All raise Corrupt."""
 
+from collections.abc import Iterable
+
 from weightrelay.codec.chunk import decode_chunk
 from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, decode_piece, piece_named_by
 from weightrelay.errors import Corrupt
@@ -50,11 +52,16 @@ def prove_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
     """The full check, for a node that will keep the piece and pass it on."""
     piece = open_piece(step, index, data)
     if step.compacted:
-        scratch = memoryview(bytearray(CHUNK_BYTES))
-        for chunk in step.manifest.layout.chunks[piece.span.start : piece.span.stop]:
-            out = scratch[: chunk.size_bytes]
-            open_chunk(step.manifest, chunk.index, piece.chunk(chunk.index), out)
+        prove_chunks(step.manifest, piece, piece.span)
     return piece
+
+
+def prove_chunks(manifest: Manifest, piece: Piece, indexes: Iterable[int]) -> None:
+    """Those of a compacted piece."""
+    scratch = memoryview(bytearray(CHUNK_BYTES))
+    for index in indexes:
+        out = scratch[: manifest.layout.chunks[index].size_bytes]
+        open_chunk(manifest, index, piece.chunk(index), out)
 
 
 def open_chunk(

@@ -3,15 +3,22 @@
 A worker fetches their pieces as soon as they are announced, even if it can't build them yet, so one
 whose standby buffer is pinned keeps nobody waiting. Nobody signs such news, so only a few versions
 are believed of each relay.
+
+A delta is of use if it has its base's layout. A cluster's first version has no base, so it brings
+its layout along, and that is signed.
 """
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
+from itertools import islice
 
+from weightrelay.codec.envelope import Verify
 from weightrelay.codec.piece import (
     Attempt,
     Piece,
     PieceName,
 )
+from weightrelay.errors import Corrupt
 from weightrelay.protocol.announcements import (
     ALL,
     ItemSet,
@@ -20,6 +27,8 @@ from weightrelay.protocol.announcements import (
     may_commit,
 )
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.outline import open_outline
+from weightrelay.weights.layout import Layout
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.swarm.cache import Cache
@@ -33,10 +42,14 @@ class PendingVersions:
         cache: Cache,
         held: ItemSet,
         prefetch: Callable[[Series, int], None],
+        verify_trainer: Verify,
     ) -> None:
         self._watcher, self._buffers, self._cache = watcher, buffers, cache
         self._held, self._prefetch = held, prefetch
         self._by_relay: dict[str, list[PendingVersion]] = {}
+        self._verify_trainer = verify_trainer
+        self._first: tuple[Attempt, Layout] | None = None  # the latest try at the first version
+        self.first_layout: Layout | None = None  # that one's, while the log shows it to be pending
 
     def add(self, relay: str, pending: PendingVersion) -> None:
         if pending.base and pending.attempt.version > self._buffers.version:
@@ -45,6 +58,12 @@ class PendingVersions:
             self._by_relay.setdefault(relay, []).append(pending)
             self.drop_ended()
             self._cache.arrivals.announce()
+        elif pending.outline and not (self._first and pending.attempt <= self._first[0]):
+            with contextlib.suppress(Corrupt):  # The trainer's key may be new to this worker.
+                layout = open_outline(pending.attempt, pending.outline, self._verify_trainer)
+                self._leave_first()
+                self._first = pending.attempt, layout
+                self.drop_ended()
 
     def drop_ended(self) -> None:
         state, before = self._watcher.state, self.live()
@@ -62,6 +81,17 @@ class PendingVersions:
         for pending in before:
             if pending.attempt not in live:
                 self._prefetch(Series(pending.attempt), 0)
+        if not (self._first and state and may_commit(self._first[0], state)):
+            self._leave_first()
+        elif self.first_layout is None:
+            series, self.first_layout = Series(self._first[0]), self._first[1]
+            self._prefetch(series, ALL & ~self._held[series])
+            self._cache.arrivals.announce()
+
+    def _leave_first(self) -> None:
+        if self._first and self.first_layout is not None:
+            self._prefetch(Series(self._first[0]), 0)
+        self.first_layout = None
 
     def live(self) -> list[PendingVersion]:
         return [pending for told in self._by_relay.values() for pending in told]
@@ -72,19 +102,26 @@ class PendingVersions:
     def has_delta_from(self, base: Attempt) -> bool:
         return any(pending.base == base for pending in self.live())
 
-    async def until_pieces(self, base: Attempt) -> None:
-        await self._cache.arrivals.until(lambda: self._arrived(base))
+    async def until_first_layout(self) -> Layout:
+        while self.first_layout is None:
+            await self._cache.arrivals.next()
+        return self.first_layout
 
-    def take_pieces(self, base: Attempt, most: int) -> list[list[Piece]]:
-        """Those that have arrived of a delta from `base`, which may not have been committed yet.
-        Each is a whole piece, or all the slices of one."""
+    async def until_pieces(self, base: Attempt | None) -> None:
+        await self._cache.arrivals.until(lambda: any(self._arrived(base)))
+
+    def take_pieces(self, base: Attempt | None, most: int) -> list[list[Piece]]:
+        """Those that have arrived of a delta from `base`, or with None of the first version. It may
+        not have been committed yet. Each is a whole piece, or all the slices of one."""
         return [
             [piece for piece in map(self._cache.take, names) if isinstance(piece, Piece)]
-            for names in self._arrived(base)[:most]
+            for names in list(islice(self._arrived(base), most))
         ]
 
-    def _arrived(self, base: Attempt) -> list[list[PieceName]]:
+    def _arrived(self, base: Attempt | None) -> Iterator[list[PieceName]]:
         attempts = [pending.attempt for pending in self.live() if pending.base == base]
+        if base is None and self._first and self.first_layout is not None:
+            attempts = [self._first[0]]
         pieces = (it.opened for it in self._cache.untaken.values() if isinstance(it.opened, Piece))
         runs = (
             [PieceName(piece.name.attempt, index) for index in piece.slices]
@@ -93,4 +130,4 @@ class PendingVersions:
             and not piece.name.compacted
             and piece.name.index == piece.slices.start
         )
-        return [names for names in runs if all(map(self._cache.get, names))]
+        return (names for names in runs if all(map(self._cache.get, names)))

@@ -68,6 +68,7 @@ class Stalls:
         self._was_receiving = deque[bool](maxlen=5)  # at each of the last few seconds
         self._lateness = Lateness()
         self.detour = Detour()
+        self.is_resuming = False  # It serves nothing yet, but has weights that need only deltas.
 
     def ask_relays_for(self, keyframe: Keyframe) -> None:
         """As a second source, beside peers that are too slow."""
@@ -82,20 +83,19 @@ class Stalls:
         That is for items that may not spread by themselves. A compacted keyframe has no seeds, and
         the seeds of a version that was never announced as pending may be too busy to fetch it.
         A worker that is too far behind to serve has nothing to lose, and so waits like any other.
+        One that has just restarted on its old buffers could be serving in far less than a stall.
         """
-        if self.detour.way is Way.SNAPSHOTS:
+        has_relay = any(map(self._fetcher.connection_to, self._relays.addresses))
+        if self.detour.way is Way.SNAPSHOTS or not has_relay:
             return
         (series, position), version = locate(item), self._buffers.version
         is_urgent = series.compacted or 1 < self._watcher.version - version <= MAX_BEHIND
+        if not version:
+            is_urgent = self.is_resuming and not series.compacted
         occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
-        if (
-            version
-            and is_urgent
-            and not self._pending.has(series)
-            and occasion not in self._hurried
-        ):
+        if is_urgent and not self._pending.has(series) and occasion not in self._hurried:
             self._hurried[occasion] = None
-            self._peers.report_stall(Stalled(series, pack(1 << position)))
+            self._peers.report_stall(Stalled(series, pack(1 << position), only_if_held=not version))
 
     def report(self, series: Series, needed: int) -> None:
         """If a peer is serving, the region may hold the later versions. And a whole chain on the

@@ -33,9 +33,16 @@ from weightrelay.protocol.sources import SERVER, State
 from weightrelay.protocol.timing import worker_timing
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import gather_or_cancel
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.threads import in_thread
-from weightrelay.storage.checks import check_piece, open_manifest, open_signed_piece, prove_piece
+from weightrelay.storage.checks import (
+    check_piece,
+    open_manifest,
+    open_piece,
+    open_signed_piece,
+    prove_chunks,
+    prove_piece,
+)
 from weightrelay.storage.remote import Remote
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import in_blocks
@@ -44,6 +51,7 @@ from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.peers import Peers
 from weightrelay.worker.swarm.cache import Cache, Cached
 from weightrelay.worker.swarm.pending import PendingVersions
+from weightrelay.worker.swarm.proofs import Proofs, Prove
 from weightrelay.worker.swarm.snapshots import Snapshots
 from weightrelay.worker.swarm.stalls import Stalls
 
@@ -84,7 +92,12 @@ class Swarm:
         )
         self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held)
         self.pending = PendingVersions(
-            watcher, buffers, self._cache, self._held, self._fetcher.prefetch
+            watcher,
+            buffers,
+            self._cache,
+            self._held,
+            self._fetcher.prefetch,
+            self._keys.verify_trainer,
         )
         self.stalls = Stalls(
             relays=relays,
@@ -100,6 +113,7 @@ class Swarm:
         # The manifests to check pieces by: of snapshots, and of whatever a build has in hand.
         self._awaited_snapshots = Recent[Attempt, Manifest](16)
         self._building = WeakValueDictionary[Attempt, Manifest]()
+        self._proofs = Proofs()
         self.changes, self.detour = self._fetcher.changes, self.stalls.detour
         self.used_peers = False  # whether one has sent a snapshot piece since the last swap
 
@@ -134,11 +148,16 @@ class Swarm:
         assert isinstance(manifest, Manifest)
         return manifest
 
-    async def piece(self, step: Step, index: int) -> Piece:
+    async def piece(self, step: Step, index: int, prove: Prove | None = None) -> Piece:
+        """A snapshot piece that arrives meanwhile is checked by `prove`, if that is given."""
+        name = step.piece(index)
         if step.compacted:
             self._awaited_snapshots[step.manifest.attempt] = step.manifest
         self._building[step.manifest.attempt] = step.manifest
-        piece = await self._take(step.piece(index))
+        if prove and step.compacted:
+            piece = await first_of(self._take(name), self._proofs.judge(name, prove))
+        else:
+            piece = await self._take(name)
         assert isinstance(piece, Piece)
         try:
             check_piece(step, index, piece)
@@ -222,7 +241,9 @@ class Swarm:
             if (manifest := self._awaited_snapshots.get(item.attempt)) is None:
                 raise Missing(f"{item} is no longer wanted")
             step = Step(manifest, compacted=True)
-            opened = await in_thread(None, prove_piece, step, item.index, data)
+            opened = await in_thread(None, open_piece, step, item.index, data)
+            if not await self._proofs.is_proven(opened):
+                await in_thread(None, prove_chunks, manifest, opened, opened.span)
             self.used_peers |= source not in self._relays.addresses
         elif len(data) > _INLINE_BYTES:
             opened = await in_thread(None, self._open_signed, item, data)
@@ -252,6 +273,7 @@ class Swarm:
             return
         if isinstance(message, PeerList):
             self._peers.take_list(source, message.addresses)
+            self._review_urgency()  # This relay may have been out of reach when it was last told.
         elif isinstance(message, Lacking):
             relays = [it for it in self._fetcher.sources if it in self._relays.addresses]
             self.detour.lacking(source, message.series, relays)
@@ -268,6 +290,9 @@ class Swarm:
         is_restored = before is not None and state.epoch != before.epoch
         self._fetcher.abandon(lambda attempt: is_restored or attempt.version < state.floor)
         self.pending.drop_ended()
+        self._review_urgency()
+
+    def _review_urgency(self) -> None:
         for item in self._fetcher.awaited:
             self._ask_relays_if_urgent(item)
 
