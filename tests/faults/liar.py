@@ -56,6 +56,7 @@ class Liar(Swarm):
             self._fetcher,
             self._claimed,
             self._read_falsely,
+            self._part,
         )
 
     async def run(self) -> None:

@@ -11,7 +11,7 @@ that a worker encodes out of its buffer is also called a snapshot piece.
 Sets of items are bitmaps, one for each series, and are held as Python integers.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -65,6 +65,14 @@ def positions(bits: int) -> Iterator[int]:
         while byte:
             yield 8 * index + lowest(byte)
             byte &= byte - 1
+
+
+def bitmap_of(indexes: Collection[int]) -> int:
+    """Of these pieces. Setting each bit in the integer itself would copy it each time."""
+    bitmap = bytearray(max(indexes, default=0) // 8 + 1)
+    for index in indexes:
+        bitmap[index // 8] |= 1 << index % 8
+    return unpack(bytes(bitmap)) << 1
 
 
 def pack(bits: int) -> bytes:

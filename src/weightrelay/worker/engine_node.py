@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from weightrelay.config import Cluster, Node, RegionNode
+from weightrelay.config import Cluster, Node, WorkerNode
 from weightrelay.net.access import API_KEY, Routes
 from weightrelay.net.client import Client
 from weightrelay.runtime import metrics
@@ -24,7 +24,7 @@ def setup_for(cluster: Cluster, node: Node) -> Setup:
 
 class EngineWorker(Worker):
     def __init__(
-        self, cluster: Cluster, node: RegionNode, client: Client, make_engine: MakeEngine
+        self, cluster: Cluster, node: WorkerNode, client: Client, make_engine: MakeEngine
     ) -> None:
         super().__init__(cluster, node, client)
         settings, drain_s = cluster.engine, cluster.settings.drain_s

@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.config import Cluster, RegionNode, addresses_of
+from weightrelay.config import Cluster, WorkerNode, addresses_of
 from weightrelay.errors import Missing, Stale
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.access import API_KEY, Routes
@@ -36,7 +36,7 @@ _LAST_REPLIES_S = 3.0  # for clients to take the rollouts that a stop has cut sh
 
 
 class Worker:
-    def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
+    def __init__(self, cluster: Cluster, node: WorkerNode, client: Client) -> None:
         settings, self._node, self._client = cluster.settings, node, client
         self._url = client.url(node.address)
         relays = Sources(

@@ -2,11 +2,13 @@
 
 Pieces flow one way on a subscription. So a worker that is picked subscribes back, and each pair of
 peers has two. A peer that fails is simply replaced: nobody has a place that others depend on.
+Peers hold the same part of the model.
 """
 
 import asyncio
 import math
 import statistics
+import zlib
 from collections.abc import Callable
 from typing import Any
 
@@ -30,6 +32,7 @@ from weightrelay.runtime.tasks import cancel, mark_seen
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
+from weightrelay.weights.parts import WHOLE, Part
 
 # The more peers a worker has, the sooner it gets each piece and the more copies it sends. The first
 # workers to start are on every list, so they would send most of them.
@@ -54,9 +57,10 @@ class Peers(Uploader):
         fetcher: Fetcher[Any],
         held: ItemSet,
         read: Read,
+        part: Part = WHOLE,
     ) -> None:
         super().__init__(held, read)
-        self.hello = Hello(address)
+        self.hello = Hello(address, 0 if part == WHOLE else 1 + zlib.crc32(str(part).encode()))
         self._relays = relays
         self._scheduler = scheduler
         self._fetcher = fetcher
@@ -163,6 +167,8 @@ class Peers(Uploader):
     def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
         if not isinstance(message, Hello) or subscriber in self._addresses:
             return
+        if message.part_tag != self.hello.part_tag:
+            raise Declined("this worker holds another part of the model")
         self._addresses[subscriber] = address = message.address
         if address in self._picked:  # It is subscribing back.
             return

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from weightrelay.config import Cluster, RegionNode
+from weightrelay.config import Cluster, WorkerNode
 from weightrelay.errors import BadConfig
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 
 
 async def run_worker(
-    cluster: Cluster, node: RegionNode, make_engine: "MakeEngine | None" = None
+    cluster: Cluster, node: WorkerNode, make_engine: "MakeEngine | None" = None
 ) -> None:
     shm_dir = cluster.shm_dir(node.name)
     with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir) as restore_folder:

@@ -5,18 +5,22 @@ whose standby buffer is pinned keeps nobody waiting. Nobody signs such news, so 
 are believed of each relay.
 
 A delta is of use if it has its base's layout. A cluster's first version has no base, so it brings
-its layout along, and that is signed.
+its layout along, and that is signed. A host fetches only the pieces that touch its part.
 """
 
 import contextlib
 from collections.abc import Callable, Iterator
+from functools import lru_cache
 from itertools import islice
 
 from weightrelay.codec.envelope import Verify
 from weightrelay.codec.piece import (
+    PIECES_PER_RANGE,
     Attempt,
     Piece,
     PieceName,
+    all_spans,
+    plan_delta_pieces,
 )
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.announcements import (
@@ -24,11 +28,14 @@ from weightrelay.protocol.announcements import (
     ItemSet,
     PendingVersion,
     Series,
+    bitmap_of,
     may_commit,
 )
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.outline import open_outline
 from weightrelay.weights.layout import Layout
+from weightrelay.weights.parts import WHOLE, Part, select
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.swarm.cache import Cache
@@ -43,18 +50,21 @@ class PendingVersions:
         held: ItemSet,
         prefetch: Callable[[Series, int], None],
         verify_trainer: Verify,
+        part: Part,
     ) -> None:
         self._watcher, self._buffers, self._cache = watcher, buffers, cache
         self._held, self._prefetch = held, prefetch
         self._by_relay: dict[str, list[PendingVersion]] = {}
-        self._verify_trainer = verify_trainer
+        self._verify_trainer, self._part = verify_trainer, part
+        # What to fetch of a delta. It takes a layout to tell which ranges touch a part.
+        self._own_items, self._newest_version = ALL if part == WHOLE else 1, 0
         self._first: tuple[Attempt, Layout] | None = None  # the latest try at the first version
         self.first_layout: Layout | None = None  # that one's, while the log shows it to be pending
 
     def add(self, relay: str, pending: PendingVersion) -> None:
         if pending.base and pending.attempt.version > self._buffers.version:
             if not self.has(series := Series(pending.attempt)):
-                self._prefetch(series, ALL & ~self._held[series])
+                self._prefetch(series, self._own_items & ~self._held[series])
             self._by_relay.setdefault(relay, []).append(pending)
             self.drop_ended()
             self._cache.arrivals.announce()
@@ -64,6 +74,15 @@ class PendingVersions:
                 self._leave_first()
                 self._first = pending.attempt, layout
                 self.drop_ended()
+
+    def note_manifest(self, manifest: Manifest) -> None:
+        """A pending delta has its base's layout, which is seldom other than the newest known."""
+        if manifest.version >= self._newest_version:
+            before, self._newest_version = self._own_items, manifest.version
+            self._own_items = _own_items(self._part, manifest.layout, is_delta=True)
+            for pending in self.live() if self._own_items != before else ():
+                series = Series(pending.attempt)
+                self._prefetch(series, self._own_items & ~self._held[series])
 
     def drop_ended(self) -> None:
         state, before = self._watcher.state, self.live()
@@ -85,7 +104,8 @@ class PendingVersions:
             self._leave_first()
         elif self.first_layout is None:
             series, self.first_layout = Series(self._first[0]), self._first[1]
-            self._prefetch(series, ALL & ~self._held[series])
+            own_items = _own_items(self._part, self.first_layout, is_delta=False)
+            self._prefetch(series, own_items & ~self._held[series])
             self._cache.arrivals.announce()
 
     def _leave_first(self) -> None:
@@ -131,3 +151,14 @@ class PendingVersions:
             and piece.name.index == piece.slices.start
         )
         return (names for names in runs if all(map(self._cache.get, names)))
+
+
+@lru_cache(maxsize=4)
+def _own_items(part: Part, layout: Layout, *, is_delta: bool) -> int:
+    """All but the pieces that hold only other parts' chunks."""
+    if part == WHOLE:
+        return ALL
+    runs = dict(enumerate(plan_delta_pieces(layout) if is_delta else all_spans(layout)))
+    others = runs.keys() - select(part, layout).touching(runs).keys()
+    each = PIECES_PER_RANGE if is_delta else 1
+    return ~(bitmap_of([number * each for number in others]) * ((1 << each) - 1))

@@ -1,7 +1,8 @@
 """What a worker offers its peers out of its buffers, so that no relay has to send them the model.
 
 It announces a snapshot of the version that it holds, or of each span that it has gathered so far,
-and encodes those pieces when they are requested.
+and encodes those pieces when they are requested. Its peers hold the same part of the model, so
+where a span crosses the part's edge, the piece leaves the other chunks empty.
 """
 
 from weightrelay.codec.chunk import encode_chunk
@@ -17,19 +18,21 @@ from weightrelay.errors import Missing
 from weightrelay.protocol.announcements import (
     ItemSet,
     Series,
+    bitmap_of,
     locate,
 )
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.threads import background_pool, core_count, in_thread
+from weightrelay.weights.parts import Part, select
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.swarm.cache import Cache
 
-_THREADS = min(4, core_count())
+_THREADS = min(8, core_count())
 
 
 class Snapshots:
-    def __init__(self, buffers: Buffers, cache: Cache, held: ItemSet) -> None:
-        self._buffers, self._cache, self._held = buffers, cache, held
+    def __init__(self, buffers: Buffers, cache: Cache, held: ItemSet, part: Part) -> None:
+        self._buffers, self._cache, self._held, self._part = buffers, cache, held, part
         self._pool = background_pool(_THREADS)
         self.manifests: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
 
@@ -58,7 +61,8 @@ class Snapshots:
             if not self._cache.get(attempt):
                 self._held.discard(attempt)
         self._held.add(manifest.attempt)
-        self._held[Series(manifest.attempt, compacted=True)] = (1 << len(manifest.spans)) - 1 << 1
+        spans = select(self._part, manifest.layout).touching(manifest.compacted_chunks)
+        self._held[Series(manifest.attempt, compacted=True)] = bitmap_of(spans)
 
     def holds(self, item: Item) -> bool:
         manifest = self.manifests.get(attempt_of(item))
@@ -81,9 +85,9 @@ class Snapshots:
         assert buffer is not None
 
         def encode() -> bytes:
-            chunks = manifest.layout.chunks[span.start : span.stop]
-            coded = [encode_chunk(buffer.view(c), None, c.tensor.dtype) for c in chunks]
-            return encode_piece(name, span.start, coded)
+            own = select(self._part, manifest.layout).chunks(span)
+            coded = {c.index: encode_chunk(buffer.view(c), None, c.tensor.dtype) for c in own}
+            return encode_piece(name, span.start, [coded.get(index, b"") for index in span])
 
         data = await in_thread(self._pool, encode)
         # Nothing is pinned, since a peer must never hold up a build. One may have begun meanwhile.

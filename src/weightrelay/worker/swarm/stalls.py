@@ -24,8 +24,10 @@ from weightrelay.protocol.announcements import (
     Series,
     Stalled,
     Waiting,
+    bitmap_of,
     locate,
     pack,
+    positions,
 )
 from weightrelay.protocol.catchup import choose_keyframe
 from weightrelay.protocol.detour import Detour, Way
@@ -39,6 +41,7 @@ from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.weights.parts import Part, select
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.peers import Peers
@@ -57,11 +60,12 @@ class Stalls:
         peers: Peers,
         pending: PendingVersions,
         manifest_of: Callable[[Attempt], Manifest | None],
+        part: Part,
     ) -> None:
         """`manifest_of` gives only one that is at hand."""
         self._relays, self._watcher, self._buffers = relays, watcher, buffers
         self._scheduler, self._fetcher, self._peers = scheduler, fetcher, peers
-        self._pending, self._manifest_of = pending, manifest_of
+        self._pending, self._manifest_of, self._part = pending, manifest_of, part
         self._hurried = Recent[tuple[Series, bool], None](16)  # what has been reported as urgent
         self._waited_s: dict[Series, float] = {}  # for what no peer has announced
         self.late_at_s = -math.inf  # when it last said that it had waited long
@@ -166,12 +170,14 @@ class Stalls:
                     self._tell_relays(Stalled(series, pack(needed), is_dripping=True, is_late=True))
 
     def _lacking(self, series: Series, wanted: int) -> tuple[int, float]:
-        """Those of the wanted items that exist, and their share of the delta's bytes."""
+        """Those of the wanted items that exist, and their share of the part's bytes."""
         if (manifest := self._manifest_of(series.attempt)) is None:
             return wanted & 1, 1.0
-        pieces = [piece for piece in manifest.pieces.values() if wanted >> piece.index + 1 & 1]
-        share = sum(piece.size_bytes for piece in pieces) / max(manifest.size_bytes, 1)
-        return sum(2 << piece.index for piece in pieces), share
+        own = select(self._part, manifest.layout).touching(manifest.piece_chunks)
+        sizes_bytes = {index + 1: manifest.pieces[index].size_bytes for index in own}
+        needed = wanted & bitmap_of(own)
+        needed_bytes = sum(sizes_bytes[position] for position in positions(needed))
+        return needed, needed_bytes / max(sum(sizes_bytes.values()), 1)
 
     def _report_dripping(self) -> None:
         """Any delivery puts off a stall, so a peer could prevent one with a piece now and then.

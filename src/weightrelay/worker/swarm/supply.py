@@ -5,6 +5,7 @@ It checks all that arrives before the cache takes it, and joins the other parts 
 
 import contextlib
 from collections.abc import AsyncGenerator, Iterator, Sequence
+from itertools import chain
 from weakref import WeakValueDictionary
 
 from aiohttp import web
@@ -16,7 +17,7 @@ from weightrelay.codec.piece import (
     PieceName,
     attempt_of,
 )
-from weightrelay.config import RegionNode, Settings, addresses_of
+from weightrelay.config import Settings, WorkerNode, addresses_of
 from weightrelay.errors import Corrupt, Missing
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.announcements import (
@@ -25,6 +26,7 @@ from weightrelay.protocol.announcements import (
     Lacking,
     PeerList,
     Series,
+    bitmap_of,
 )
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import Manifest
@@ -46,6 +48,7 @@ from weightrelay.storage.checks import (
 from weightrelay.storage.remote import Remote
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import in_blocks
+from weightrelay.weights.parts import select
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.peers import Peers
@@ -62,13 +65,13 @@ _VERSIONS_KEPT = 8  # while they fit, so that a peer that was paused catches up 
 class Swarm:
     def __init__(
         self,
-        node: RegionNode,
+        node: WorkerNode,
         settings: Settings,
         relays: Sources,
         watcher: HeadWatcher,
         buffers: Buffers,
     ) -> None:
-        self._node, self._keys = node, relays.client.keys
+        self._node, self._part, self._keys = node, node.model_part, relays.client.keys
         self._relays, self._watcher, self._buffers = relays, watcher, buffers
         self._remote = Remote(relays)
         self._scheduler = Scheduler(timing=worker_timing(settings.min_publish_interval_s))
@@ -83,6 +86,7 @@ class Swarm:
             self._fetcher,
             self._held,
             self._read,
+            self._part,
         )
         self._cache: Cache = Cache(
             self._held,
@@ -90,7 +94,7 @@ class Swarm:
             lambda item: self._snapshots.holds(item),
             self._fetcher.set_prefetching,
         )
-        self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held)
+        self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held, self._part)
         self.pending = PendingVersions(
             watcher,
             buffers,
@@ -98,6 +102,7 @@ class Swarm:
             self._held,
             self._fetcher.prefetch,
             self._keys.verify_trainer,
+            self._part,
         )
         self.stalls = Stalls(
             relays=relays,
@@ -108,6 +113,7 @@ class Swarm:
             peers=self._peers,
             pending=self.pending,
             manifest_of=self._manifest_at_hand,
+            part=self._part,
         )
         self._fetcher.on_message, self._fetcher.on_stalled = self._on_message, self.stalls.report
         # The manifests to check pieces by: of snapshots, and of whatever a build has in hand.
@@ -173,13 +179,18 @@ class Swarm:
     def prefetching(self, steps: Sequence[Step]) -> Iterator[None]:
         """A piece spreads only through the workers that want it, so they should want it early."""
         self._building.update((step.manifest.attempt, step.manifest) for step in steps)
-        wanted = ItemSet(name for step in steps for name in step.pieces())
-        for series in wanted.series:
-            self._fetcher.prefetch(series, wanted[series] & ~self._held[series])
+        wanted = {
+            Series(step.manifest.attempt, step.compacted): bitmap_of(
+                select(self._part, step.manifest.layout).touching(step.piece_chunks)
+            )
+            for step in steps
+        }
+        for series, bits in wanted.items():
+            self._fetcher.prefetch(series, bits & ~self._held[series])
         try:
             yield
         finally:
-            for series in wanted.series:
+            for series in wanted:
                 self._fetcher.prefetch(series, 0)
 
     def is_within_reach(self, item: Item) -> bool:
@@ -243,7 +254,8 @@ class Swarm:
             step = Step(manifest, compacted=True)
             opened = await in_thread(None, open_piece, step, item.index, data)
             if not await self._proofs.is_proven(opened):
-                await in_thread(None, prove_chunks, manifest, opened, opened.span)
+                own = chain(*select(self._part, manifest.layout).clip(opened.span))
+                await in_thread(None, prove_chunks, manifest, opened, own)
             self.used_peers |= source not in self._relays.addresses
         elif len(data) > _INLINE_BYTES:
             opened = await in_thread(None, self._open_signed, item, data)
@@ -253,6 +265,8 @@ class Swarm:
         self._peers.note_delivery(source)
         self.detour.delivered(item)
         self._cache.put(item, Cached(data, opened))
+        if isinstance(opened, Manifest):
+            self.pending.note_manifest(opened)
         return opened
 
     def _open_signed(self, item: Item, data: bytearray) -> Piece | Manifest:
