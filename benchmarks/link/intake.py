@@ -51,7 +51,7 @@ def _publish_small_pieces(rig: Rig, synth: Synth) -> weightrelay.Version:
     spans = synth.data[: synth.data.size // SMALL_SPAN_BYTES * SMALL_SPAN_BYTES]
     rows = spans.view(dtype).reshape(-1, SMALL_SPAN_BYTES // 2)
     tensors = {f"t{n:05}": rows[n % len(rows)] for n in range(SMALL_PIECES)}
-    with mock.patch("weightrelay.codec.piece.MAX_SPAN_CHUNKS", SMALL_SPAN_BYTES // CHUNK_BYTES):
+    with mock.patch("weightrelay.codec.placement.MAX_SPAN_CHUNKS", SMALL_SPAN_BYTES // CHUNK_BYTES):
         return rig.publisher.publish(tensors, keyframe=True, new_layout=True)
 
 

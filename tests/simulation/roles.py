@@ -199,7 +199,7 @@ class RealFleet(Fleet):
             "weightrelay.storage.rebuild.decode_chains": self._decode_alone,
             "weightrelay.storage.damage.open": open_unless_unreadable,
             # So that a tiny model still has several pieces.
-            "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,
+            "weightrelay.codec.placement.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
             "weightrelay.storage.compaction.COMPACTION_THREADS": 2,
             "weightrelay.store.replicator.COMPACTION_THREADS": 2,

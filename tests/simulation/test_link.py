@@ -158,8 +158,8 @@ def _started(shape: Shape = _SHAPE, range_tensors: int = 2) -> Iterator[Linked]:
     with (
         Linked.running(world := World(1), shape) as fleet,
         patch.object(Socket, "send", send_at_the_link_s_pace),
-        patch("weightrelay.codec.piece._LEAST_RANGE_BYTES", 2 * range_tensors * _ELEMENTS),
-        patch("weightrelay.codec.piece.MAX_SPAN_CHUNKS", range_tensors),
+        patch("weightrelay.codec.placement._LEAST_RANGE_BYTES", 2 * range_tensors * _ELEMENTS),
+        patch("weightrelay.codec.placement.MAX_SPAN_CHUNKS", range_tensors),
     ):
         fleet.has_rollouts = False
         fleet.step()
@@ -374,7 +374,7 @@ def test_a_slow_store_costs_seconds(share: float, is_alone: bool, changed: float
 
 def _copies_of_one_long_piece() -> float:
     """It needs 21 s. The relays have just started, so neither has timed the link."""
-    with patch("weightrelay.codec.piece._CUT_SHARE", 1), _started(_SHAPE, _TENSORS) as fleet:
+    with patch("weightrelay.codec.placement._CUT_SHARE", 1), _started(_SHAPE, _TENSORS) as fleet:
         for relay in fleet.relays:
             fleet.kill(relay)
             fleet.start(relay)
@@ -437,7 +437,7 @@ def _keyframe_with_a_delta_behind_it() -> tuple[float, float]:
         return [message]
 
     with (
-        patch("weightrelay.codec.piece._LEAST_SPAN_BYTES", 2 * _ELEMENTS),
+        patch("weightrelay.codec.placement._LEAST_SPAN_BYTES", 2 * _ELEMENTS),
         _started(replace(_SHAPE, workers=8)) as fleet,
     ):
         version, fleet.is_keyframe_due, fleet.lie = fleet.ledger.head + 1, True, count
@@ -462,7 +462,7 @@ def test_a_slow_keyframe_spreads_through_the_mesh_while_it_crosses() -> None:
 def _peerless_worker_s_lag_s() -> float:
     """For a keyframe of a few pieces, which needs 20 s."""
     with (
-        patch("weightrelay.codec.piece._LEAST_SPAN_BYTES", 8 * _ELEMENTS),
+        patch("weightrelay.codec.placement._LEAST_SPAN_BYTES", 8 * _ELEMENTS),
         _started(replace(_SHAPE, workers=8)) as fleet,
     ):
         fleet.cut(fleet.workers[:1], fleet.workers[1:])
