@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,6 +10,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 from tests.deploy.programs import program
+from tests.ports import reserved_port
 from tests.waiting import wait_until
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
@@ -40,8 +40,7 @@ def watching(local: LocalCluster, trainer_port: int, every_s: int) -> Iterator[P
     text = config.read_text().replace("localhost:7403", local.address("monitor"))
     config.write_text(text.replace(": 15s", f": {every_s}s") + _TRAINER_JOB % trainer_port)
 
-    with socket.create_server(("127.0.0.1", 0)) as vacant:
-        probe = Probe(f"127.0.0.1:{vacant.getsockname()[1]}")
+    probe = Probe(f"127.0.0.1:{reserved_port()}")
     options = [f"--config.file={config}", f"--storage.tsdb.path={folder / 'data'}"]
     command = [program("prometheus"), *options, f"--web.listen-address={probe.address}"]
     with (folder / "log").open("wb") as log, subprocess.Popen(command, stderr=log) as server:

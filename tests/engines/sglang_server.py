@@ -4,13 +4,13 @@ import contextlib
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 import urllib.request
 from pathlib import Path
 from typing import Any
 
+from tests.ports import reserved_port
 from tests.waiting import wait_until
 
 API_KEY = "a-key"
@@ -23,8 +23,7 @@ _ARGUMENTS = (
 
 class Server:
     def __init__(self, model_dir: Path, log_path: Path, *arguments: str) -> None:
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
+        port = reserved_port()
         self.url, self._log_path = f"http://127.0.0.1:{port}", log_path
         self._arguments = ("--model-path", str(model_dir), "--port", str(port), *arguments)
         self._environment = os.environ | {
@@ -56,7 +55,11 @@ class Server:
             )
 
     def wait(self) -> None:
-        wait_until(self._is_up, "SGLang to start", 900)
+        try:
+            wait_until(self._is_up, "SGLang to start", 900)
+        except AssertionError as error:
+            error.add_note(self._log_path.read_text()[-3000:])
+            raise
 
     def forget_loads(self) -> None:
         """It then looks as if no worker had met it yet."""
@@ -85,7 +88,7 @@ class Server:
             self._process = None
 
     def _is_up(self) -> bool:
-        assert self._process and self._process.poll() is None, self._log_path.read_text()[-3000:]
+        assert self._process and self._process.poll() is None, "SGLang has ended"
         with contextlib.suppress(OSError), urllib.request.urlopen(f"{self.url}/health", timeout=60):
             return True
         return False
