@@ -147,7 +147,8 @@ os.kill(os.getpid(), signal.SIGSTOP)
 def paused_reader(host: Host, *, in_a_pin: bool) -> Iterator[subprocess.Popen[bytes]]:
     host.read_both_buffers()
     command = [sys.executable, "-c", READER, str(host.local.config_path), WORKER, str(in_a_pin)]
-    with subprocess.Popen(command) as reader:
+    # The kernel hangs up on an orphaned group that has a paused member, and wakes it.
+    with subprocess.Popen(command, start_new_session=True) as reader:
         try:
             state = os.waitid(os.P_PID, reader.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
             assert state and state.si_code == os.CLD_STOPPED
