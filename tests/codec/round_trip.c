@@ -4,7 +4,7 @@
 
 #include <stdio.h>
 
-#include "chunk.h"
+#include "passes.h"
 
 Isa isa;
 
@@ -13,16 +13,17 @@ static byte copy[MAX_CHUNK_BYTES];
 static byte input[2 * MAX_CHUNK_BYTES], coded[MAX_CHUNK_BYTES + 1], decoded[MAX_CHUNK_BYTES];
 
 static bool round_trip(const Chunk *chunk, const byte *new) {
-    Checksum of_base = {0};
-    Captured captured;
-    byte hash[HASH_BYTES];
-    if (chunk->base) digests()->add_to_checksum(&of_base, chunk->base, chunk->size_bytes, NULL);
-    size_t size = capture_chunk(chunk, total_of(&of_base), new, copy, &captured);
+    size_t size_bytes = chunk->size_bytes;
+    byte check[CHECK_BYTES];
+    Digest captured, rebuilt;
+    check_chunk(memcpy(copy, input, size_bytes), size_bytes, check);
+    size_t size = capture_chunk(chunk, new, copy, chunk->base ? check : NULL, &captured).coded_bytes;
     memcpy(coded, scratch.coded, size);
-    return decode_and_hash(chunk, (Reader){coded, coded + size}, decoded, hash) &&
-           memcmp(decoded, new, chunk->size_bytes) == 0 &&
-           memcmp(hash, captured.hash, HASH_BYTES) == 0 && fwrite(coded, 1, size, stdout) == size &&
-           fwrite(hash, HASH_BYTES, 1, stdout) == 1;
+    check_chunk(new, size_bytes, check);
+    return rebuild_chunk(chunk, &(Reader){coded, coded + size}, 1, decoded, &rebuilt) &&
+           memcmp(decoded, new, size_bytes) == 0 && memcmp(rebuilt.check, check, CHECK_BYTES) == 0 &&
+           memcmp(&rebuilt, &captured, HASH_BYTES + SHORT_CHECK_BYTES) == 0 &&
+           fwrite(coded, 1, size, stdout) == size && fwrite(rebuilt.hash, HASH_BYTES, 1, stdout) == 1;
 }
 
 int main(int count, char **arguments) {

@@ -13,7 +13,6 @@ from weightrelay.codec.chunk import (
     Coding,
     coding_of,
     decode_chunk,
-    decode_chunks,
     encode_chunk,
 )
 from weightrelay.errors import Corrupt
@@ -183,28 +182,3 @@ def test_damage_raises_only_corrupt_and_leaves_the_output_alone(dtype: DType) ->
 @given(st.integers(0, 4), st.lists(st.integers(0, 70) | st.integers(0, 2**32 - 1)), st.binary())
 def test_made_up_sizes_raise_only_corrupt(coding: int, sizes: list[int], rest: bytes) -> None:
     is_refused(bytes([coding]) + np.array(sizes, "<u4").tobytes() + rest, bytes(128), BF16)
-
-
-def test_a_batch_follows_chains_and_a_bad_job_fails_alone() -> None:
-    first, second = (memoryview(random.Random(seed).randbytes(4096)) for seed in (1, 2))
-    third = memoryview(b"\0\0" + second[2:])
-    chained, bad, baseless, copied = (memoryview(bytearray(4096)) for _ in range(4))
-    decoded = decode_chunks(
-        [
-            (encode_chunk(second, first, BF16), first, chained, BF16),
-            (b"\xff", first, bad, BF16),
-            (encode_chunk(third, second, BF16), chained, chained, BF16),
-            (UNCHANGED, first[:2], baseless, BF16),
-            (UNCHANGED, first, copied, BF16),
-        ]
-    )
-    assert decoded == [True, False, True, False, True]
-    assert (chained, copied) == (third, first)
-    assert bad == baseless == bytes(4096)
-
-
-def test_a_refused_batch_writes_nothing() -> None:
-    good, odd = bytearray(4), bytearray(3)
-    with pytest.raises(ValueError, match="whole words"):
-        decode_chunks((b"\1abcd", None, memoryview(out), BF16) for out in (good, odd))
-    assert good == bytes(4)

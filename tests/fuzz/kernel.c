@@ -8,7 +8,7 @@
 #include <stdlib.h>
 #include <sys/mman.h>
 
-#include "chunk.h"
+#include "passes.h"
 
 #define PAGE (1 << 16) /* the largest in use */
 #define ROOM (MAX_CODED_BYTES + PAGE)
@@ -107,27 +107,30 @@ static size_t damage(byte *coded, size_t size) {
 
 /* ---- The checks ---- */
 
-static bool is_hash_of(const byte *bytes, size_t size, const byte *hash) {
-    byte plain[HASH_BYTES];
-    digests()->hash(bytes, size, NULL, plain);
-    return !memcmp(hash, plain, HASH_BYTES);
+/* By the portable loops, one digest at a time. */
+static bool is_digest_of(const byte *bytes, size_t size, const Digest *digest, size_t check_bytes) {
+    Digest apart, together;
+    digest_chunk(bytes, size, scratches[isa], &together);
+    Isa tested = isa;
+    isa = PORTABLE;
+    hash_chunk(bytes, size, apart.hash), check_chunk(bytes, size, apart.check);
+    isa = tested;
+    return !memcmp(&apart, &together, sizeof apart) &&
+           !memcmp(&apart, digest, HASH_BYTES + check_bytes);
 }
 
-static uint64_t checksum_of(const byte *bytes, size_t size) {
-    Checksum checksum = {0};
-    if (bytes) digests()->add_to_checksum(&checksum, bytes, size, NULL);
-    return total_of(&checksum);
-}
-
-/* `encode_chunk`, as the publisher does it. */
+/* `encode_chunk`, as the publisher does it. To go without a base, it may find the base rotten. */
 static size_t capture(const Chunk *chunk, const byte *new) {
     size_t size = chunk->size_bytes;
-    byte *copy = place(out_room, size);
-    Captured captured;
-    size_t coded = capture_chunk(chunk, checksum_of(chunk->base, size), new, copy, &captured);
-    assert(!memcmp(copy, new, size) && is_hash_of(new, size, captured.hash));
-    assert(captured.checksum == checksum_of(new, size));
-    return coded;
+    byte *kept = memcpy(place(out_room, size), place(base_room, size), size), check[CHECK_BYTES];
+    check_chunk(kept, size, check);
+    check[0] ^= !chunk->base;
+    Digest digest;
+    Captured made = capture_chunk(chunk, new, kept, chunk->base || seed % 2 ? check : NULL, &digest);
+    assert(!memcmp(kept, new, size) && is_digest_of(new, size, &digest, SHORT_CHECK_BYTES));
+    assert(made.changed_bytes ==
+           (chunk->base ? word_bytes(chunk) * count_changes(chunk, new) : size));
+    return made.coded_bytes;
 }
 
 /* The chooser's coding, or one that it might never pick. Nothing, if that can't be had. */
@@ -157,11 +160,11 @@ static bool decode_on_each(Chunk chunk, const byte *coded, size_t size, byte *ag
         chunk.scratch = scratches[isa];
         chunk.base = in_place ? out : chunk.base ? base : NULL;
         Reader reader = {at, at + size};
-        byte hash[HASH_BYTES];
+        Digest digest;
         bool is_hashed = noise() % 4 == 0;
-        bool decoded = is_hashed ? decode_and_hash(&chunk, reader, out, hash)
+        bool decoded = is_hashed ? rebuild_chunk(&chunk, &reader, 1, out, &digest)
                                  : decode_chunk(&chunk, reader, out);
-        assert(!decoded || !is_hashed || is_hash_of(out, chunk.size_bytes, hash));
+        assert(!decoded || !is_hashed || is_digest_of(out, chunk.size_bytes, &digest, CHECK_BYTES));
         if (isa == PORTABLE) accepted = decoded, memcpy(agreed, out, chunk.size_bytes);
         assert(decoded == accepted && !memcmp(out, decoded ? agreed : base, chunk.size_bytes));
     }
@@ -194,6 +197,7 @@ static void try_worst_case(size_t count, int level) {
 
 int LLVMFuzzerInitialize(void) {
     map_memory();
+    for (size_t i = 0; i < sizeof check_key; i++) ((byte *)&check_key)[i] = noise();
     for (int level = 0; level <= 60; level += 60)
         try_worst_case(MAX_WORDS, level), try_worst_case(MAX_WORDS - 1, level);
     return 0;

@@ -1,6 +1,10 @@
 # Built from kernel/. The coders raise ValueError if the sizes of their arguments do not agree.
 
+from collections.abc import Sequence
 from typing import Protocol
+
+import numpy as np
+import numpy.typing as npt
 
 class _Encoder(Protocol):
     def __call__(
@@ -26,21 +30,17 @@ encode_classes: _Encoder
 encode_planes: _Encoder
 decode_planes: _Decoder
 
-def decode_chunks(
-    jobs: tuple[tuple[bytes, bytes | memoryview, memoryview | None, memoryview, bool], ...],
+def run_table(
+    verb: int,
+    columns: tuple[tuple[Sequence[object], bytes], ...],
+    widths: bytes,
+    results: npt.NDArray[np.void],
     scratch: memoryview,
     /,
-) -> list[bytes | None]:
-    """`decode_chunk` on each job's arguments, in order. None where that fails. Otherwise the hash
-    of `out` if the job's last item asks for it, or else empty."""
+) -> bytes:
+    """Fills `results`, and returns the codings that it made, end to end. A column is its buffers,
+    and for each row the buffer's number, the start and the size. See tables.py."""
 
-def capture_chunks(
-    jobs: tuple[tuple[bytes, memoryview, memoryview, memoryview | None, int], ...],
-    scratch: memoryview,
-    /,
-) -> list[tuple[bytes, bytes, int]]: ...
-def hash_chunks(chunks: tuple[memoryview, ...], /) -> list[bytes]: ...
-def checksum(data: memoryview, /) -> int: ...
 def scratch_bytes() -> int: ...
 def use_isa(wanted: int, /) -> int:
     """Returns the one now in use: the best that the processor has, up to `wanted`."""

@@ -9,11 +9,14 @@ from enum import IntEnum
 from itertools import islice
 
 import msgspec
+import numpy as np
+from blake3 import blake3
 
 from weightrelay.codec import _kernel
 from weightrelay.codec.planes import WIDTHS, scratch
+from weightrelay.codec.tables import Places, capture_rows, check_rows, hash_rows
 from weightrelay.errors import Corrupt
-from weightrelay.weights.dtypes import DType
+from weightrelay.weights.dtypes import DTYPES, DType
 
 UNCHANGED = b""
 
@@ -58,18 +61,27 @@ def capture_chunks(jobs: Iterable[Capture]) -> list[tuple[bytes, bytes, int]]:
     Returns each coding, and the copy's hash and `checksum`. A base that has lost its own checksum
     is not used.
     """
-    batch = [(WIDTHS[it.dtype.name], it.source, it.copy, it.base, it.base_checksum) for it in jobs]
-    return _kernel.capture_chunks(tuple(batch), scratch.view)
+    made = []
+    for job in jobs:
+        source, checks = job.source, None
+        if job.base is not None:
+            source = memoryview(bytes(source)) if source is job.copy else source
+            job.copy[:] = job.base
+            checks = np.array([[job.base_checksum]], np.uint64).view(np.uint8)
+        places = Places.whole([source]), Places.whole([job.copy])
+        it = capture_rows(*places, [list(DTYPES).index(job.dtype.name)], checks)
+        made.append((it.body, it.hashes.tobytes(), int.from_bytes(it.checks.tobytes(), "little")))
+    return made
 
 
 def hash_chunks(chunks: Iterable[memoryview]) -> list[bytes]:
     """`hash_chunk` of each, for one handover of the GIL."""
-    return _kernel.hash_chunks(tuple(chunks))
+    return [it.tobytes() for it in hash_rows(Places.whole(list(chunks)))]
 
 
 def checksum(data: memoryview) -> int:
     """Only for finding rot in this process's memory."""
-    return _kernel.checksum(data)
+    return int.from_bytes(check_rows(Places.whole([data])).tobytes()[:8], "little")
 
 
 def decode_chunk(
@@ -105,11 +117,13 @@ def decode_chains(chains: Sequence[Sequence[Decoding]]) -> list[bytes | None]:
 
 
 def _decode(jobs: Iterable[tuple[Decoding, bool]]) -> list[bytes | None]:
-    batch = tuple(
-        (WIDTHS[dtype.name], coded, _fitting(base, out), out, is_hashed)
-        for (coded, base, out, dtype), is_hashed in jobs
-    )
-    return _kernel.decode_chunks(batch, scratch.view)
+    made: list[bytes | None] = []
+    for (coded, base, out, dtype), is_hashed in jobs:
+        if _kernel.decode_chunk(WIDTHS[dtype.name], coded, _fitting(base, out), out, scratch.view):
+            made.append(blake3(out).digest() if is_hashed else b"")
+        else:
+            made.append(None)
+    return made
 
 
 def _fitting(base: memoryview | None, out: memoryview) -> memoryview | None:

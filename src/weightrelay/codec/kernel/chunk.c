@@ -14,7 +14,7 @@ static bool is_short_float(const Chunk *chunk) {
     return chunk->plane_count >= 3 && widths[0] == 1 && widths[1] >= 5 && word_bytes(chunk) == 2;
 }
 
-static Base base_of(const Chunk *chunk) {
+Base base_of(const Chunk *chunk) {
     return (Base){chunk->base, chunk->size_bytes / 2, 15 - chunk->widths[1]};
 }
 
@@ -33,8 +33,18 @@ typedef struct {
     bool has_keyframe;
 } Bids;
 
-/* What must be done with each stretch of a chunk, in order, before the bids. */
-static void compare(const Chunk *chunk, size_t start, size_t size, const void *new) {
+void begin_comparing(const Chunk *chunk) {
+    if (chunk->base && is_short_float(chunk))
+        begin_classes(&chunk->scratch->classes, base_of(chunk));
+}
+
+size_t changed_bytes(const Chunk *chunk, const void *new) {
+    if (!chunk->base) return chunk->size_bytes;
+    if (is_short_float(chunk)) return 2 * chunk->scratch->classes.steps_done;
+    return word_bytes(chunk) * count_changes(chunk, new);
+}
+
+void compare(const Chunk *chunk, size_t start, size_t size, const void *new) {
     if (chunk->base && is_short_float(chunk))
         compare_words(&chunk->scratch->classes, base_of(chunk), start / 2, size / 2, new);
 }
@@ -84,7 +94,7 @@ static size_t make(const Chunk *chunk, const void *new, Coding coding, byte *to)
 }
 
 /* The lowest bid is made. Another is only if that turns out larger than the other's bid. */
-static size_t encode_compared(const Chunk *chunk, const void *new) {
+size_t encode_compared(const Chunk *chunk, const void *new) {
     Bids bids = {.bytes = {[PLANES] = INFINITY, [STEPS] = INFINITY, [BY_CLASS] = INFINITY}};
     if (!chunk->base) bids.bytes[PLANES] = 0, bids.has_keyframe = true;
     else if (!bid_on_deltas(chunk, new, &bids)) return 0;
@@ -108,48 +118,16 @@ static size_t encode_compared(const Chunk *chunk, const void *new) {
 }
 
 size_t encode_chunk(const Chunk *chunk, const void *new) {
+    begin_comparing(chunk);
     compare(chunk, 0, chunk->size_bytes, new);
     return encode_compared(chunk, new);
-}
-
-typedef struct {
-    const Chunk *chunk;
-    const byte *source;
-    byte *copy;
-    Checksum of_copy, of_base;
-} Capture;
-
-/* So much of a source, its copy and its base fit in the first cache together. */
-#define PART_BYTES 8192
-
-static void capture_stretch(void *context, size_t start, size_t size) {
-    Capture *capture = context;
-    const byte *base = capture->chunk->base;
-    size_t end = start + size;
-    do {
-        size = end - start < PART_BYTES ? end - start : PART_BYTES;
-        byte *copy = capture->copy == capture->source ? NULL : capture->copy + start;
-        digests()->add_to_checksum(&capture->of_copy, capture->source + start, size, copy);
-        if (base) digests()->add_to_checksum(&capture->of_base, base + start, size, NULL);
-        compare(capture->chunk, start, size, capture->copy);
-    } while ((start += size) < end);
-}
-
-size_t capture_chunk(const Chunk *chunk, uint64_t base_checksum, const byte *source, byte *copy,
-                     Captured *captured) {
-    Capture capture = {.chunk = chunk, .source = source, .copy = copy};
-    Stretches before = {
-        capture_stretch, &capture, {source, copy, chunk->base ? chunk->base : copy}};
-    digests()->hash(copy, chunk->size_bytes, &before, captured->hash);
-    captured->checksum = total_of(&capture.of_copy);
-    Chunk alone = without_base(chunk);
-    return encode_compared(total_of(&capture.of_base) == base_checksum ? chunk : &alone, copy);
 }
 
 size_t encode_classes(const Chunk *chunk, const void *new) {
     Scratch *scratch = chunk->scratch;
     double bytes;
     if (!chunk->base || !is_short_float(chunk)) return 0;
+    begin_comparing(chunk);
     compare(chunk, 0, chunk->size_bytes, new);
     if (!plan_classes(&scratch->classes, base_of(chunk), &bytes)) return 0;
     return write_classes(&scratch->classes, scratch->coded, chunk->size_bytes);
@@ -162,25 +140,9 @@ static bool copy(const void *from, size_t size, void *out) {
     return true;
 }
 
-static bool read_by_class(const Chunk *chunk, Reader coded, const void *wanted) {
+bool read_by_class(const Chunk *chunk, Reader coded, const void *wanted) {
     return chunk->base && is_short_float(chunk) &&
            read_classes(&chunk->scratch->classes, base_of(chunk), coded, wanted);
-}
-
-typedef struct {
-    const Chunk *chunk;
-    byte *out;
-} Output;
-
-static void step_stretch(void *context, size_t start, size_t size) {
-    const Output *to = context;
-    step_words(&to->chunk->scratch->classes, base_of(to->chunk), start / 2, size / 2,
-               (Word *)to->out);
-}
-
-static void copy_stretch(void *context, size_t start, size_t size) {
-    const Output *to = context;
-    copy((const byte *)to->chunk->base + start, size, to->out + start);
 }
 
 bool decode_chunk(const Chunk *chunk, Reader coded, void *out) {
@@ -194,23 +156,9 @@ bool decode_chunk(const Chunk *chunk, Reader coded, void *out) {
     case STEPS: return chunk->base && decode_planes(chunk, coded, out);
     case BY_CLASS:
         if (!read_by_class(chunk, coded, out == chunk->base ? NULL : out)) return false;
-        step_stretch(&(Output){chunk, out}, 0, chunk->size_bytes);
+        step_words(&chunk->scratch->classes, base_of(chunk), 0, chunk->size_bytes / 2, out);
         return true;
     case KEYFRAME: return decode_keyframe(chunk, coded, out);
     default: return false;
     }
-}
-
-/* The usual codings write `out` a stretch at a time, just ahead of the hash. */
-bool decode_and_hash(const Chunk *chunk, Reader coded, byte *out, byte hash[HASH_BYTES]) {
-    Stretches before = {NULL, &(Output){chunk, out}, {chunk->base, out, out}};
-    Reader rest = coded;
-    const byte *first = take(&rest, 1);
-    if (!first && chunk->base) before.run = copy_stretch;
-    else if (first && *first == BY_CLASS) {
-        if (!read_by_class(chunk, rest, NULL)) return false;
-        before.run = step_stretch;
-    } else if (!decode_chunk(chunk, coded, out)) return false;
-    digests()->hash(out, chunk->size_bytes, before.run ? &before : NULL, hash);
-    return true;
 }

@@ -2,7 +2,6 @@
 
 #pragma once
 
-#include "digests.h"
 #include "planes.h"
 
 typedef enum { UNCHANGED, RAW, PLANES, STEPS, BY_CLASS, KEYFRAME } Coding;
@@ -11,16 +10,13 @@ typedef enum { UNCHANGED, RAW, PLANES, STEPS, BY_CLASS, KEYFRAME } Coding;
  * more than one byte more than `new`. */
 size_t encode_chunk(const Chunk *chunk, const void *new);
 
-typedef struct {
-    byte hash[HASH_BYTES];
-    uint64_t checksum;
-} Captured;
+/* The same in parts: `begin_comparing`, `compare` on each stretch in order, and `encode_compared`. */
+void begin_comparing(const Chunk *chunk);
+void compare(const Chunk *chunk, size_t start, size_t size, const void *new);
+size_t encode_compared(const Chunk *chunk, const void *new);
 
-/* Fills `copy`, which may be `source`, and does `encode_chunk` on it. `source` is read just once,
- * so the coding and all that is `captured` are of the same bytes, whoever else writes there. A base
- * that has lost its checksum is not used. */
-size_t capture_chunk(const Chunk *chunk, uint64_t base_checksum, const byte *source, byte *copy,
-                     Captured *captured);
+/* Of the words that differ from the base, once they are compared. Without a base, of all. */
+size_t changed_bytes(const Chunk *chunk, const void *new);
 
 /* BY_CLASS whatever it costs, without the first byte. Nothing if it can't be had. */
 size_t encode_classes(const Chunk *chunk, const void *new);
@@ -28,5 +24,8 @@ size_t encode_classes(const Chunk *chunk, const void *new);
 /* False, with `out` untouched, if `coded` is malformed or lacks its base. */
 bool decode_chunk(const Chunk *chunk, Reader coded, void *out);
 
-/* `decode_chunk`, and then the hash of what is in `out`. */
-bool decode_and_hash(const Chunk *chunk, Reader coded, byte *out, byte hash[HASH_BYTES]);
+/* The first part of decoding BY_CLASS, from what follows the first byte. `step_words` is the other.
+ */
+bool read_by_class(const Chunk *chunk, Reader coded, const void *wanted);
+
+Base base_of(const Chunk *chunk);

@@ -193,9 +193,12 @@ static double fit_levels(const Round *rounds, Model *model) {
 
 /* ---- Encoding ---- */
 
+void begin_classes(Classes *work, Base base) {
+    work->model.top = fit_top(base), work->steps_done = 0;
+}
+
 /* Fills round 0 and the steps. */
 void compare_words(Classes *work, Base base, size_t start, size_t count, const Word *new) {
-    if (start == 0) work->model.top = fit_top(base), work->steps_done = 0;
     int top = work->model.top;
     size_t whole = (start + count) / GROUP;
     for (size_t g = start / GROUP; g < whole; g += BLOCK_GROUPS) {
@@ -366,10 +369,10 @@ void step_words(Classes *work, Base base, size_t start, size_t count, Word *out)
     if (start == 0) work->steps_done = 0;
     work->steps_done +=
         loops()->step(base.words + start, count / GROUP, work->masks + start / GROUP,
-                      work->steps + work->steps_done, out + start);
+                      work->steps + work->steps_done, out);
     size_t whole = base.count / GROUP, left = count % GROUP;
     if (left == 0) return;
     Tail tail = tail_of(base.words, base.count);
     loops()->step(tail.words, 1, work->masks + whole, work->steps + work->steps_done, tail.words);
-    memcpy(out + whole * GROUP, tail.words, left * sizeof *out);
+    memcpy(out + count - left, tail.words, left * sizeof *out);
 }

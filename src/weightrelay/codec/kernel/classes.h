@@ -45,8 +45,9 @@ typedef struct {
     int mantissa_bits;
 } Base;
 
-/* Encoding has three parts. The first is `compare_words` on each stretch of the chunk, in order.
- * Only the last may end within a group. */
+/* Encoding has three parts. The first is `begin_classes`, and `compare_words` on each stretch of the
+ * chunk, in order. Only the last may end within a group. */
+void begin_classes(Classes *, Base);
 void compare_words(Classes *, Base, size_t start, size_t count, const Word *new);
 
 /* The second. Returns how many words changed. If any did, `bytes` is about how long the coding will
@@ -60,5 +61,6 @@ size_t write_classes(Classes *, byte *to, size_t room);
  * meanwhile, unless that is NULL. */
 bool read_classes(Classes *, Base, Reader coded, const Word *wanted);
 
-/* The second can't fail. It takes stretches as `compare_words` does. `out` may be the base. */
+/* The second can't fail. It takes stretches as `compare_words` does. `out` is where this stretch
+ * goes, which may be where it lies in the base. */
 void step_words(Classes *, Base, size_t start, size_t count, Word *out);

@@ -1,6 +1,6 @@
-/* A chunk's BLAKE3 hash and its checksum, without the GIL. The library's hash takes the GIL back
- * after every chunk, which caps all threads together (journal/threads.md). Tests hold the two to
- * the same answers. */
+/* A chunk's BLAKE3 hash and its check, without the GIL. The library's hash takes the GIL back after
+ * every chunk, which caps all threads together (journal/threads.md). Tests hold the two to the same
+ * answers. */
 
 #pragma once
 
@@ -9,37 +9,70 @@
 
 #define HASH_BYTES 32
 #define MAX_HASHED_BYTES (1 << 20)
-#define TOUCHED 3 /* buffers that a hash fetches from as it goes */
+#define MAX_STRETCH_BYTES (32 << 10)
+#define TOUCHED 2 /* buffers that a hash fetches from as it goes */
 
-/* Tells whether memory has rotted, several times faster than a hash. It resists no adversary, and
- * never leaves the process. It starts as zeros. */
+/* ---- The check tells whether memory has changed, as fast as memory can be read. ----
+ *
+ * It is NH, as in UMAC and Adiantum. A pass sums products of pairs of 32-bit words, each with a word
+ * of the key added, and misses a change with a chance of 2^-32. Each half of the check joins two
+ * passes over every block by multiply-shift hashing. So a half misses with a chance of 2^-63, and
+ * the whole with 2^-126, for any change that doesn't depend on the key. Neither the key nor a check
+ * ever leaves the process. */
+
+#define CHECK_BYTES 16
+#define SHORT_CHECK_BYTES 8 /* the first half alone */
+#define CHECK_BLOCK_BYTES 4096
+#define PASS_SHIFT_BYTES 128 /* Each pass starts so much further into the key. */
+
+typedef unsigned __int128 Wide;
+
 typedef struct {
-    uint32_t sums[64];
-    uint64_t size;
-} Checksum;
+    _Alignas(64) byte of_words[CHECK_BLOCK_BYTES + 3 * PASS_SHIFT_BYTES];
+    Wide of_blocks[MAX_HASHED_BYTES / CHECK_BLOCK_BYTES][4];
+    Wide of_size[2];
+} CheckKey;
 
-static inline uint64_t total_of(const Checksum *checksum) {
-    uint64_t total = checksum->size;
-    for (int i = 0; i < 64; i++)
-        total = ((total << 31 | total >> 33) + checksum->sums[i]) * 0x9E3779B185EBCA87;
-    return total;
+extern CheckKey check_key; /* random bytes */
+
+/* It starts as zeros, but for `is_short`. */
+typedef struct {
+    bool is_short;
+    size_t size;
+    Wide halves[2];
+} Check;
+
+static inline void finish_check(const Check *check, byte *out) {
+    for (int half = 0; half < 2 - check->is_short; half++) {
+        uint64_t top = (check->halves[half] + check_key.of_size[half] * (check->size + 1)) >> 64;
+        memcpy(out + half * sizeof top, &top, sizeof top);
+    }
 }
 
-/* Work that goes over the same bytes as a hash. Hashing leaves memory idle, and this work is
- * mostly waiting for it. So the two take turns, a stretch at a time, and each stretch is fetched
- * while the one before is hashed. Only the last one's size may be no multiple of 1,024. */
+/* Other threads may see streamed stores late, and out of order, until this. */
+static inline void fence_streams(void) {
+#if HAS_X86
+    __builtin_ia32_sfence();
+#endif
+}
+
+/* Where a hash gets its bytes. Hashing leaves memory idle, and making the bytes is mostly waiting
+ * for it. So the two take turns, a stretch at a time, and each stretch is fetched while the one
+ * before is hashed. Only the last one's size may be no multiple of CHECK_BLOCK_BYTES. */
 typedef struct {
-    void (*run)(void *context, size_t start, size_t size);
+    const byte *(*make)(void *context, size_t start, size_t size);
     void *context;
     const byte *touches[TOUCHED]; /* at the same places; none is NULL */
 } Stretches;
 
+/* In the last two, only the last call's size may be no multiple of CHECK_BLOCK_BYTES. */
 typedef struct {
-    /* `before`, unless NULL, runs on each stretch just before it is hashed, and may write it. */
-    void (*hash)(const byte *bytes, size_t size, const Stretches *before, byte hash[HASH_BYTES]);
-    /* Only the last call's size may be no multiple of 256. Fills `copy` too, if there is one, with
-     * the very bytes that were summed. */
-    void (*add_to_checksum)(Checksum *, const byte *bytes, size_t size, byte *copy);
+    void (*hash)(const Stretches *, size_t size, byte hash[HASH_BYTES]);
+    /* Fills `copy` too, if there is one, with the very bytes that were checked. */
+    void (*check)(Check *, const byte *bytes, size_t size, byte *copy);
+    /* The same for a whole check of bytes that nobody else writes. The copy is streamed: it goes
+     * past the caches, so its memory need not be read first. */
+    void (*check_and_stream)(Check *, const byte *bytes, size_t size, byte *copy);
 } Digests;
 
 extern const Digests portable_digests, avx2_digests, avx512_digests;

@@ -7,7 +7,11 @@
 #define TARGET FOR_AVX2
 #define EACH_TILE(picks) picks(0), picks(1)
 #define SHUFFLE_BYTES(words, places) _mm256_shuffle_epi8((__m256i)(words), (__m256i)(places))
-#include "digests_lanes.h"
+#include "hash_lanes.h"
 
-const Digests avx2_digests = {hash, add_to_checksum};
+#define STREAM(to, words) _mm256_stream_si256(to, (__m256i)(words))
+#define MULTIPLY_EVEN(a, b) _mm256_mul_epu32((__m256i)(a), (__m256i)(b))
+#include "check_lanes.h"
+
+const Digests avx2_digests = {hash, check, check_and_stream};
 #endif

@@ -1,13 +1,23 @@
-/* The Python module, which _kernel.pyi describes. A call gives up the GIL exactly once: threads
- * that hand it over often spend their time waiting for it (journal/planes.md and threads.md). */
+/* The Python module, which _kernel.pyi describes. A call does all its work for one handover of the
+ * GIL: threads that hand it over often spend their time waiting for it (journal/threads.md). */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <errno.h>
 #include <stdlib.h>
+#include <sys/random.h>
 
-#include "chunk.h"
+#include "passes.h"
 
 Isa isa;
+
+static bool refuse(const char *reason) { return PyErr_SetString(PyExc_ValueError, reason), false; }
+
+static bool is_scratch(const Py_buffer *scratch) {
+    return ((size_t)scratch->len >= sizeof(Scratch) &&
+            (uintptr_t)scratch->buf % _Alignof(Scratch) == 0) ||
+           refuse("the scratch is too small, or not aligned");
+}
 
 static bool prepare(Chunk *chunk, Py_ssize_t plane_count, const Py_buffer *words,
                     const Py_buffer *base, const Py_buffer *scratch) {
@@ -15,11 +25,8 @@ static bool prepare(Chunk *chunk, Py_ssize_t plane_count, const Py_buffer *words
     chunk->size_bytes = words->len;
     chunk->base = base->buf;
     chunk->scratch = scratch->buf;
-    if (is_codable(chunk) && (!base->buf || base->len == words->len) &&
-        (size_t)scratch->len >= sizeof(Scratch) && (uintptr_t)scratch->buf % _Alignof(Scratch) == 0)
-        return true;
-    PyErr_SetString(PyExc_ValueError, "a chunk is whole words, 1 MiB at most, and its base's size");
-    return false;
+    if (is_codable(chunk) && (!base->buf || base->len == words->len)) return is_scratch(scratch);
+    return refuse("a chunk is whole words, 1 MiB at most, and its base's size");
 }
 
 typedef size_t Encoder(const Chunk *, const void *new);
@@ -63,121 +70,209 @@ static PyObject *decode(Decoder *decoder, PyObject *args) {
     return result;
 }
 
-/* ---- Batches: many chunks, in order, for one handover ---- */
+/* ---- Tables: many chunks, one in each row. tables.py describes them. ---- */
+
+typedef enum { HASH, CHECK, DIGEST, DECODE, ENCODE, CAPTURE } Verb;
+
+#define ABSENT (-1)
+#define WIDTHS_BYTES 16 /* for each row: its number of planes, and their widths */
 
 typedef struct {
-    Chunk chunk;
-    Py_buffer in, base, out; /* Zeroed ones are safe to release. */
-    int is_hashed;
-    bool succeeded;
-    unsigned long long base_checksum;
-    Captured found;
-    char *coded;
-    Py_ssize_t coded_bytes;
-} Job;
+    int64_t number, start, size;
+} Place;
 
 typedef struct {
-    bool (*open)(Job *, PyObject *args, const Py_buffer *scratch);
-    void (*run)(Job *); /* without the GIL */
-    PyObject *(*result)(const Job *);
-} Verb;
+    Digest digest;
+    int64_t coded_bytes, changed_bytes;
+    bool is_ok;
+} Result;
 
-static PyObject *run_jobs(Verb verb, Job *jobs, Py_ssize_t count) {
-    Py_BEGIN_ALLOW_THREADS
-    for (Py_ssize_t i = 0; i < count; i++) verb.run(&jobs[i]);
-    Py_END_ALLOW_THREADS
-    PyObject *results = PyList_New(count);
-    for (Py_ssize_t i = 0; results && i < count; i++) {
-        PyObject *result = verb.result(&jobs[i]);
-        if (result) PyList_SetItem(results, i, result);
-        else Py_CLEAR(results);
-    }
-    return results;
-}
+/* One place for each row, within buffers that are held for as long as the column is. */
+typedef struct {
+    Reader *rows; /* NULL where the place is absent */
+    Py_buffer *held;
+    size_t held_count;
+} Column;
 
-static PyObject *run_batch(Verb verb, PyObject *args) {
-    PyObject *batch, *results = NULL;
-    Py_buffer scratch = {0};
-    if (!PyArg_ParseTuple(args, "O!|w*", &PyTuple_Type, &batch, &scratch)) return NULL;
-    Py_ssize_t count = PyTuple_Size(batch), i = 0;
-    Job *jobs = PyMem_Calloc(count, sizeof(Job));
-    if (jobs) {
-        while (i < count && verb.open(&jobs[i], PyTuple_GetItem(batch, i), &scratch)) i++;
-        if (i == count) results = run_jobs(verb, jobs, count);
-        for (Job *job = jobs; job < jobs + count; job++) {
-            PyBuffer_Release(&job->in), PyBuffer_Release(&job->base);
-            PyBuffer_Release(&job->out), free(job->coded);
+typedef struct {
+    Verb verb;
+    size_t row_count, column_count;
+    Column *columns;
+    Reader *row; /* the one in hand: its place in each column */
+    const byte *widths;
+    Scratch *scratch;
+    byte *body; /* the codings so far */
+    size_t body_bytes, room_bytes;
+} Table;
+
+static size_t size_of(Reader place) { return place.at ? place.end - place.at : 0; }
+
+static bool open_column(Column *column, PyObject *pair, size_t count, int flags) {
+    PyObject *buffers;
+    const byte *places;
+    Py_ssize_t places_bytes;
+    if (!PyArg_ParseTuple(pair, "Oy#", &buffers, &places, &places_bytes)) return false;
+    if ((size_t)places_bytes != count * sizeof(Place))
+        return refuse("the columns of a table have the same length");
+    column->rows = PyMem_Calloc(count, sizeof(Reader));
+    column->held = PyMem_Malloc(count * sizeof(Py_buffer));
+    if (!column->rows || !column->held) return PyErr_NoMemory(), false;
+    int64_t last_number = ABSENT;
+    for (size_t i = 0; i < count; i++) {
+        Place place;
+        memcpy(&place, places + i * sizeof place, sizeof place);
+        if (place.number == ABSENT) continue;
+        if (place.number != last_number) {
+            if (place.number < 0 || place.number >= PySequence_Size(buffers))
+                return refuse("a row names a buffer that is not there");
+            PyObject *buffer = PySequence_GetItem(buffers, last_number = place.number);
+            if (!buffer) return false;
+            int error = PyObject_GetBuffer(buffer, &column->held[column->held_count], flags);
+            Py_DECREF(buffer);
+            if (error) return false;
+            column->held_count++;
         }
+        const Py_buffer *held = &column->held[column->held_count - 1];
+        if (place.start < 0 || place.size < 0 || place.size > held->len - place.start)
+            return refuse("a row lies outside its buffer");
+        static byte nothing[1]; /* An empty buffer may have no address. */
+        const byte *at = place.size ? (byte *)held->buf + place.start : nothing;
+        column->rows[i] = (Reader){at, at + place.size};
     }
-    PyMem_Free(jobs), PyBuffer_Release(&scratch);
-    return jobs ? results : PyErr_NoMemory();
+    return true;
 }
 
-static bool open_decode(Job *job, PyObject *args, const Py_buffer *scratch) {
-    Py_ssize_t plane_count;
-    return PyArg_ParseTuple(args, "y#y*z*w*p", &job->chunk.widths, &plane_count, &job->in,
-                            &job->base, &job->out, &job->is_hashed) &&
-           prepare(&job->chunk, plane_count, &job->out, &job->base, scratch);
+static void close_table(Table *table) {
+    for (size_t c = 0; table->columns && c < table->column_count; c++) {
+        Column *column = &table->columns[c];
+        while (column->held_count) PyBuffer_Release(&column->held[--column->held_count]);
+        PyMem_Free(column->rows), PyMem_Free(column->held);
+    }
+    PyMem_Free(table->columns), PyMem_Free(table->row), free(table->body);
 }
 
-static void run_decode(Job *job) {
-    Reader reader = {job->in.buf, (byte *)job->in.buf + job->in.len};
-    job->succeeded = job->is_hashed
-                         ? decode_and_hash(&job->chunk, reader, job->out.buf, job->found.hash)
-                         : decode_chunk(&job->chunk, reader, job->out.buf);
+/* The first column has the chunks themselves. The second has their bases, or for CAPTURE their
+ * sources. The rest have the links for DECODE, and the bases' checks for CAPTURE. */
+#define LEAST_COLUMNS 3 /* Those that are left out count as absent. */
+
+static Chunk take_row(Table *table, size_t i) {
+    Reader *row = table->row;
+    for (size_t c = 0; c < table->column_count; c++) row[c] = table->columns[c].rows[i];
+    const byte *widths = table->widths + (table->verb >= DECODE ? i * WIDTHS_BYTES : 0);
+    size_t size = size_of(row[0]);
+    return (Chunk){widths + 1, *widths, size, size_of(row[1]) == size ? row[1].at : NULL,
+                   table->scratch};
 }
 
-static PyObject *decode_result(const Job *job) {
-    if (!job->succeeded) Py_RETURN_NONE;
-    return PyBytes_FromStringAndSize((const char *)job->found.hash, job->is_hashed * HASH_BYTES);
+static bool is_sound(Table *table, size_t i) {
+    Chunk chunk = take_row(table, i);
+    const Reader *row = table->row;
+    if (!row[0].at) return refuse("only a base or a link may be absent");
+    if (chunk.size_bytes > MAX_CHUNK_BYTES) return refuse("a chunk is 1 MiB at most");
+    if (table->verb >= DECODE && (chunk.plane_count >= WIDTHS_BYTES || !is_codable(&chunk)))
+        return refuse("a chunk is whole words");
+    if (table->verb != CAPTURE) return true;
+    if (!chunk.base) return refuse("a copy is the size of its source");
+    return !row[2].at || size_of(row[2]) == SHORT_CHECK_BYTES || refuse("a base's check is short");
 }
 
-static bool open_hash(Job *job, PyObject *bytes, const Py_buffer *Py_UNUSED(scratch)) {
-    if (PyObject_GetBuffer(bytes, &job->in, PyBUF_SIMPLE) < 0) return false;
-    if (job->in.len <= MAX_HASHED_BYTES) return true;
-    return PyErr_SetString(PyExc_ValueError, "a chunk is 1 MiB at most"), false;
+static bool add_to_body(Table *table, size_t size) {
+    if (size == 0) return true;
+    if (table->body_bytes + size > table->room_bytes) {
+        byte *larger = realloc(table->body, table->room_bytes = 2 * (table->body_bytes + size));
+        if (!larger) return false;
+        table->body = larger;
+    }
+    memcpy(table->body + table->body_bytes, table->scratch->coded, size);
+    return table->body_bytes += size, true;
 }
 
-static void run_hash(Job *job) { digests()->hash(job->in.buf, job->in.len, NULL, job->found.hash); }
-
-static PyObject *hash_result(const Job *job) {
-    return PyBytes_FromStringAndSize((const char *)job->found.hash, HASH_BYTES);
+static Result run_row(Table *table, size_t i) {
+    Chunk chunk = take_row(table, i);
+    const Reader *row = table->row;
+    byte *own = (byte *)row[0].at;
+    Result result = {.is_ok = true};
+    Digest *digest = &result.digest;
+    switch (table->verb) {
+    case HASH: hash_chunk(own, chunk.size_bytes, digest->hash); break;
+    case CHECK: check_chunk(own, chunk.size_bytes, digest->check); break;
+    case DIGEST: digest_chunk(own, chunk.size_bytes, chunk.scratch, digest); break;
+    case ENCODE: result.coded_bytes = encode_chunk(&chunk, own); break;
+    case DECODE:
+        result.is_ok = rebuild_chunk(&chunk, row + 2, table->column_count - 2, own, digest);
+        break;
+    case CAPTURE: {
+        Captured captured = capture_chunk(&chunk, row[1].at, own, row[2].at, digest);
+        result.coded_bytes = captured.coded_bytes, result.changed_bytes = captured.changed_bytes;
+    }
+    }
+    return result;
 }
 
-static bool open_capture(Job *job, PyObject *args, const Py_buffer *scratch) {
-    Py_ssize_t plane_count;
-    if (!PyArg_ParseTuple(args, "y#y*w*z*K", &job->chunk.widths, &plane_count, &job->in, &job->out,
-                          &job->base, &job->base_checksum))
-        return false;
-    if (job->in.len != job->out.len)
-        return PyErr_SetString(PyExc_ValueError, "a copy is the size of its source"), false;
-    return prepare(&job->chunk, plane_count, &job->out, &job->base, scratch);
-}
+/* Copying more than this would keep other threads from the GIL for longer than a handover does. */
+#define LARGE_BODY_BYTES (256 << 10)
 
-static void run_capture(Job *job) {
-    Chunk *chunk = &job->chunk;
-    job->coded_bytes =
-        capture_chunk(chunk, job->base_checksum, job->in.buf, job->out.buf, &job->found);
-    if ((job->coded = malloc(job->coded_bytes + 1)))
-        memcpy(job->coded, chunk->scratch->coded, job->coded_bytes);
-}
-
-static PyObject *capture_result(const Job *job) {
-    if (!job->coded) return PyErr_NoMemory();
-    return Py_BuildValue("y#NK", job->coded, job->coded_bytes, hash_result(job),
-                         (unsigned long long)job->found.checksum);
-}
-
-static PyObject *checksum(PyObject *Py_UNUSED(module), PyObject *args) {
-    Py_buffer bytes;
-    Checksum sum = {0};
-    if (!PyArg_ParseTuple(args, "y*", &bytes)) return NULL;
+static PyObject *run_rows(Table *table, byte *results) {
+    bool has_memory = true;
     Py_BEGIN_ALLOW_THREADS
-    digests()->add_to_checksum(&sum, bytes.buf, bytes.len, NULL);
+    for (size_t i = 0; has_memory && i < table->row_count; i++) {
+        Result result = run_row(table, i);
+        memcpy(results + i * sizeof result, &result, sizeof result);
+        has_memory = add_to_body(table, result.coded_bytes);
+    }
+    fence_streams();
     Py_END_ALLOW_THREADS
-    PyBuffer_Release(&bytes);
-    return PyLong_FromUnsignedLongLong(total_of(&sum));
+    if (!has_memory) return PyErr_NoMemory();
+    if (table->body_bytes < LARGE_BODY_BYTES)
+        return PyBytes_FromStringAndSize((char *)table->body, table->body_bytes);
+    PyObject *body = PyBytes_FromStringAndSize(NULL, table->body_bytes);
+    if (!body) return NULL;
+    char *to = PyBytes_AsString(body);
+    Py_BEGIN_ALLOW_THREADS
+    memcpy(to, table->body, table->body_bytes);
+    free(table->body), table->body = NULL;
+    Py_END_ALLOW_THREADS
+    return body;
 }
+
+static bool open_table(Table *table, PyObject *columns, size_t widths_bytes) {
+    Verb verb = table->verb;
+    if (verb > CAPTURE || table->column_count < (verb >= DECODE ? 2 : 1))
+        return refuse("a table lacks its verb or a column");
+    if (verb >= DECODE && widths_bytes != table->row_count * WIDTHS_BYTES)
+        return refuse("the columns of a table have the same length");
+    table->columns = PyMem_Calloc(table->column_count, sizeof(Column));
+    table->row = PyMem_Calloc(table->column_count + LEAST_COLUMNS, sizeof(Reader));
+    if (!table->columns || !table->row) return PyErr_NoMemory(), false;
+    for (size_t c = 0; c < table->column_count; c++) {
+        int flags = c == 0 && (verb == DECODE || verb == CAPTURE) ? PyBUF_WRITABLE : PyBUF_SIMPLE;
+        if (!open_column(&table->columns[c], PyTuple_GetItem(columns, c), table->row_count, flags))
+            return false;
+    }
+    for (size_t i = 0; i < table->row_count; i++)
+        if (!is_sound(table, i)) return false;
+    return true;
+}
+
+static PyObject *run_table(PyObject *Py_UNUSED(module), PyObject *args) {
+    unsigned char verb;
+    PyObject *columns, *widths, *body = NULL;
+    Py_buffer results, scratch;
+    if (!PyArg_ParseTuple(args, "bO!Sw*w*", &verb, &PyTuple_Type, &columns, &widths, &results,
+                          &scratch))
+        return NULL;
+    Table table = {.verb = verb,
+                   .row_count = results.len / sizeof(Result),
+                   .column_count = PyTuple_Size(columns),
+                   .widths = (const byte *)PyBytes_AsString(widths),
+                   .scratch = scratch.buf};
+    if (is_scratch(&scratch) && open_table(&table, columns, PyBytes_Size(widths)))
+        body = run_rows(&table, results.buf);
+    close_table(&table), PyBuffer_Release(&results), PyBuffer_Release(&scratch);
+    return body;
+}
+
+/* ---- The module ---- */
 
 static size_t encode_planes_alone(const Chunk *chunk, const void *new) {
     return encode_planes(chunk, new, chunk->scratch->coded);
@@ -193,9 +288,6 @@ BIND(decode_chunk, decode, decode_chunk)
 BIND(encode_classes, encode, encode_classes)
 BIND(encode_planes, encode, encode_planes_alone)
 BIND(decode_planes, decode, decode_planes)
-BIND(decode_chunks, run_batch, ((Verb){open_decode, run_decode, decode_result}))
-BIND(hash_chunks, run_batch, ((Verb){open_hash, run_hash, hash_result}))
-BIND(capture_chunks, run_batch, ((Verb){open_capture, run_capture, capture_result}))
 
 static PyObject *scratch_bytes(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(args)) {
     return PyLong_FromSize_t(sizeof(Scratch));
@@ -211,10 +303,7 @@ static PyObject *use_isa(PyObject *Py_UNUSED(module), PyObject *args) {
 static PyMethodDef methods[] = {
     {"encode_chunk", py_encode_chunk, METH_VARARGS, NULL},
     {"decode_chunk", py_decode_chunk, METH_VARARGS, NULL},
-    {"decode_chunks", py_decode_chunks, METH_VARARGS, NULL},
-    {"hash_chunks", py_hash_chunks, METH_VARARGS, NULL},
-    {"capture_chunks", py_capture_chunks, METH_VARARGS, NULL},
-    {"checksum", checksum, METH_VARARGS, NULL},
+    {"run_table", run_table, METH_VARARGS, NULL},
     {"encode_classes", py_encode_classes, METH_VARARGS, NULL},
     {"encode_planes", py_encode_planes, METH_VARARGS, NULL},
     {"decode_planes", py_decode_planes, METH_VARARGS, NULL},
@@ -225,6 +314,17 @@ static PyMethodDef methods[] = {
 
 static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_kernel", .m_methods = methods};
 
+/* Only once, however often the module is imported: the checks made so far must stay right. */
+static bool draw_check_key(void) {
+    static size_t drawn;
+    while (drawn < sizeof check_key) {
+        ssize_t more = getrandom((byte *)&check_key + drawn, sizeof check_key - drawn, 0);
+        if (more < 0 && errno != EINTR) return false;
+        if (more > 0) drawn += more;
+    }
+    return true;
+}
+
 PyMODINIT_FUNC PyInit__kernel(void) {
 #if HAS_X86
     if (!__builtin_cpu_supports("sse4.1")) {
@@ -232,6 +332,7 @@ PyMODINIT_FUNC PyInit__kernel(void) {
         return NULL;
     }
 #endif
+    if (!draw_check_key()) return PyErr_SetFromErrno(PyExc_OSError);
     isa = best_isa();
     return PyModuleDef_Init(&module);
 }

@@ -60,6 +60,7 @@ typedef struct {
     void (*deposit)(const byte *plane, size_t count, int shift, int width, void *words);
     Changes (*gather)(const void *new, const void *base, size_t count, byte *gaps, void *steps);
     void (*scatter)(const void *steps, const byte *gaps, size_t gap_bytes, void *words);
+    size_t (*count)(const void *new, const void *base, size_t count);
 } Loops;
 
 #define BITS 8
@@ -90,6 +91,11 @@ bool is_codable(const Chunk *chunk) {
 }
 
 size_t word_bytes(const Chunk *chunk) { return loops_for(chunk)->word_bytes; }
+
+size_t count_changes(const Chunk *chunk, const void *new) {
+    const Loops *loops = loops_for(chunk);
+    return loops->count(new, chunk->base, chunk->size_bytes / loops->word_bytes);
+}
 
 /* ---- Estimating ---- */
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "classes.h"
+#include "digests.h"
 #include "rans.h"
 
 #define MAX_CHUNK_BYTES (1 << 20)
@@ -10,6 +11,8 @@
 #define MAX_CODED_BYTES (5 * MAX_CHUNK_BYTES)
 
 typedef struct {
+    byte stretch[MAX_STRETCH_BYTES];
+    byte chunk[MAX_CHUNK_BYTES]; /* Both are for the passes, so no coding uses them. */
     byte words[MAX_CHUNK_BYTES];
     byte gaps[MAX_CHUNK_BYTES];
     byte packed[MAX_CHUNK_BYTES];
@@ -30,6 +33,9 @@ typedef struct {
 bool is_codable(const Chunk *chunk);
 
 size_t word_bytes(const Chunk *chunk);
+
+/* How many words differ from the base. */
+size_t count_changes(const Chunk *chunk, const void *new);
 
 /* About what `encode_planes` would write, and if anything less, from one block in `stride`.
  * `changes` is how many words changed, or 0 if that isn't known. */

@@ -18,6 +18,21 @@ typedef uint16_t Shorts __attribute__((vector_size(16)));
 #define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (__typeof__(a)){__VA_ARGS__})
 #endif
 
+#if defined(__aarch64__) && defined(__ARM_NEON)
+#define HAS_NEON 1
+#else
+#define HAS_NEON 0
+#endif
+
+/* Puts a vector in a register, and hides from the compiler where it came from. */
+#if HAS_X86
+#define HOLD(vector) ({ __asm__("" : "+v"(vector)); })
+#elif HAS_NEON
+#define HOLD(vector) ({ __asm__("" : "+w"(vector)); })
+#else
+#define HOLD(vector) ({ __asm__("" : "+m"(vector)); })
+#endif
+
 #define NO_PLACE 0x80
 
 /* The byte of `table` at each place, which is below 16, or zero for NO_PLACE. */
@@ -49,7 +64,7 @@ VECTOR_INLINE Shorts multiply_high(Shorts a, Shorts b) {
     return (Shorts)_mm_mulhi_epu16((__m128i)a, (__m128i)b);
 }
 
-#elif defined(__aarch64__) && defined(__ARM_NEON)
+#elif HAS_NEON
 #include <arm_neon.h>
 
 VECTOR_INLINE Bytes look_up(Bytes table, Bytes places) { return vqtbl1q_u8(table, places); }

@@ -65,7 +65,14 @@ static void NAME(scatter)(const void *from, const byte *gaps, size_t gap_bytes, 
     }
 }
 
+static size_t NAME(count)(const void *new_, const void *base_, size_t count) {
+    const WORD *new = new_, *base = base_;
+    uint32_t changes = 0;
+    for (size_t i = 0; i < count; i++) changes += new[i] != base[i];
+    return changes;
+}
+
 static const Loops NAME(loops) = {
-    BITS / 8, NAME(extract), NAME(deposit), NAME(gather), NAME(scatter)};
+    BITS / 8, NAME(extract), NAME(deposit), NAME(gather), NAME(scatter), NAME(count)};
 
 #undef BITS

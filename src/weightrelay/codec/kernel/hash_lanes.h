@@ -1,4 +1,4 @@
-/* The body of digests.h, for vectors of LANES words. Each digests_*.c defines LANES, TARGET, and
+/* The hash of digests.h, for vectors of LANES words. Each digests_*.c defines LANES, TARGET, and
  * EACH_TILE, which lists a macro's results for each 128 bits of a vector. One whose vectors can't
  * rotate also defines SHUFFLE_BYTES. */
 
@@ -182,7 +182,7 @@ typedef struct {
 TARGET static void hash_to_root(Tree *tree, byte out[HASH_BYTES]) {
     const byte *at = (byte *)tree->nodes;
     for (size_t count = tree->count; count > 1; count -= count / 2) {
-        Row parents = {BLOCK_BYTES, PARENT, count == 2 ? ROOT : 0, 0, 0, {at, at, at}};
+        Row parents = {BLOCK_BYTES, PARENT, count == 2 ? ROOT : 0, 0, 0, {at, at}};
         memcpy(out, tree->nodes[count - 1], HASH_BYTES); /* Without a sibling, it moves up. */
         hash_row(at, count / 2 * BLOCK_BYTES, parents, tree->nodes);
         memcpy(tree->nodes[count / 2], out, HASH_BYTES);
@@ -190,46 +190,16 @@ TARGET static void hash_to_root(Tree *tree, byte out[HASH_BYTES]) {
     memcpy(out, at, HASH_BYTES);
 }
 
-TARGET static void hash(const byte *bytes, size_t size, const Stretches *before,
-                        byte out[HASH_BYTES]) {
-    const byte *const *wanted = before ? before->touches : (const byte *[]){bytes, bytes, bytes};
+TARGET static void hash(const Stretches *stretches, size_t size, byte out[HASH_BYTES]) {
     uint32_t last_flags = LEAF_END | (size <= LEAF_BYTES ? ROOT : 0);
     Tree tree;
     tree.count = 0;
     for (size_t done = 0; done < size || done == 0; done += STRETCH_BYTES) {
         size_t part = size - done < STRETCH_BYTES ? size - done : STRETCH_BYTES;
-        if (before) before->run(before->context, done, part);
+        const byte *bytes = stretches->make(stretches->context, done, part);
         Row leaves = {LEAF_BYTES, LEAF_START, last_flags, tree.count, 1, {NULL}};
-        for (int i = 0; i < TOUCHED; i++) leaves.wanted[i] = wanted[i] + done + part;
-        tree.count += hash_row(bytes + done, part, leaves, tree.nodes + tree.count);
+        for (int i = 0; i < TOUCHED; i++) leaves.wanted[i] = stretches->touches[i] + done + part;
+        tree.count += hash_row(bytes, part, leaves, tree.nodes + tree.count);
     }
     hash_to_root(&tree, out);
-}
-
-/* ---- The checksum. Its round is XXH32's: plain running sums let pairs of flips cancel. ---- */
-
-#define STRIPE_BYTES 256
-#define SUMS (STRIPE_BYTES / 4 / LANES)
-
-INLINE void add_stripe(const byte *at, Words *sums, byte *copy) {
-    UNROLLED for (int i = 0; i < SUMS; i++) {
-        Words words = load(at + i * sizeof words);
-        if (copy) memcpy(copy + i * sizeof words, &words, sizeof words);
-        sums[i] = rotate(sums[i] + words * 0x85EBCA77, 19) * 0x9E3779B1;
-    }
-}
-
-TARGET static void add_to_checksum(Checksum *checksum, const byte *bytes, size_t size, byte *copy) {
-    Words sums[SUMS];
-    memcpy(sums, checksum->sums, sizeof sums);
-    size_t done = 0;
-    for (; done + STRIPE_BYTES <= size; done += STRIPE_BYTES)
-        add_stripe(bytes + done, sums, copy ? copy + done : NULL);
-    if (done < size) {
-        byte last[STRIPE_BYTES] = {0};
-        add_stripe(memcpy(last, bytes + done, size - done), sums, NULL);
-        if (copy) memcpy(copy + done, last, size - done);
-    }
-    memcpy(checksum->sums, sums, sizeof sums);
-    checksum->size += size;
 }

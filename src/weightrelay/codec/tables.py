@@ -1,0 +1,165 @@
+"""Many chunks in one call of the kernel, with no Python object for any of them.
+
+A *table* has a row for each chunk, and its columns are arrays. So Python's work, during which other
+threads wait for the GIL, doesn't grow with the number of chunks (journal/fused-passes.md).
+
+A *check* tells whether memory has changed, as fast as memory can be read. Each process draws its
+own secret key for it, so a check means nothing to another process (kernel/digests.h).
+
+Every call raises ValueError, before it writes anything, if a row lies outside its buffer or is no
+chunk. `dtypes` gives each row's dtype by its position in DTYPES.
+"""
+
+import mmap
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import Any, NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from weightrelay.codec import _kernel
+from weightrelay.codec.planes import WIDTHS, scratch
+
+CHECK_BYTES = 16
+SHORT_CHECK_BYTES = 8  # A check's first half costs half as much, and is plenty to find rot.
+ABSENT = -1
+
+Buffer = bytes | bytearray | memoryview | mmap.mmap | npt.NDArray[Any]  # contiguous, of any dtype
+Column = npt.NDArray[np.integer[Any]] | Sequence[int]
+ByteRows = npt.NDArray[np.uint8]  # one hash or check in each row
+Sizes = npt.NDArray[np.int64]
+
+
+class Places(NamedTuple):
+    """Where each row lies, in bytes. Only the buffers that some row names are looked at."""
+
+    buffers: Sequence[Buffer | None]
+    starts: Column
+    sizes: Column
+    numbers: Column | int = 0  # of each row's buffer, or ABSENT
+
+    @classmethod
+    def end_to_end(cls, buffer: Buffer, sizes: Column, start: int = 0) -> "Places":
+        sizes = np.asarray(sizes, np.int64)
+        return cls([buffer], start + sizes.cumsum() - sizes, sizes)
+
+    @classmethod
+    def whole(cls, buffers: Sequence[Buffer | None]) -> "Places":
+        """A row for each buffer."""
+        sizes = [0 if it is None else _size_bytes(it) for it in buffers]
+        numbers = [ABSENT if it is None else number for number, it in enumerate(buffers)]
+        return cls(buffers, [0] * len(buffers), sizes, numbers)
+
+
+class Digests(NamedTuple):
+    hashes: ByteRows
+    checks: ByteRows
+
+
+class Decoded(NamedTuple):
+    ok: npt.NDArray[np.bool_]
+    hashes: ByteRows
+    checks: ByteRows
+
+
+class Coded(NamedTuple):
+    body: bytes  # the codings, end to end
+    sizes: Sizes
+
+
+class Captured(NamedTuple):
+    body: bytes
+    sizes: Sizes
+    hashes: ByteRows
+    checks: ByteRows  # short
+    changed_bytes: Sizes  # in elements that differ from the base, or all if there is none
+
+
+def hash_rows(chunks: Places) -> ByteRows:
+    return _run(_Verb.HASH, [chunks])[1]["hash"].copy()
+
+
+def check_rows(chunks: Places) -> ByteRows:
+    return _run(_Verb.CHECK, [chunks])[1]["check"].copy()
+
+
+def digest_rows(chunks: Places) -> Digests:
+    """Each chunk is read once, so its hash and its check are of the same bytes."""
+    _, made = _run(_Verb.DIGEST, [chunks])
+    return Digests(made["hash"].copy(), made["check"].copy())
+
+
+def decode_rows(
+    links: Sequence[Places], base: Places | None, out: Places, dtypes: Column
+) -> Decoded:
+    """Applies each row's codings to its base in turn, and stores the result in `out`.
+
+    An empty or absent coding changes nothing. A base of another size counts as none. A row's `out`
+    may be its own base, and must overlap nothing else. Where a coding is malformed or lacks its
+    base, `out` is untouched, and the hash and the check are zeros.
+
+    The hash and the check are of the bytes that were sent to `out`. Only `check_rows` can tell that
+    they are there.
+    """
+    _, made = _run(_Verb.DECODE, [out, base or _absent(out), *links], dtypes)
+    return Decoded(made["is_ok"].copy(), made["hash"].copy(), made["check"].copy())
+
+
+def encode_rows(new: Places, base: Places | None, dtypes: Column) -> Coded:
+    """`encode_chunk` of each row."""
+    body, made = _run(_Verb.ENCODE, [new, base or _absent(new)], dtypes)
+    return Coded(body, made["coded_bytes"].copy())
+
+
+def capture_rows(source: Places, kept: Places, dtypes: Column, checks: ByteRows | None) -> Captured:
+    """Copies `source` over `kept`, and codes it against what `kept` held before.
+
+    `source` is read once, so the coding, the hash and the copy agree even if others write there.
+    A row of `kept` that doesn't have its short check in `checks` is not used as a base.
+    """
+    columns = [kept, source]
+    if checks is not None:
+        sizes = np.full(len(checks), checks.shape[1])
+        columns.append(Places.end_to_end(checks.tobytes(), sizes))
+    body, made = _run(_Verb.CAPTURE, columns, dtypes)
+    hashes, short = made["hash"].copy(), made["check"][:, :SHORT_CHECK_BYTES].copy()
+    return Captured(body, made["coded_bytes"].copy(), hashes, short, made["changed_bytes"].copy())
+
+
+# These three are as in kernel/module.c.
+_Verb = IntEnum("_Verb", "HASH CHECK DIGEST DECODE ENCODE CAPTURE", start=0)
+_WIDTHS = np.array([bytes([len(widths), *widths]) for widths in WIDTHS.values()], "S16")
+_RESULT = np.dtype(
+    [
+        ("hash", np.uint8, 32),
+        ("check", np.uint8, CHECK_BYTES),
+        ("coded_bytes", np.int64),
+        ("changed_bytes", np.int64),
+        ("is_ok", np.bool_),
+    ],
+    align=True,
+)
+
+
+def _run(
+    verb: _Verb, columns: Sequence[Places], dtypes: Column = ()
+) -> tuple[bytes, npt.NDArray[np.void]]:
+    results = np.empty(len(columns[0].sizes), _RESULT)
+    widths = _WIDTHS[np.asarray(dtypes, np.intp)].tobytes()
+    packed = tuple((places.buffers, _pack(places)) for places in columns)
+    return _kernel.run_table(verb, packed, widths, results, scratch.view), results
+
+
+def _pack(places: Places) -> bytes:
+    rows = np.empty((len(places.sizes), 3), np.int64)
+    rows[:, 0], rows[:, 1], rows[:, 2] = places.numbers, places.starts, places.sizes
+    return rows.tobytes()
+
+
+def _absent(like: Places) -> Places:
+    return Places((), like.starts, like.sizes, ABSENT)
+
+
+def _size_bytes(buffer: Buffer) -> int:
+    return buffer.nbytes if isinstance(buffer, memoryview | np.ndarray) else len(buffer)
