@@ -12,6 +12,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeVar, cast
 
+import numpy as np
+
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet, Shape
 from tests.simulation.lies import false_head
 from tests.simulation.world import Process, World
@@ -390,15 +392,20 @@ class Worker(Node):
         if route.origin is None:
             await self._fetch(route.steps[0].manifest.attempt, route.steps[0].compacted)
         made = {}
+        owns = b"".join(self.bits.get(it.key, b"").ljust(32, b"\0") for it in target.layout.chunks)
+        held = np.frombuffer(owns, np.uint8).reshape(-1, 32)
+        starts, moves = catchup.trace(route, target.layout, np.arange(len(held)), [held])
         for chunk in target.layout.chunks:
-            own = self.bits.get(chunk.key)
-            start, moves = catchup.trace(route, chunk.key, [own] if own else [])
-            bits = own if start else None
-            for step, index in moves:
+            bits = self.bits.get(chunk.key) if starts[chunk.index] == 0 else None
+            for step, indexes in moves:
+                if (index := indexes.item(chunk.index)) < 0:
+                    continue
                 base = None if step.compacted else step.manifest.base
                 due = base and self.ledger.manifest(base.attempt).hash_at(chunk.key)
                 bits = step.manifest.chunk_hash(index) if due in (None, bits) else b"garbage"
-            made[chunk.key] = bits or b"nothing"
+            if bits is None:
+                raise WrongBase(f"the base of {chunk.tensor.name} is not held")
+            made[chunk.key] = bits
         return made
 
 

@@ -21,6 +21,7 @@ from weightrelay.codec.placement import all_spans as all_spans
 from weightrelay.codec.placement import cut_range as cut_range
 from weightrelay.codec.placement import plan_delta_pieces as plan_delta_pieces
 from weightrelay.codec.placement import plan_spans as plan_spans
+from weightrelay.codec.tables import Places
 from weightrelay.errors import Corrupt
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Column
@@ -192,6 +193,27 @@ def decode_piece(data: bytes | memoryview) -> Piece:
         raise Corrupt("a piece's chunks do not add up to its size")
     name = PieceName(Attempt(*attempt), index, bool(compacted))
     return Piece(name, range(first, first + count), rest, sizes, hashes, sealed, slices)
+
+
+def places_in(pieces: Sequence[Piece], chunks: Column) -> Places:
+    """Where each chunk's coding is among these pieces, which are in order. Chunk -1 has none."""
+
+    def locate(piece: Piece) -> tuple[Column, Column]:
+        rows = chunks - piece.span.start
+        return piece.edges_bytes.take(rows, mode="clip"), piece.sizes_bytes.take(rows, mode="clip")
+
+    (starts, sizes), numbers = locate(pieces[0]), np.minimum(chunks, 0)
+    for piece in pieces[1:]:
+        is_later = chunks >= piece.span.start
+        starts, sizes = np.where(is_later, locate(piece), (starts, sizes))
+        numbers += is_later
+    return Places([piece.payload for piece in pieces], starts, sizes, numbers)
+
+
+def fresh_places(sizes_bytes: Column) -> tuple[memoryview, Places]:
+    """New memory for chunks of these sizes, and where each lies in it."""
+    bits = np.empty(sizes_bytes.sum(), np.uint8).data
+    return bits, Places.end_to_end(bits, sizes_bytes)
 
 
 def piece_named_by(start: bytes) -> PieceName | None:

@@ -1,17 +1,24 @@
 """The cheapest way from the bits at hand to a version."""
 
-from bisect import bisect_right
-from collections.abc import Container, Iterable, Mapping, Sequence
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import compress
 from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from weightrelay.codec.piece import PieceName
-from weightrelay.errors import Missing, WrongBase
+from weightrelay.errors import Missing
 from weightrelay.protocol.announcements import lowest
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.weights.layout import Chunk, ChunkKey
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.weights.layout import Chunk, Column, Layout
+
+_HASH = f"S{HASH_BYTES}"  # as one element of an array. All zeros, for none, equal b"".
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,6 +39,14 @@ class Step:
             stop = bisect_right(self.manifest.spans, chunk_index, key=attrgetter("start"))
             return range(stop - 1, stop)
         return self.manifest.pieces_of(chunk_index)
+
+    def runs_of(self, chunks: Column) -> list[range]:
+        """`pieces_of` for each of these chunks, once each and in order. It passes over any -1."""
+        indexes, runs, stop = sorted(chunks.tolist()), [], 0
+        while (position := bisect_left(indexes, stop)) < len(indexes):
+            runs.append(run := self.pieces_of(indexes[position]))
+            stop = self.piece_chunks[run.start].stop
+        return runs
 
     def pieces(self) -> list[PieceName]:
         return list(map(self.piece, self.piece_chunks))
@@ -55,14 +70,17 @@ class Route:
 
 
 class Move(NamedTuple):
-    """Decode this chunk of this step."""
+    """Decode these chunks of this step."""
 
     step: Step
-    chunk_index: int
+    chunks: Column  # for each row of the plan, its index in this step's layout, or -1 to skip it
 
-    @property
-    def piece_indexes(self) -> range:
-        return self.step.pieces_of(self.chunk_index)
+
+class Plan(NamedTuple):
+    """How to make some chunks, which are its rows."""
+
+    starts: Column  # which of the held bits each row starts from, or -1 for none
+    moves: list[Move]
 
 
 class Unclaimed:
@@ -157,25 +175,38 @@ def in_building_order(pieces: Mapping[Step, Iterable[PieceName]]) -> list[PieceN
     return [name for *_, name in sorted(placed, key=itemgetter(0, 1))]
 
 
-def trace(route: Route, key: ChunkKey, held: Container[bytes]) -> tuple[bytes | None, list[Move]]:
-    """How to make one chunk: the hash of the held bits to start from, if any, and what to decode.
+def trace(
+    route: Route, layout: Layout, chunks: Column, held: Sequence[NDArray[np.uint8]] = ()
+) -> Plan:
+    """How to make these chunks of `layout`. Each of `held` has a hash for each, or zeros.
 
-    Bits are matched by hash, never by version number, so a delta can't meet the wrong base.
+    Bits are matched by hash, never by version number, so a delta can't meet the wrong base. A chunk
+    whose base is not held gets neither a start nor a move.
     """
-    moves: list[Move] = []
-    later_hash = None
-    for step in reversed(route.steps):
-        chunk = step.manifest.layout.find(key)
-        if chunk is None:  # The next version added it, and so coded it without a base.
-            return None, moves[::-1]
-        chunk_hash = step.manifest.chunk_hash(chunk.index)
-        if chunk_hash in held:
-            return chunk_hash, moves[::-1]
-        if chunk_hash == later_hash:
-            moves.pop()
-        moves.append(Move(step, chunk.index))
-        later_hash = chunk_hash
-    origin_hash = route.origin.hash_at(key) if route.origin else None
-    if origin_hash is not None and origin_hash not in held:
-        raise WrongBase(f"the bits held for {key.tensor!r} are not the base of the next delta")
-    return origin_hash, moves[::-1]
+    # Both have a line for the origin and for each step, and a column for each chunk.
+    indexes, hashes = _through(route, layout, chunks)
+    is_absent = hashes == b""  # Then the next version added it, and so coded it without a base.
+    holders = np.full(hashes.shape, -1)
+    for number, own in reversed(list(enumerate(held))):
+        holders[(hashes == np.frombuffer(own.tobytes(), _HASH)) & ~is_absent] = number
+    may_begin = is_absent | (holders >= 0)
+    # Where there is no such line, this gives the last, after which there are no moves.
+    begins = len(route.steps) - may_begin[::-1].argmax(axis=0)
+    is_due = (np.arange(len(route.steps))[:, None] >= begins) & (hashes[1:] != hashes[:-1])
+    moves = map(Move, route.steps, np.where(is_due, indexes[1:], -1))
+    starts = holders[begins, np.arange(len(chunks))]
+    return Plan(starts, list(compress(moves, is_due.any(axis=1).tolist())))
+
+
+def _through(route: Route, layout: Layout, chunks: Column) -> tuple[Column, NDArray[np.bytes_]]:
+    """The index and the hash of each chunk in each version of a route, or -1 and zeros."""
+    indexes = np.empty((1 + len(route.steps), len(chunks)), np.int64)
+    indexes[:] = chunks
+    hashes = np.zeros((*indexes.shape, HASH_BYTES), np.uint8)
+    for line, manifest in enumerate([route.origin, *(step.manifest for step in route.steps)]):
+        if manifest and manifest.layout == layout:
+            hashes[line] = manifest.hashes.take(chunks, axis=0)
+        elif manifest:
+            there = indexes[line] = layout.chunks_in(manifest.layout)[chunks]
+            hashes[line, there >= 0] = manifest.hashes[there[there >= 0]]
+    return indexes, hashes.view(_HASH)[:, :, 0]

@@ -34,6 +34,7 @@ from weightrelay.storage.checks import open_manifest, open_piece, open_signed_pi
 from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
 from weightrelay.storage.damage import BLOCK_BYTES, Unreadable
 from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.weights.layout import as_column
 
 T = TypeVar("T")
 
@@ -413,8 +414,8 @@ class PieceCache:
         if index >= manifest.layout.chunk_count:
             raise Missing(f"version {manifest.version} has no chunk {index}")
         route = await find_route(self, self._state().find(manifest.version)[1], manifest)
-        _, moves = trace(route, manifest.layout.chunks[index].key, ())
-        names = [move.step.piece(number) for move in moves for number in move.piece_indexes]
+        _, moves = trace(route, manifest.layout, as_column(range(index, index + 1)))
+        names = [step.piece(number) for step, [own] in moves for number in step.pieces_of(own)]
         await gather_or_cancel(*(self.obtain(name, self._repair_upstream) for name in names))
         return web.Response(body=await self._compactor.code_chunk(route, manifest, index))
 

@@ -1,12 +1,16 @@
 """Follows manifests back from the one that the log names, to find the route to a version."""
 
-from typing import Protocol
+from collections import OrderedDict
+from collections.abc import Callable, Coroutine
+from functools import partial
+from typing import Any, Protocol
 
-from weightrelay.codec.piece import Attempt, Piece
+from weightrelay.codec.piece import Attempt, Piece, PieceName
 from weightrelay.errors import Corrupt, Missing, WrongBase
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.runtime.tasks import SingleFlight
 
 
 class Supply(Protocol):
@@ -16,6 +20,37 @@ class Supply(Protocol):
 
     async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
         """Fills `out` with one chunk, checked, when the route didn't give the right bits."""
+
+
+class WidePieces:
+    """A piece of several spans is asked for once for each. This reads it only once."""
+
+    def __init__(
+        self, read: Callable[[Step, int], Coroutine[Any, Any, Piece]], limit_bytes: int
+    ) -> None:
+        self._read, self._limit_bytes = read, limit_bytes
+        self._flights = SingleFlight[PieceName, Piece]()
+        self._recent = OrderedDict[PieceName, Piece]()
+        self._recent_bytes = 0
+
+    async def piece(self, step: Step, index: int) -> Piece:
+        if piece := self._recent.get(name := step.piece(index)):
+            return piece
+        chunks, spans = step.piece_chunks[index], Step(step.manifest, compacted=True)
+        if spans.pieces_of(chunks[0]) == spans.pieces_of(chunks[-1]):
+            return await self._read(step, index)
+        return await self._flights.join(name, partial(self._read_and_keep, step, index))
+
+    def forget(self) -> None:
+        self._recent.clear()
+        self._recent_bytes = 0
+
+    async def _read_and_keep(self, step: Step, index: int) -> Piece:
+        piece = self._recent[step.piece(index)] = await self._read(step, index)
+        self._recent_bytes += len(piece.sealed.body)
+        while self._recent_bytes > self._limit_bytes:
+            self._recent_bytes -= len(self._recent.popitem(last=False)[1].sealed.body)
+        return piece
 
 
 async def named_manifest(supply: Supply, entry: Entry) -> Manifest:

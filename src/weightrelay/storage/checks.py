@@ -2,14 +2,25 @@
 
 from collections.abc import Iterable
 
-from weightrelay.codec.chunk import decode_chunk
-from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, decode_piece, piece_named_by
+import numpy as np
+
+from weightrelay.codec.chunk import coding_of, decode_chunk
+from weightrelay.codec.piece import (
+    Attempt,
+    Item,
+    Piece,
+    PieceName,
+    decode_piece,
+    fresh_places,
+    piece_named_by,
+    places_in,
+)
+from weightrelay.codec.tables import decode_rows
 from weightrelay.errors import Corrupt
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import Manifest, attempt_named_by
 from weightrelay.weights.hashing import hash_chunk
-from weightrelay.weights.layout import CHUNK_BYTES
 
 NAMING_BYTES = 64  # An item says which it is within this many.
 
@@ -58,10 +69,12 @@ def prove_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
 
 def prove_chunks(manifest: Manifest, piece: Piece, indexes: Iterable[int]) -> None:
     """Those of a compacted piece."""
-    scratch = memoryview(bytearray(CHUNK_BYTES))
-    for index in indexes:
-        out = scratch[: manifest.layout.chunks[index].size_bytes]
-        open_chunk(manifest, index, piece.chunk(index), out)
+    layout, chunks = manifest.layout, np.fromiter(indexes, np.int64)
+    _, out = fresh_places(layout.chunk_sizes_bytes[chunks])
+    made = decode_rows([places_in([piece], chunks)], None, out, layout.chunk_dtypes[chunks])
+    for index in chunks[(made.hashes != manifest.hashes[chunks]).any(axis=1)]:
+        coding_of(piece.chunk(index))  # An unknown coding has advice of its own.
+        raise _mismatch(manifest, index)
 
 
 def open_chunk(
@@ -69,4 +82,8 @@ def open_chunk(
 ) -> None:
     decode_chunk(memoryview(coded), None, out, manifest.layout.chunks[index].tensor.dtype)
     if hash_chunk(out) != manifest.chunk_hash(index):
-        raise Corrupt(f"chunk {index} of version {manifest.version} does not match its hash")
+        raise _mismatch(manifest, index)
+
+
+def _mismatch(manifest: Manifest, index: int) -> Corrupt:
+    return Corrupt(f"chunk {index} of version {manifest.version} does not match its hash")

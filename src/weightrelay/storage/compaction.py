@@ -6,16 +6,19 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 from weightrelay.codec.chunk import encode_chunk
-from weightrelay.codec.piece import PieceName, encode_piece
+from weightrelay.codec.piece import PieceName, fresh_places
+from weightrelay.codec.placement import MAX_RANGE_BYTES, MAX_SPAN_BYTES
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime.threads import background_pool, core_count, in_thread
-from weightrelay.storage.chain import Supply
+from weightrelay.storage.chain import Supply, WidePieces
 from weightrelay.storage.checks import prove_piece
-from weightrelay.storage.rebuild import Rebuilder, Slot, fresh_slots
+from weightrelay.storage.rebuild import Rebuilder, encode_span
 
-COMPACTION_THREADS = min(4, core_count())
+COMPACTION_THREADS = core_count()
+# The deltas of the spans in hand, and of one whole range: twenty usual ones take a quarter of each.
+_DELTAS_BYTES = (COMPACTION_THREADS * MAX_SPAN_BYTES + MAX_RANGE_BYTES) // 2
 
 
 def keyframe_before(state: LogState, entry: Entry) -> Keyframe | None:
@@ -31,15 +34,22 @@ def keyframe_before(state: LogState, entry: Entry) -> Keyframe | None:
 def pieces_under(route: Route, step: Step, index: int) -> set[PieceName]:
     """Those of the route's keyframe that one compacted piece is made from."""
     older, span = route.steps[0], step.manifest.spans[index]
-    chunks = step.manifest.layout.chunks[span.start : span.stop]
-    found = filter(None, (older.manifest.layout.find(chunk.key) for chunk in chunks))
-    return {older.piece(held) for chunk in found for held in older.pieces_of(chunk.index)}
+    chunks = step.manifest.layout.chunks_in(older.manifest.layout)[span.start : span.stop]
+    return {older.piece(held) for run in older.runs_of(chunks) for held in run}
+
+
+class _ReadingOnce(WidePieces):
+    """A supply for compactions that go through a model in order."""
+
+    def __init__(self, supply: Supply) -> None:
+        super().__init__(supply.piece, _DELTAS_BYTES)
+        self.manifest, self.chunk = supply.manifest, supply.chunk
 
 
 class Compactor:
     def __init__(self, supply: Supply) -> None:
-        self._pool = background_pool(COMPACTION_THREADS)
-        self._rebuilder = Rebuilder(supply, self._pool)
+        self._pool, self._supply = background_pool(COMPACTION_THREADS), _ReadingOnce(supply)
+        self._rebuilder = Rebuilder(self._supply, self._pool, COMPACTION_THREADS)
         self._compactions = asyncio.Semaphore(COMPACTION_THREADS)
         # A worker is waiting for a chunk that it asks for, so those don't queue behind a
         # compaction.
@@ -50,27 +60,24 @@ class Compactor:
         self, route: Route, step: Step, index: int, keep: Callable[[PieceName, bytes], None]
     ) -> None:
         """Makes one piece of the keyframe `step`, and calls `keep` with it, in a thread."""
+        layout, span = step.manifest.layout, step.manifest.spans[index]
 
-        def recode(slots: list[Slot]) -> None:
-            coded = list(map(_without_base, slots))
-            first_chunk = slots[0].chunk.index
-            slots.clear()
-            data = encode_piece(step.piece(index), first_chunk, coded)
+        def recode() -> None:
+            data = encode_span(step.piece(index), layout, span, bits)
             prove_piece(step, index, data)  # An older chain will be deleted on its word.
             keep(step.piece(index), data)
 
         async with self._compactions:
-            slots = fresh_slots(step.manifest, step.manifest.spans[index])
-            await self._rebuilder.fill(route, step.manifest, slots)
-            await in_thread(self._pool, recode, slots)
+            _, bits = fresh_places(layout.chunk_sizes_bytes[span.start : span.stop])
+            await self._rebuilder.make(route, step.manifest, span, bits)
+            await in_thread(self._pool, recode)
+        if span.stop == layout.chunk_count:
+            self._supply.forget()
 
     async def code_chunk(self, route: Route, manifest: Manifest, index: int) -> bytes:
         """One chunk of any version, for a node whose own copy is bad."""
         async with self._chunks:
-            [slot] = fresh_slots(manifest, range(index, index + 1))
-            await self._chunk_rebuilder.fill(route, manifest, [slot])
-            return await in_thread(None, _without_base, slot)
-
-
-def _without_base(slot: Slot) -> bytes:
-    return encode_chunk(slot.out, None, slot.chunk.tensor.dtype)
+            bits, out = fresh_places(manifest.layout.chunk_sizes_bytes[index : index + 1])
+            await self._chunk_rebuilder.make(route, manifest, range(index, index + 1), out)
+            dtype = manifest.layout.chunks[index].tensor.dtype
+            return await in_thread(None, encode_chunk, bits, None, dtype)

@@ -6,9 +6,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
+from weightrelay.codec.piece import fresh_places
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Missing, Unavailable
+from weightrelay.files.runs import runs_of
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.catchup import Route
@@ -21,7 +24,7 @@ from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.runtime.writing import output_file, write_at
 from weightrelay.storage.chain import Supply, find_kept
-from weightrelay.storage.rebuild import Rebuilder, Slot, fresh_slots
+from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.adapter import (
     ADAPTER_FILE,
@@ -75,19 +78,22 @@ async def _write(
 ) -> None:
     # The threads end first, so that none writes to a descriptor that the next try has reused.
     with ExitStack() as outputs, ThreadPoolExecutor(_THREADS) as pool:
-        places = _open_outputs(target.layout, path, as_folder, outputs)
-        rebuilder = Rebuilder(supply, pool)
-        stage = progress.begin("exporting", target.layout.size_bytes)
+        layout = target.layout
+        places = _open_outputs(layout, path, as_folder, outputs)
+        by_tensor = [places.get(tensor.name, _Place(-1, 0)) for tensor in layout.tensors]
+        fds, starts_bytes = np.array(by_tensor, np.int64).reshape(-1, 2).T
+        rebuilder = Rebuilder(supply, pool, _THREADS)
+        stage = progress.begin("exporting", layout.size_bytes)
 
-        def write(slots: list[Slot]) -> None:
-            for slot in slots:
-                if place := places.get(slot.chunk.tensor.name):
-                    write_at(place.fd, slot.out, place.start_bytes + slot.chunk.offset_bytes)
+        def write(span: range, bits: memoryview) -> None:
+            for fd, start_bytes, part in runs_of(layout, span, fds, starts_bytes):
+                if fd >= 0:
+                    write_at(fd, bits[part], start_bytes)
 
         async def make(span: range) -> None:
-            slots = fresh_slots(target, span)
-            await retry(lambda: rebuilder.fill(route, target, slots), timeout_s)
-            await in_thread(pool, write, slots)
+            bits, out = fresh_places(layout.chunk_sizes_bytes[span.start : span.stop])
+            await retry(lambda: rebuilder.make(route, target, span, out), timeout_s)
+            await in_thread(pool, write, span, bits)
             stage.done_bytes += target.layout.span_bytes(span)
 
         await map_bounded(target.spans, make, width=_THREADS)

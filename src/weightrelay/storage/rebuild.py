@@ -1,28 +1,45 @@
 """Makes a version's bits from a route. Workers, compaction, `export` and the publisher all use
 this.
 
-Each chunk is visited once: the whole chain is applied to it while in cache. Chunks are decoded and
-hashed a batch at a time, because threads queue for the GIL (journal/threads.md).
+Each chunk is visited once: the whole chain is applied to it while in cache. Many chunks are
+planned, decoded and hashed at one go, because threads queue for the GIL (journal/threads.md).
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from itertools import islice
+from typing import NamedTuple
 
-from weightrelay.codec.chunk import UNCHANGED, Decoding, decode_chains
-from weightrelay.codec.piece import Piece, join_slices
-from weightrelay.errors import WrongBase
-from weightrelay.protocol.catchup import Move, Route, Step, trace
+import numpy as np
+
+from weightrelay.codec.chunk import Decoding, decode_chains
+from weightrelay.codec.piece import Piece, PieceName, encode_piece, join_slices, places_in
+from weightrelay.codec.tables import ABSENT, ByteRows, Decoded, Places, decode_rows, encode_rows
+from weightrelay.errors import Corrupt
+from weightrelay.protocol.catchup import Route, Step, trace
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage.chain import Supply
-from weightrelay.weights.layout import Chunk
+from weightrelay.weights.layout import Chunk, Column, Layout, as_column
 
-_PIECES_IN_MEMORY_BYTES = 96 << 20
+_PIECES_PER_THREAD_BYTES = 24 << 20  # a span of a keyframe, and of each delta after it
+_LEAST_THREADS = 4  # Even one thread needs several spans on their way.
 _CHUNKS_PER_CALL = 64  # With more, their views would keep the garbage collector busy.
+
+
+class Held(NamedTuple):
+    """Bits at hand, with a row for each chunk that is to be made."""
+
+    places: Places
+    hashes: ByteRows  # zeros where nothing is known
+
+
+class Made(NamedTuple):
+    checks: ByteRows
+    repaired: list[int]  # the chunks that the route didn't give, and that were fetched alone
 
 
 @dataclass(slots=True)
@@ -34,13 +51,16 @@ class Slot:
     held: dict[bytes, memoryview] = field(default_factory=dict)  # by hash; may include `out`
 
 
-def fresh_slots(manifest: Manifest, span: range) -> list[Slot]:
-    chunks = manifest.layout.chunks[span.start : span.stop]
-    return [Slot(chunk, memoryview(bytearray(chunk.size_bytes))) for chunk in chunks]
+def encode_span(name: PieceName, layout: Layout, span: range, bits: Places) -> bytes:
+    """A piece that needs no base."""
+    body, sizes_bytes = encode_rows(bits, None, layout.chunk_dtypes[span.start : span.stop])
+    return encode_piece(name, span.start, [body], sizes_bytes=sizes_bytes)
 
 
 async def fetch_slices(supply: Supply, step: Step, indexes: range) -> list[Piece]:
     """All at once, since none of them can be decoded without the others."""
+    if len(indexes) == 1:
+        return [await supply.piece(step, indexes.start)]
     slices: dict[int, Piece] = {}
 
     async def fetch(index: int) -> None:
@@ -51,62 +71,100 @@ async def fetch_slices(supply: Supply, step: Step, indexes: range) -> list[Piece
 
 
 class Rebuilder:
-    def __init__(self, supply: Supply, pool: Executor) -> None:
+    def __init__(self, supply: Supply, pool: Executor, threads: int = 1) -> None:
+        """It keeps enough pieces in memory to occupy that many of the pool's threads."""
         self._supply = supply
         self._pool = pool
-        self._memory = ByteSemaphore(_PIECES_IN_MEMORY_BYTES)
+        self._memory = ByteSemaphore(max(threads, _LEAST_THREADS) * _PIECES_PER_THREAD_BYTES)
+
+    async def make(
+        self,
+        route: Route,
+        target: Manifest,
+        chunks: range | Column,
+        out: Places,
+        held: Sequence[Held] = (),
+    ) -> Made:
+        """On return, every row of `out` has been hashed, and is that chunk of the target.
+
+        The first of `held` that has a chunk's base is used. It may be `out` itself.
+        """
+        indexes = as_column(chunks)
+        made = await self._follow(route, target.layout, indexes, out, held)
+        wrong = np.flatnonzero((made.hashes != target.hashes[indexes]).any(axis=1))
+        for row in wrong.tolist():
+            made.checks[row] = await self._repair(target, indexes.item(row), _row_of(out, row))
+        return Made(made.checks, indexes[wrong].tolist())
 
     async def fill(self, route: Route, target: Manifest, slots: Sequence[Slot]) -> list[Slot]:
-        """On return, what is in every slot has been hashed, and is the target's.
+        """`make`, for slots. Returns those that had to be fetched alone."""
+        held = []
+        for turn in range(max((len(slot.held) for slot in slots), default=0)):
+            hashes = [next(islice(slot.held, turn, None), bytes(32)) for slot in slots]
+            bits = [slot.held.get(it) for slot, it in zip(slots, hashes, strict=True)]
+            rows = np.frombuffer(b"".join(hashes), np.uint8).reshape(-1, 32)
+            held.append(Held(Places.whole(bits), rows))
+        chunks = np.array([slot.chunk.index for slot in slots], np.int64)
+        made = await self.make(route, target, chunks, Places.whole([it.out for it in slots]), held)
+        return [slot for slot in slots if slot.chunk.index in made.repaired]
 
-        Returns the slots that the route didn't give, and that had to be fetched alone.
-        """
-        plans = [_plan(route, slot) for slot in slots]
-        wanted = dict.fromkeys((m.step, m.piece_indexes) for _, moves in plans for m in moves)
+    async def _follow(
+        self, route: Route, layout: Layout, chunks: Column, out: Places, held: Sequence[Held]
+    ) -> Decoded:
+        starts, moves = trace(route, layout, chunks, [it.hashes for it in held])
+        keys = [[(step, run) for run in step.runs_of(own)] for step, own in moves]
+        wanted = [key for of_move in keys for key in of_move]
         pieces: dict[tuple[Step, range], Piece] = {}
 
         async def fetch(key: tuple[Step, range]) -> None:
             pieces[key] = join_slices(await fetch_slices(self._supply, *key))
 
-        def apply() -> list[Slot]:
-            chains = (_chain(slot, *plan, pieces) for slot, plan in zip(slots, plans, strict=True))
-            return [
-                slot
-                for slot, made in zip(slots, make_chunks(chains), strict=True)
-                if made != target.chunk_hash(slot.chunk.index)
+        def apply() -> Decoded:
+            links = [
+                places_in([pieces.pop(key) for key in of_move], move.chunks)
+                for move, of_move in zip(moves, keys, strict=True)
             ]
+            return decode_rows(links, _chosen(held, starts), out, layout.chunk_dtypes[chunks])
 
-        # Fills that go on side by side share a piece that is wider than their slots.
+        # Calls that go on side by side share a piece that is wider than their chunks.
         size_bytes = sum(
-            step.size_bytes(index) * min(1, len(slots) / len(step.piece_chunks[index]))
+            step.size_bytes(index) * min(1, len(chunks) / len(step.piece_chunks[index]))
             for step, indexes in wanted
             for index in indexes
         )
         async with self._memory.claim(int(size_bytes)):
             await map_bounded(wanted, fetch, width=min(4, len(wanted)))
-            bad = await in_thread(self._pool, apply)
-            pieces.clear()
-        for slot in bad:
-            await self._supply.chunk(target, slot.chunk.index, slot.out)
-        return bad
+            return await in_thread(self._pool, apply)
+
+    async def _repair(self, target: Manifest, index: int, out: Places) -> ByteRows:
+        """Returns the chunk's check."""
+        layout = target.layout
+        bits = memoryview(bytearray(layout.chunk_sizes_bytes.item(index)))
+        await self._supply.chunk(target, index, bits)
+        dtypes = layout.chunk_dtypes[index : index + 1]
+        copied = await in_thread(self._pool, decode_rows, [], Places.whole([bits]), out, dtypes)
+        if copied.hashes.tobytes() != target.chunk_hash(index):
+            raise Corrupt(f"chunk {index} changed in memory: check this host's RAM")
+        return copied.checks
 
 
-def _plan(route: Route, slot: Slot) -> tuple[memoryview | None, list[Move]]:
-    try:
-        start_hash, moves = trace(route, slot.chunk.key, slot.held)
-    except WrongBase:
-        return None, []
-    return (None if start_hash is None else slot.held[start_hash]), moves
+def _row_of(places: Places, row: int) -> Places:
+    numbers = np.broadcast_to(places.numbers, len(places.sizes))
+    return Places(places.buffers, [places.starts[row]], [places.sizes[row]], numbers.item(row))
 
 
-def _chain(
-    slot: Slot, base: memoryview | None, moves: list[Move], pieces: dict[tuple[Step, range], Piece]
-) -> list[Decoding]:
-    """With no moves, the base is copied: and if there is none, that fails."""
-    links = [pieces[move.step, move.piece_indexes].chunk(move.chunk_index) for move in moves]
-    first, *rest = links or [memoryview(UNCHANGED)]
-    out, dtype = slot.out, slot.chunk.tensor.dtype
-    return [(first, base, out, dtype), *((coded, out, out, dtype) for coded in rest)]
+def _chosen(held: Sequence[Held], choices: Column) -> Places:
+    """For each row, that row of the bits that `choices` names, or none for -1."""
+    chosen = Places([], np.zeros_like(choices), np.zeros_like(choices), ABSENT)
+    for number, (own, _) in enumerate(held):
+        if (is_own := choices == number).any():
+            chosen = Places(
+                [*chosen.buffers, *own.buffers] if chosen.buffers else own.buffers,
+                np.where(is_own, own.starts, chosen.starts),
+                np.where(is_own, own.sizes, chosen.sizes),
+                np.where(is_own, np.add(own.numbers, len(chosen.buffers)), chosen.numbers),
+            )
+    return chosen
 
 
 def make_chunks(chains: Iterable[list[Decoding]]) -> Iterator[bytes | None]:

@@ -4,13 +4,13 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
-from weightrelay.codec.piece import MAX_SPAN_BYTES, Attempt, Item, Piece, PieceName
+from weightrelay.codec.piece import Attempt, Item, Piece
 from weightrelay.errors import Corrupt
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.runtime.tasks import SingleFlight
 from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.chain import WidePieces
 from weightrelay.storage.checks import open_chunk, open_manifest, open_piece
 from weightrelay.storage.paths import limit_of, path_of
 
@@ -26,25 +26,13 @@ class Remote:
 
     def __init__(self, sources: Sources) -> None:
         self._sources = sources
-        # A piece of several spans is asked for once for each.
-        self._flights = SingleFlight[PieceName, Piece]()
-        self._recent: dict[PieceName, Piece] = {}
+        self._pieces = WidePieces(self._fetch_piece, _RECENT_BYTES)
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         return await self._get(attempt, partial(open_manifest, self._sources.client.keys, attempt))
 
     async def piece(self, step: Step, index: int) -> Piece:
-        name = step.piece(index)
-
-        async def fetch() -> Piece:
-            return await self._get(name, partial(open_piece, step, index))
-
-        if step.manifest.layout.span_bytes(step.piece_chunks[index]) <= MAX_SPAN_BYTES:
-            return await fetch()
-        piece = self._recent[name] = self._recent.get(name) or await self._flights.join(name, fetch)
-        while sum(len(each.sealed.body) for each in self._recent.values()) > _RECENT_BYTES:
-            del self._recent[next(iter(self._recent))]
-        return piece
+        return await self._pieces.piece(step, index)
 
     async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
         async def ask(address: str) -> memoryview:
@@ -55,6 +43,9 @@ class Remote:
             return bits
 
         out[:] = await self._sources.hedged(ask, hedge_s=_CHUNK_HEDGE_S, turn=index)
+
+    async def _fetch_piece(self, step: Step, index: int) -> Piece:
+        return await self._get(step.piece(index), partial(open_piece, step, index))
 
     async def _get(self, item: Item, check: Callable[[bytearray], T]) -> T:
         """A transfer fails within seconds if the store has frozen. But one file may hang on a disk

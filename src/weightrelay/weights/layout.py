@@ -245,6 +245,10 @@ def layer_of(name: str) -> int | None:
     return int(match[1]) if match else None
 
 
+def as_column(chunks: range | Column) -> Column:
+    return np.arange(chunks.start, chunks.stop) if isinstance(chunks, range) else chunks
+
+
 def _frozen(array: NDArray[T]) -> NDArray[T]:
     array.flags.writeable = False
     return array
