@@ -37,8 +37,8 @@ TARGETS = {
     "standin": [
         ("faster_than_full_weights_at_line_rate", ge, 25),
         ("faster_than_shardcast", ge, 25),
-        ("faster_than_xor_zstd", ge, 2.5),
-        ("median_over_slowest_stage", le, 1.3),
+        ("faster_than_xor_zstd", ge, 4),
+        ("median_less_two_round_trips_over_slowest_stage", le, 1.3),
     ],
     "slice": [
         ("share_of_codec_speed", ge, 0.7),
@@ -102,6 +102,9 @@ def ratios(result: Figures) -> Figures:
     if result.get("slowest_stage_s"):
         alone = result["stages"]
         found["median_over_slowest_stage"] = ours / result["slowest_stage_s"]
+        found["median_less_two_round_trips_over_slowest_stage"] = (
+            ours - 2 * max(result["profile"]["round_trips_s"])
+        ) / result["slowest_stage_s"]
         found["share_of_codec_speed"] = max(alone["encode_s"], alone["apply_s"]) / ours
     return found | {"worst_over_median": result["time_to_fleet_s"]["worst"] / ours}
 

@@ -15,6 +15,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+from benchmarks.fleet import timeline
 from benchmarks.fleet.gauges import Counters
 from benchmarks.fleet.load import Rollout
 from benchmarks.fleet.registry import Absence
@@ -36,6 +37,10 @@ def figures(run: Run, of_scenario: Figures) -> Figures:
     rollouts = _rollouts(owed)
     result = {
         "time_to_fleet_s": spread(version["time_to_fleet_s"] for version in healthy),
+        "timeline_s": {
+            "median": timeline.median(version["timeline_s"] for version in healthy),
+            "worst": max(healthy, key=lambda version: version["time_to_fleet_s"])["timeline_s"],
+        },
         "time_to_worker_s": percentiles(
             s for each in run.rounds if not each.event for s in _times_to_worker_s(each).values()
         ),
@@ -156,6 +161,7 @@ def _version(run: Run, each: Round, owed: list[Rollout]) -> Figures:
         "workers": len(times_s),
         "time_to_fleet_s": each.time_to_fleet_s,
         "publish_blocking_s": published.returned_at - start,
+        "timeline_s": timeline.of_round(each, run.records.get(published.number)),
         "exact": not each.inexact,
         "inexact": each.inexact,
         "swap_pause_s": each.swap_pause_s,

@@ -1,5 +1,6 @@
 """A cluster under load, and the few things that every scenario does with it."""
 
+import asyncio
 import math
 import os
 import random
@@ -24,6 +25,7 @@ from benchmarks.fleet.weights import Replay, Synthetic
 from weightrelay.errors import BadConfig, Stale, Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
+from weightrelay.monitor.collector import history
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import LogState
 from weightrelay.worker.attachment import Attachment
@@ -104,6 +106,8 @@ class Run:
                 self.wait_for(self.registry.workers, self.head)
                 self._rest()
                 self.totals = self.read_counters()
+                records = asyncio.run(history(self.cluster.cluster, self.head))
+                self.records = {record.version: record for record in records}
 
     @property
     def head(self) -> int:
@@ -308,8 +312,8 @@ def _describe(done: Round) -> str:
     published = done.published
     return (
         f"version {published.number}: {published.size_bytes / 1e6:.2f} MB, published in "
-        f"{published.returned_at - published.called_at:.1f} s, on {len(done.serving_since)} "
-        f"workers in {done.time_to_fleet_s:.1f} s, "
+        f"{published.returned_at - published.called_at:.2f} s, on {len(done.serving_since)} "
+        f"workers in {done.time_to_fleet_s:.2f} s, "
         + (f"WRONG on {done.inexact}" if done.inexact else "exact")
         + (f" ({done.event})" if done.event else "")
     )

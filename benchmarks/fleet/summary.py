@@ -2,6 +2,7 @@
 
 import json
 
+from benchmarks.fleet import timeline
 from benchmarks.fleet.report import MB, Figures
 
 
@@ -29,7 +30,7 @@ def summary(result: Figures, of_scenario: Figures) -> str:
         f"{rollouts['unfinished']} of {rollouts['long']} long ones unfinished",
         f"serving_pause_s swap {pause['swap']:.6f} "
         f"slowest short rollout {pause['slowest_short_rollout']:.3f}",
-        "publish_blocking_s median {median:.1f} worst {worst:.1f}".format(
+        "publish_blocking_s median {median:.2f} worst {worst:.2f}".format(
             **result["publish_blocking_s"]
         ),
         f"relay_copies at most {copies['served']['worst']:.2f} served, "
@@ -38,6 +39,10 @@ def summary(result: Figures, of_scenario: Figures) -> str:
         f"(idle {requests['idle_per_s']:.1f} a second apart)",
         f"link_bytes_ratio {result['link_bytes_ratio']:.3f}, of which "
         f"{result['link_bytes_ratio_down']:.3f} towards the region (idle {idle:.0f} B/s apart)",
+        *(
+            f"stages ended, {which}: {timeline.describe(ends_s)}"
+            for which, ends_s in result["timeline_s"].items()
+        ),
         f"all_exact {str(result['all_exact']).lower()}",
         f"limits MISSED: {', '.join(missed)}" if missed else "limits met",
         "time_to_worker_s p50 {p50:.2f} p99 {p99:.2f}".format(**result["time_to_worker_s"]),

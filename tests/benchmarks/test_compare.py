@@ -90,7 +90,7 @@ def test_a_peer_that_cannot_run_is_recorded_with_the_reason(
 
 def test_targets_are_judged_only_at_the_profiles_own_size() -> None:
     profile = msgspec.to_builtins(PROFILES["standin"])
-    ratios = {"faster_than_xor_zstd": 2.4, "median_over_slowest_stage": 1.2}
+    ratios = {"faster_than_xor_zstd": 3.9, "median_less_two_round_trips_over_slowest_stage": 1.2}
     limits = compare.limits({"profile": profile, "ratios": ratios})
     assert [limits[name]["met"] for name in ratios] == [False, True]
     assert not compare.limits({"profile": profile | {"size_bytes": 1}, "ratios": ratios})

@@ -28,13 +28,14 @@ Word = Annotated[str, msgspec.Meta(max_length=MAX_WORD)]
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]
 Seconds = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
 Age = Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # Sums of a few of these fit in Seconds.
-Stages = Annotated[dict[Word, Seconds], msgspec.Meta(max_length=8)]  # by the names in STAGES
+Stages = Annotated[dict[Word, Seconds], msgspec.Meta(max_length=12)]  # by the names in STAGES
 Ages = Annotated[dict[Natural, Age], msgspec.Meta(max_length=OPEN_VERSIONS)]  # since each commit
 
 STAGES = {
     # the publisher's
     "prepare": "checking the fence, and recalling the base",
-    "code": "coding, and writing to two stores",
+    "code": "coding, while the first pieces are written",
+    "store": "writing the last pieces and the manifest to two stores",
     "replicate": "two stores vouching for the chain",
     "interval": "waiting out the minimum interval between commits",
     "commit": "committing to the log",
@@ -42,6 +43,7 @@ STAGES = {
     "cross": "pieces crossing the link",
     "tell": "word of the commit reaching the relay",
     # a worker's
+    "first": "waiting for the first piece",
     "hear": "word of the commit reaching the worker",
     "receive": "waiting for pieces",
     "drain": "draining a pin on the standby buffer",
@@ -81,7 +83,7 @@ class Report(_Record, frozen=True):
 
     condition: Condition
     # When each stage of its version ended.
-    ago_s: Annotated[dict[Word, Age], msgspec.Meta(max_length=8)] = {}
+    ago_s: Annotated[dict[Word, Age], msgspec.Meta(max_length=12)] = {}
     sender: Address | None = None  # of that version's last piece
     told_version: Natural = 0  # the last that it has told a relay of
 

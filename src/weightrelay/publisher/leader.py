@@ -139,6 +139,7 @@ class Leader:
         stores.announce(PendingVersion(attempt, pending_base, ranges, outline))
 
         async def put_manifest(sealed: Sealed) -> tuple[Manifest, float]:
+            self._session.mark("code")
             pieces, hashes, changed_bytes = sealed
             manifest = Manifest.make(attempt, base, plan.layout, hashes, pieces, labels, self._sign)
             await stores.put(attempt, manifest.encoded)

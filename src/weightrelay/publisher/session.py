@@ -81,7 +81,7 @@ class Session:
         attempt = Attempt(state.version + 1, state.fence, secrets.randbits(63))
         try:
             yield attempt
-            self.mark("code")
+            self.mark("store")
             self._has_bucket = await self.stores.replicate(Replicate(attempt))
             self.mark("replicate")
         except WeightRelayError:

@@ -33,6 +33,7 @@ class Timeline:
     def mark_received(self, version: int, sender: str) -> None:
         """Here the last time counts, until the swap. What comes after that is only for peers."""
         if "build" not in self._of(version):
+            self.mark(version, "first")
             self._of(version)["receive"], self._senders[version] = now_s(), sender
 
     def since_s(self, version: int, stage: str) -> float:
