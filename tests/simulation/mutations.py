@@ -136,7 +136,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a relay believes its sibling's crossings for ever", "hostile", "protocol/scheduler.py",
      "= want.bits, now_s + self._timing.stall_s", "= 0, now_s + self._timing.stall_s"),
     ("what has been deleted is awaited for ever", "roles", "worker/swarm/supply.py",
-     "is_restored or attempt.version < state.floor", "is_restored"),
+     "is_restored or attempt.version < floor", "is_restored"),
     ("a snapshot is awaited for ever", "hostile", "worker/building/bootstrap.py",
      "await first_of(build(), give_up())", "await build()"),
     ("invented pending versions are fetched without limit", "hostile", "worker/swarm/pending.py",

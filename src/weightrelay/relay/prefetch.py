@@ -18,10 +18,10 @@ from weightrelay.config import Settings
 from weightrelay.errors import Missing, NoSpace, Unavailable, WeightRelayError
 from weightrelay.protocol.announcements import (
     ALL,
-    ItemSet,
     PendingVersion,
     Series,
     Waiting,
+    bitmap_of,
     locate,
     may_commit,
 )
@@ -31,6 +31,7 @@ from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import is_sent
+from weightrelay.protocol.timing import worker_timing
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.relay.own_keyframes import OwnKeyframes
@@ -41,6 +42,7 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import manifests_after, named_manifest
 from weightrelay.storage.compaction import keyframe_before
+from weightrelay.transfer.ended_chain import EndedChain
 from weightrelay.transfer.fetcher import LeftToRegion
 
 # Pieces that are awaited at once. Nearly all of them wait in the scheduler, at little cost.
@@ -71,17 +73,28 @@ class Prefetcher:
         self._lost_version = 0  # the newest that another relay held whole when it failed
         # The head when it last had all the deltas that it wants.
         self._caught_up: Entry | None = None
+        stall_s = worker_timing(settings.min_publish_interval_s).stall_s
+        self._ended = EndedChain(link.fetcher, cache.held, lambda: self._caught_up, stall_s)
 
     async def run(self) -> None:
         await gather_or_cancel(
             forever("fetch deltas", lambda: self._on_change(self._fetch_deltas, _LOOK_AGAIN_S)),
             forever("drop old pending versions", self._drop_old_pending_versions),
             forever("keep a keyframe", self._keep_a_keyframe),
+            forever(
+                "watch an ended chain",
+                partial(self._ended.watch, lambda: self._watcher.state, self._watcher.changes),
+            ),
         )
 
     def kept_state(self) -> LogState:
-        """Without the chains that have ended, which no worker can build the head from."""
-        return self._keyframes.added_to(replace(self._watcher.state, ended=()))
+        """Without the chains that have ended, unless workers may still be on their way to one."""
+        state = self._watcher.state
+        oldest = max(
+            state.version - MAX_BEHIND, self._watcher.first_version + 1, self._ended.given_up_before
+        )
+        ended = tuple(chain for chain in state.ended if chain.head.version >= oldest)
+        return self._keyframes.added_to(replace(state, ended=ended))
 
     def fetch_pending_version(self, pending: PendingVersion) -> bool:
         """Returns whether it is new. Every store tells a subscriber of its last pending version,
@@ -144,8 +157,15 @@ class Prefetcher:
     # Deltas.
 
     async def _fetch_deltas(self, state: LogState) -> None:
+        while (due := self._ended.due(state)) is not state:
+            if not await self._catch_up(due):
+                return
+        await self._catch_up(state)
+
+    async def _catch_up(self, state: LogState) -> bool:
+        """Returns False if a keyframe has overtaken the deltas."""
         assert state.head is not None
-        floor = self.kept_state().floor
+        floor = self.kept_state().oldest_kept
         self._fetched = {series for series in self._fetched if series.version >= floor}
         self._end_pending_versions()
         chain = await self._chain_after(wanted_after(state, self._caught_up), state.head)
@@ -155,10 +175,11 @@ class Prefetcher:
             if await self._fetch_new(new):
                 break
             if self._is_overtaken(new):  # The log has changed, so the next pass begins at once.
-                return
+                return False
         self._caught_up = state.head
         self._end_pending_versions()
         self._watcher.changes.announce()
+        return True
 
     async def _copy_old(self, steps: list[Step]) -> list[Step]:
         """Returns the others, which are new."""
@@ -188,12 +209,12 @@ class Prefetcher:
     def _loss_of(self, step: Step) -> Callable[[], bool]:
         """The condition that the region has had all of it, in a relay that has since failed."""
         series = Series(step.manifest.attempt)
-        pieces = ItemSet(step.pieces())[series]
+        pieces = bitmap_of(step.piece_chunks)
         return partial(self._link.was_held_by_failed_sibling, series, pieces)
 
     def _is_overtaken(self, steps: list[Step]) -> bool:
         """By a keyframe that workers will skip to."""
-        after = wanted_after(self._watcher.state, self._caught_up)
+        after = wanted_after(self._ended.due(self._watcher.state), self._caught_up)
         return any(step.manifest.version <= after for step in steps)
 
     async def _chain_after(self, version: int, head: Entry) -> list[Manifest]:
@@ -232,7 +253,7 @@ class Prefetcher:
         but the last few, since a trainer may begin any number of attempts that fail."""
         state = self._watcher.state
         done = self._caught_up.version if self._caught_up else 0
-        skipped = wanted_after(state, self._caught_up) - 1 if state.head else 0
+        skipped = wanted_after(self._ended.due(state), self._caught_up) - 1 if state.head else 0
         surplus = self._pending_versions[:-STANDING_SERIES]
         for attempt in list(self._pending_versions):
             has_failed = attempt.version > state.version and not may_commit(attempt, state)
@@ -304,7 +325,7 @@ class Prefetcher:
                 await self._fetch([step], _WIDTH)
             if self._is_unfetched(step):  # It has been left to another relay.
                 return
-            existing = ItemSet(step.pieces())[series] | 1  # with the manifest
+            existing = bitmap_of(step.piece_chunks) | 1  # with the manifest
             # A disk that has lost one file may have lost more, and each would cost another stall.
             has_lost = existing & ~self._cache.held[series]
             is_damaged = has_lost and not self._cache.has_overflowed(series.attempt)

@@ -46,6 +46,7 @@ from weightrelay.storage.checks import (
     prove_piece,
 )
 from weightrelay.storage.remote import Remote
+from weightrelay.transfer.ended_chain import EndedChain
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import in_blocks
 from weightrelay.weights.parts import select
@@ -74,7 +75,8 @@ class Swarm:
         self._node, self._part, self._keys = node, node.model_part, relays.client.keys
         self._relays, self._watcher, self._buffers = relays, watcher, buffers
         self._remote = Remote(relays)
-        self._scheduler = Scheduler(timing=worker_timing(settings.min_publish_interval_s))
+        timing = worker_timing(settings.min_publish_interval_s)
+        self._scheduler = Scheduler(timing=timing)
         self._fetcher = Fetcher(
             relays.client, self._scheduler, self._accept, sources_show_all=False
         )
@@ -120,6 +122,12 @@ class Swarm:
         self._awaited_snapshots = Recent[Attempt, Manifest](16)
         self._building = WeakValueDictionary[Attempt, Manifest]()
         self._proofs = Proofs()
+        self.ended_chain = EndedChain(
+            self._fetcher,
+            self._held,
+            lambda: buffers.manifest.entry if buffers.manifest else None,
+            timing.stall_s,
+        )
         self.changes, self.detour = self._fetcher.changes, self.stalls.detour
         self.used_peers = False  # whether one has sent a snapshot piece since the last swap
 
@@ -135,6 +143,7 @@ class Swarm:
                 forever("find peers", self._peers.keep_enough),
                 forever("say what it waits for", self.stalls.say_what_it_waits_for),
                 forever("follow the log", self._follow_the_log),
+                forever("watch an ended chain", self._watch_ended_chain),
             )
         finally:
             await self._peers.close()
@@ -233,7 +242,8 @@ class Swarm:
     async def _take(self, item: Item) -> Piece | Manifest:
         if self._cache.get(item):
             return self._cache.take(item)
-        if self._watcher.state and attempt_of(item).version < self._watcher.state.floor:
+        state = self._watcher.state
+        if state and attempt_of(item).version < self.ended_chain.due(state).floor:
             raise Missing(f"{item} is no longer kept")  # It went while this build was under way.
         self._ask_relays_if_urgent(item)
         opened = await self._fetcher.fetch(item)
@@ -302,9 +312,18 @@ class Swarm:
         state = self._watcher.state
         assert state is not None
         is_restored = before is not None and state.epoch != before.epoch
-        self._fetcher.abandon(lambda attempt: is_restored or attempt.version < state.floor)
+        if is_restored:
+            self.ended_chain.give_up(state)
+        floor = self.ended_chain.due(state).floor
+        self._fetcher.abandon(lambda attempt: is_restored or attempt.version < floor)
         self.pending.drop_ended()
         self._review_urgency()
+
+    async def _watch_ended_chain(self) -> None:
+        watcher = self._watcher
+        await self.ended_chain.watch(
+            lambda: watcher.state, watcher.changes, lambda: self._buffers.standby_pins
+        )
 
     def _review_urgency(self) -> None:
         for item in self._fetcher.awaited:
