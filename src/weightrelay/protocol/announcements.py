@@ -8,10 +8,14 @@ An *item* is a manifest or a piece. A *series* is the items of one attempt to pu
 own pieces, or its *compacted* ones, which hold the whole version with no base. A compacted piece
 that a worker encodes out of its buffer is also called a snapshot piece.
 
-Sets of items are bitmaps, one for each series, and are held as Python integers.
+Sets of items are bitmaps, one for each series, and are held as Python integers. At 1 TB one is
+16 kB long. `&`, `|` and `^` then take a microsecond, but `~`, `>>` and whatever has a negative
+operand take ten, so what is done for each piece avoids those.
 """
 
+import re
 from collections.abc import Callable, Collection, Iterable, Iterator
+from functools import lru_cache
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -23,6 +27,7 @@ from weightrelay.protocol.log import LogState
 ALL = -1  # the bitmap that has every bit set, however many pieces there turn out to be
 
 MAX_OUTLINE_BYTES = 768 << 10
+_SET_BYTE = re.compile(rb"[^\0]")
 
 Bitmap = Annotated[bytes, msgspec.Meta(max_length=MAX_PIECES // 8 + 1)]
 Position = Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES)]
@@ -48,6 +53,7 @@ class Series(NamedTuple):
         return map(self.item_at, positions(bits))
 
 
+@lru_cache(maxsize=64)  # One piece's arrival asks a dozen times.
 def locate(item: Item) -> tuple[Series, int]:
     """An item's series, and its position there."""
     if isinstance(item, Attempt):
@@ -56,14 +62,19 @@ def locate(item: Item) -> tuple[Series, int]:
 
 
 def lowest(bits: int) -> int:
-    return (bits & -bits).bit_length() - 1
+    return (bits ^ bits - 1).bit_length() - 1
+
+
+def without(bits: int, others: int) -> int:
+    return bits ^ bits & others if others else bits
 
 
 def positions(bits: int) -> Iterator[int]:
     """A byte at a time, since each operation on the whole integer would copy it."""
-    for index, byte in enumerate(pack(bits)):
+    for match in _SET_BYTE.finditer(pack(bits)):
+        [byte] = match[0]
         while byte:
-            yield 8 * index + lowest(byte)
+            yield 8 * match.start() + lowest(byte)
             byte &= byte - 1
 
 
@@ -96,8 +107,10 @@ class ItemSet:
         return self._bits.get(series, 0)
 
     def __setitem__(self, series: Series, bits: int) -> None:
-        if bits == self[series]:
-            return
+        if bits != self[series]:
+            self._change(series, bits)
+
+    def _change(self, series: Series, bits: int) -> None:
         if bits:
             self._bits[series] = bits
         else:
@@ -107,7 +120,7 @@ class ItemSet:
 
     def __contains__(self, item: Item) -> bool:
         series, position = locate(item)
-        return bool(self[series] >> position & 1)
+        return bool(self._bits.get(series, 0) & 1 << position)
 
     @property
     def series(self) -> list[Series]:
@@ -115,11 +128,13 @@ class ItemSet:
 
     def add(self, item: Item) -> None:
         series, position = locate(item)
-        self[series] |= 1 << position
+        if not (bits := self._bits.get(series, 0)) & (bit := 1 << position):
+            self._change(series, bits | bit)
 
     def discard(self, item: Item) -> None:
         series, position = locate(item)
-        self[series] &= ~(1 << position)
+        if (bits := self._bits.get(series, 0)) and bits & (bit := 1 << position):
+            self._change(series, bits ^ bit)
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True):

@@ -25,11 +25,19 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import lru_cache, reduce
-from itertools import cycle, filterfalse, islice, product
+from itertools import filterfalse, islice, product
 from operator import and_
 
 from weightrelay.codec.piece import PIECES_PER_RANGE, Item
-from weightrelay.protocol.announcements import Announcement, ItemSet, Series, positions, unpack
+from weightrelay.protocol.announcements import (
+    Announcement,
+    ItemSet,
+    Series,
+    bitmap_of,
+    positions,
+    unpack,
+    without,
+)
 from weightrelay.protocol.sources import (
     ACROSS_LINK,
     SERVER,
@@ -40,6 +48,7 @@ from weightrelay.protocol.sources import (
     State,
     Table,
     Want,
+    Window,
     union,
 )
 from weightrelay.protocol.timing import Timing
@@ -47,6 +56,7 @@ from weightrelay.protocol.timing import Timing
 # A store may owe as many items as it has sent in this time, and this many more. It must be longer
 # than the round trip. But a request can't be taken back, and a relay that freezes wastes them all.
 _LINK_QUEUE_S, _SPARE_LINK_DEPTH = 0.5, 3
+_MOST_LINK_QUEUE_BYTES = 256 << 20  # twice what a connection's buffers let it have on its way
 # However slow its link, a router may queue 64 packets, and one that it drops waits for them again.
 _ROUTER_QUEUE_BYTES = 256 << 10
 # Connections share a link very unevenly, so a relay uses one. But near this rate it may be TCP's
@@ -54,9 +64,11 @@ _ROUTER_QUEUE_BYTES = 256 << 10
 _CONNECTION_BYTES_PER_S = 16e6
 # The standing requests that a store and a relay each remember on one connection.
 STANDING_SERIES = 16
-# Nobody signs a pending version or an announcement, so a store may claim any size. Standing
-# requests cover half a TB of weights, and their items become owed this many at a time.
-_MOST_STANDING_RANGES, _MOST_DUE = 4096, 1024
+# Nobody signs an announcement, so a store may claim any size. The items of a standing request
+# become owed this many at a time.
+_MOST_DUE = 1024
+# A delta is spread over one more store for each of these. They take turns at a few ranges each.
+_RANGES_PER_STORE, _RANGES_PER_TURN = 64, 8
 
 
 class Sibling(Enum):
@@ -98,7 +110,7 @@ class Store(Source):
     # What it has owed for `link_deadline_s`, and whether another source has sent some of that.
     late: ItemSet = field(default_factory=ItemSet)
     is_overtaken: bool = False
-    sent: deque[tuple[float, int]] = field(default_factory=deque)  # lately: when, and the bytes
+    sent: Window = field(default_factory=lambda: Window(_LINK_QUEUE_S))
     tick_bytes: deque[int] = field(default_factory=deque)  # in each tick of the last `stall_s`
     busy_ticks: int = 0  # for which it has owed something
     lone_ticks: int = 0  # and its connection has been the only one that the region is using
@@ -113,21 +125,19 @@ class Store(Source):
 
     @property
     def depth(self) -> int:
-        return min(self.kind.depth, len(self.sent) + _SPARE_LINK_DEPTH)
+        return min(
+            self.kind.depth, self.sent.count_within(_MOST_LINK_QUEUE_BYTES) + _SPARE_LINK_DEPTH
+        )
 
     @property
     def is_saturated(self) -> bool:
         """Whether it may be sending all that one connection can."""
-        is_fast = sum(size for _, size in self.sent) / _LINK_QUEUE_S >= _CONNECTION_BYTES_PER_S
-        is_deep = len(self.sent) + _SPARE_LINK_DEPTH >= self.kind.depth
+        is_fast = self.sent.size_bytes / _LINK_QUEUE_S >= _CONNECTION_BYTES_PER_S
+        is_deep = self.sent.count + _SPARE_LINK_DEPTH >= self.kind.depth
         return not self.room and (is_fast or is_deep)
 
     def asked_for(self, series: Series) -> int:
         return self.requested[series] | self.standing[series]
-
-    def forget_sent(self, now_s: float) -> None:
-        while self.sent and self.sent[0][0] < now_s - _LINK_QUEUE_S:
-            self.sent.popleft()
 
 
 class Crossing:
@@ -144,6 +154,7 @@ class Crossing:
         self._owned, self._rank = owned, rank
         self.claimed = claimed  # what this relay has requested, for its siblings to know
         self.stores: list[Store] = []
+        self._announced = ItemSet()  # by any of them
         self._parted: dict[str, Source] = {}  # by sibling: what its notes say
         self.distrusted: Collection[str] = ()
         self.pace = Pace()
@@ -158,9 +169,15 @@ class Crossing:
 
     def disconnected(self, source: Source) -> None:
         self.stores = [store for store in self.stores if store is not source]
+        for series in source.announced.series:
+            self.announced(source, series)
         standing = source.standing.series if isinstance(source, Store) else []
         for series in [*source.requested.series, *standing]:
             self.update_claims(series)
+
+    def announced(self, source: Source, series: Series) -> None:
+        if isinstance(source, Store):
+            self._announced[series] = union([store.announced[series] for store in self.stores])
 
     def requested(self, store: Store, item: Item) -> None:
         store.standing.discard(item)
@@ -181,11 +198,8 @@ class Crossing:
                 self.pace.forget_if_slower(size_bytes, took_s)
             self.pace.add(size_bytes, took_s)
 
-    def delivered(self, source: Source, item: Item, size_bytes: int, now_s: float) -> None:
+    def delivered(self, item: Item) -> None:
         """By any source, since one in the region may overtake a store too."""
-        if isinstance(source, Store):
-            source.sent.append((now_s, size_bytes))
-            source.forget_sent(now_s)
         for store in self.stores:
             if item in store.late:
                 store.is_overtaken, self._overtaken_store = True, store.name
@@ -208,7 +222,6 @@ class Crossing:
         if not busy_count:
             self._former_s_per_byte = self.pace.usual_s(1)
         for store in stores:
-            store.forget_sent(now_s)
             store.lone_ticks = store.lone_ticks + 1 if is_lone and store.owed else 0
             store.busy_ticks = store.busy_ticks + 1 if store.owed else 0
             store.tick_bytes.append(0)
@@ -304,6 +317,12 @@ class Crossing:
     def is_held_up(self, series: Series) -> bool:
         return any(self._wants[series].stalled or it.late[series] for it in self.stores)
 
+    def may_cross(self, series: Series, unrequested: int) -> bool:
+        """Usually the siblings have taken all the rest, and no store need be looked at."""
+        return bool(
+            self.stores and (without(unrequested, self._taken(series)) or self.is_held_up(series))
+        )
+
     def may_ask(self, store: Store, series: Series, unrequested: int) -> int:
         stores = self.stores
         offered, stalled = self._offered_by(store, series), self._wants[series].stalled
@@ -348,7 +367,7 @@ class Crossing:
         return is_known and SLOWDOWN * sent_bytes < sum(other.tick_bytes)
 
     def _at_stores(self, series: Series) -> int:
-        return union([store.announced[series] for store in self.stores])
+        return self._announced[series]
 
     # Standing requests.
 
@@ -361,7 +380,6 @@ class Crossing:
         one would be many seconds of the link that no other relay could take over.
         A relay that is still fetching older deltas places none, as it may yet skip this version.
         """
-        ranges = min(ranges, _MOST_STANDING_RANGES)
         sources = [
             it for name in stores for it in self.stores if it.name == name and it.is_reliable
         ]
@@ -370,19 +388,22 @@ class Crossing:
         bits = self._table.unrequested(series) & self._owned(series) & ~self._taken(series)
         # One may be busy with a keyframe.
         sources.sort(key=lambda store: (store.name == self._overtaken_store, store.owed))
-        for store, turn in zip(cycle(sources), _in_turns(ranges, 2 * sources[0].kind.depth)):
+        sources = sources[: -(-ranges // _RANGES_PER_STORE)]
+        for store, turn in zip(sources, _in_turns(ranges, len(sources)), strict=True):
             store.standing[series] |= bits & turn
         for store in sources:
             for old in store.standing.series[:-STANDING_SERIES]:
                 store.standing[old] = 0
         self.update_claims(series)
+        self._table.changed()
         return [(store.name, bits) for store in sources if (bits := store.standing[series])]
 
     def due(self) -> Iterator[tuple[Store, Series, int]]:
         """The items that a store has now announced. The caller makes each lot owed, in turn."""
         for store, series in product(self.stores, self._wants):
-            bits = store.standing[series] & self._at_stores(series)
-            if bits and store.owed < _MOST_DUE:
+            if store.owed < _MOST_DUE and (
+                bits := store.standing[series] & self._at_stores(series)
+            ):
                 if bits.bit_count() > _MOST_DUE:
                     bits &= (1 << next(islice(positions(bits), _MOST_DUE, None))) - 1
                 yield store, series, bits
@@ -464,11 +485,10 @@ class Crossing:
 
 
 @lru_cache(maxsize=4)
-def _in_turns(ranges: int, per_turn: int) -> list[int]:
-    """Divides the first pieces of a delta's ranges into bitmaps of at most `per_turn` each. They
-    are interleaved, so that all have work from the start. The manifest goes with the first."""
-    count = -(-ranges // per_turn)
-    turns = [1] + [0] * (count - 1)
+def _in_turns(ranges: int, count: int) -> list[int]:
+    """Divides the first pieces of a delta's ranges into this many bitmaps. They are interleaved, so
+    that all have work from the start. The manifest goes with the first."""
+    turns: list[list[int]] = [[] for _ in range(count)]
     for number in range(ranges):
-        turns[number // 8 % count] |= 2 << number * PIECES_PER_RANGE
-    return turns
+        turns[number // _RANGES_PER_TURN % count].append(number * PIECES_PER_RANGE)
+    return [bitmap_of(indexes) | (indexes is turns[0]) for indexes in turns]

@@ -19,10 +19,11 @@ clock: events and the time go in, and requests come out. journal/mesh.md says wh
 import math
 from collections import deque
 from collections.abc import Callable, Container
+from itertools import starmap
 from typing import NamedTuple
 
 from weightrelay.codec.piece import Item, attempt_of, is_compacted
-from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest
+from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest, without
 from weightrelay.protocol.crossing import Crossing, Store
 from weightrelay.protocol.sources import (
     PEER,
@@ -70,6 +71,8 @@ class Scheduler:
     def want(self, series: Series, bits: int, now_s: float, *, is_awaited: bool) -> None:
         """Replaces what is wanted of a series. Bits from ALL stand for whatever is announced."""
         want = self._wants.setdefault(series, Want())
+        if not bits or bits != want.bits:
+            self._table.changed()
         want.bits, want.is_awaited = bits, is_awaited
         want.stalled &= bits
         want.was_pending |= want.is_pending
@@ -90,6 +93,7 @@ class Scheduler:
     def disconnected(self, name: str, now_s: float) -> ItemSet:
         """Returns what it had announced."""
         source = self._sources.pop(name)
+        self._table.changed()
         if source.owed and source.reply_bytes:  # It may be the network that has become slow.
             self._pace_of(source).add(source.reply_bytes, now_s - source.reply_began_s)
         self.link.disconnected(source)
@@ -99,6 +103,8 @@ class Scheduler:
         source = self._sources[name]
         source.announced[series], source.crossing[series] = held, crossing
         source.silent_ticks = 0
+        self.link.announced(source, series)
+        self._table.changed()
 
     def received(self, name: str, size_bytes: int, now_s: float) -> None:
         """Bytes have arrived, which puts off the deadline: a large piece may take as long as it
@@ -144,9 +150,10 @@ class Scheduler:
             source.deadline_s = min(source.deadline_s, earned_until_s)
             self._from_peers.append((now_s, size_bytes))
         source.refusals = source.silent_ticks = 0
-        self.link.delivered(source, item, size_bytes, now_s)
+        source.sent.add(size_bytes, now_s)
+        self.link.delivered(item)
         if want := self._wants.get(series):
-            want.bits &= ~(1 << position)
+            want.deliver(position)
         self._put_off_stalls(item, size_bytes, now_s)
 
     def refused(self, name: str, item: Item, now_s: float) -> None:
@@ -156,9 +163,12 @@ class Scheduler:
         else:
             source.refusals += 1
             source.announced.discard(item)
+            self.link.announced(source, locate(item)[0])
         self._replied(source, item, now_s)
+        self._table.changed()
 
     def tick(self, now_s: float) -> TickResult:
+        self._table.changed()
         self.link.tick(now_s)
         self._age_the_region(now_s)
         return TickResult(self._check_deadlines(now_s), *self._check_stalls(now_s))
@@ -167,16 +177,24 @@ class Scheduler:
 
     def requests(self, now_s: float) -> list[tuple[str, Item]]:
         """What to request now, and from whom. The caller must send them all."""
-        missing = {series: self._table.unrequested(series) for series in self._wants}
-        missing = {it: bits for it, bits in missing.items() if bits or self._is_held_up(it)}
-        ready = [source for source in self._sources.values() if source.room] if missing else []
+        missing = {
+            it: bits for it, bits in self._table.open.items() if bits or self._is_held_up(it)
+        }
+        if not missing:
+            return []
+        may_cross = any(starmap(self.link.may_cross, missing.items()))
+        ready = [
+            it
+            for it in self._sources.values()
+            if (may_cross or not it.kind.is_across_link) and it.room
+        ]
         requests = []
         while ready:
             source = min(ready, key=self._preference)
             offered = {it: self._may_ask(source, it, bits) for it, bits in missing.items()}
             if item := self._most_urgent(offered, source.kind):
                 series, position = locate(item)
-                missing[series] &= ~(1 << position)
+                missing[series] = self._table.open[series] = without(missing[series], 1 << position)
                 self._request(source, item, now_s)
                 requests.append((source.name, item))
             if not (item and source.room):
@@ -197,6 +215,7 @@ class Scheduler:
         source = self._sources[name]
         if isinstance(source, Store) and item in source.standing:
             self._request(source, item, now_s)
+            return True
         return item in source.requested
 
     # Questions.
@@ -214,7 +233,7 @@ class Scheduler:
         return self._sources[name].announced[series] if name in self._sources else 0
 
     def announced_by_any(self, series: Series) -> int:
-        return union([source.announced[series] for source in self._sources.values()])
+        return self._table.announced(series)
 
     def announced_series(self, *, by_stores: bool = False) -> list[Series]:
         """Any other source may have made up thousands."""
@@ -285,6 +304,9 @@ class Scheduler:
         But such versions are due one after the other, so they cross the link in their order, and
         ahead of any chain that a worker has missed.
         """
+        choices = [series for series, bits in offered.items() if bits]
+        if len(choices) < 2:
+            return choices[0].item_at(lowest(offered[choices[0]])) if choices else None
         chain = (it for it, want in self._wants.items() if not (want.is_pending or it.compacted))
         chain_end = max((series.version for series in chain), default=0)
 
@@ -296,13 +318,14 @@ class Scheduler:
                 turn = series.version if want.is_pending and series.version > chain_end else 0
             return series.compacted, turn, lowest(offered[series]), series.version
 
-        series = min((series for series in offered if offered[series]), key=urgency, default=None)
-        return series.item_at(lowest(offered[series])) if series else None
+        series = min(choices, key=urgency)
+        return series.item_at(lowest(offered[series]))
 
     def _age_the_region(self, now_s: float) -> None:
         while self._from_peers and self._from_peers[0][0] < now_s - self._timing.stall_s:
             self._from_peers.popleft()
         for source in self._sources.values():
+            source.sent.move_to(now_s)
             if source.replied_at_s < now_s - self._timing.disconnect_s:
                 source.last_bytes_per_s = math.inf
 
@@ -317,6 +340,8 @@ class Scheduler:
             self._await_reply(source, now_s)
 
     def _replied(self, source: Source, item: Item, now_s: float) -> None:
+        if source.state is State.OVERDUE:
+            self._table.changed()
         source.requested.discard(item)
         del source.requested_at_s[item]
         source.replied_at_s = now_s

@@ -11,11 +11,13 @@ from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum
+from functools import reduce
 from itertools import accumulate
+from operator import or_
 from typing import NamedTuple
 
 from weightrelay.codec.piece import Item
-from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.protocol.announcements import ItemSet, Series, without
 
 # A source is making progress as long as it is at most this many times slower than is usual.
 SLOWDOWN = 6
@@ -23,18 +25,23 @@ SLOWDOWN = 6
 _PACE_REPLIES = 16
 _PIPELINED_SAMPLES = 4
 TELLING_BYTES = 16 << 10
+# Reading or coding a piece, sending it and checking it overlap only if several are owed. So a fast
+# source in the region may owe more than its kind's depth: what it has sent in this time, up to a
+# limit. Only a whole MiB counts as a request, so small pieces stay free for other peers.
+_REGION_QUEUE_S, _MOST_REGION_QUEUE_BYTES, _LEAST_REQUEST_BYTES = 0.1, 64 << 20, 1 << 20
 
 
 class Kind(NamedTuple):
     """How one kind of source is used."""
 
-    depth: int  # the most requests that it may owe at once
+    depth: int  # the requests that it may owe at once: see `Source.depth` and `Store.depth`
     is_across_link: bool = False
 
 
 PEER = Kind(depth=2)  # Few, so that an item can still go to a peer that announces it later.
 SERVER = Kind(depth=6)  # a relay or a store in the node's own region
-ACROSS_LINK = Kind(depth=32, is_across_link=True)  # enough to fill a long, fast link
+ACROSS_LINK = Kind(depth=512, is_across_link=True)  # It is bytes that limit it first.
+MOST_OWED_IN_REGION = SERVER.depth + _MOST_REGION_QUEUE_BYTES // _LEAST_REQUEST_BYTES
 
 
 class State(Enum):
@@ -87,6 +94,28 @@ class Pace:
         return SLOWDOWN * self.usual_s(size_bytes)
 
 
+class Window:
+    """The replies that a source has sent in the last `length_s`."""
+
+    def __init__(self, length_s: float) -> None:
+        self._length_s, self._replies = length_s, deque[tuple[float, int]]()
+        self.count = self.size_bytes = 0
+
+    def add(self, size_bytes: int, now_s: float) -> None:
+        self._replies.append((now_s, size_bytes))
+        self.size_bytes += size_bytes
+        self.move_to(now_s)
+
+    def move_to(self, now_s: float) -> None:
+        while self._replies and self._replies[0][0] < now_s - self._length_s:
+            self.size_bytes -= self._replies.popleft()[1]
+        self.count = len(self._replies)
+
+    def count_within(self, limit_bytes: int) -> int:
+        is_over = self.size_bytes > limit_bytes
+        return self.count * limit_bytes // self.size_bytes if is_over else self.count
+
+
 @dataclass(eq=False)
 class Source:
     name: str
@@ -101,6 +130,7 @@ class Source:
     reply_began_s: float = 0.0
     reply_bytes: int = 0  # that have arrived since then
     last_bytes_per_s: float = math.inf  # of its last reply, unless that was old, small or brief
+    sent: Window = field(default_factory=lambda: Window(_REGION_QUEUE_S))
     # These are of a relay, as another relay sees it.
     crossing: ItemSet = field(default_factory=ItemSet)  # what it has requested over the link
     silent_ticks: int = 0  # for which it has missed its heartbeats
@@ -116,6 +146,12 @@ class Source:
     @property
     def depth(self) -> int:
         """The most that it may owe just now."""
+        if most := self.sent.size_bytes // _LEAST_REQUEST_BYTES:
+            return self.kind.depth + min(
+                most,
+                self.sent.count_within(_MOST_REGION_QUEUE_BYTES),
+                MOST_OWED_IN_REGION - SERVER.depth,
+            )
         return self.kind.depth
 
     def asked_for(self, series: Series) -> int:
@@ -124,7 +160,8 @@ class Source:
 
 @dataclass
 class Want:
-    bits: int = 0
+    _bits: int = 0
+    _delivered: int = 0  # and yet to be taken out of those, which is slow while they are negative
     is_awaited: bool = False  # Otherwise it is only being fetched ahead of need, and can't stall.
     stalls_at_s: float = math.inf
     stalled: int = 0  # the items that were wanted when it stalled
@@ -139,15 +176,47 @@ class Want:
     ripe: int = 0  # what has been so for longer than news of a request can take
 
     @property
+    def bits(self) -> int:
+        self._bits, self._delivered = without(self._bits, self._delivered), 0
+        return self._bits
+
+    @bits.setter
+    def bits(self, bits: int) -> None:
+        self._bits, self._delivered = bits, 0
+
+    def deliver(self, position: int) -> None:
+        self._delivered |= 1 << position
+
+    @property
     def is_pending(self) -> bool:
         """Its pieces aren't all known yet, so the bits come from ALL, which is negative."""
-        return self.bits < 0
+        return self._bits < 0
 
 
 class Table:
     def __init__(self) -> None:
         self.sources: dict[str, Source] = {}
         self.wants: dict[Series, Want] = {}
+        self._open: dict[Series, int] | None = None
+
+    @property
+    def open(self) -> dict[Series, int]:
+        """Of each series, what is wanted, announced and unrequested. Whoever requests an item takes
+        it out, and a delivery leaves it as it is. After any other event, call `changed`."""
+        if self._open is None:
+            self._open = {
+                series: self._unasked(
+                    series, want.bits & self.announced(series), self.sources.values()
+                )
+                for series, want in self.wants.items()
+            }
+        return self._open
+
+    def changed(self) -> None:
+        self._open = None
+
+    def announced(self, series: Series) -> int:
+        return union([source.announced[series] for source in self.sources.values()])
 
     def in_region(self) -> list[Source]:
         return [source for source in self.sources.values() if not source.kind.is_across_link]
@@ -155,14 +224,14 @@ class Table:
     def unrequested(self, series: Series, of: Iterable[Source] | None = None) -> int:
         """What an overdue source owes counts as unrequested, so that another is asked too."""
         bits = self.wants[series].bits if series in self.wants else 0
-        for source in (self.sources.values() if of is None else of) if bits else ():
-            if source.state is not State.OVERDUE:
-                bits &= ~source.asked_for(series)
+        return self._unasked(series, bits, self.sources.values() if of is None else of)
+
+    def _unasked(self, series: Series, bits: int, sources: Iterable[Source]) -> int:
+        for source in sources:
+            if bits and source.state is not State.OVERDUE:
+                bits = without(bits, source.asked_for(series))
         return bits
 
 
 def union(bitmaps: list[int]) -> int:
-    union = 0
-    for bits in bitmaps:
-        union |= bits
-    return union
+    return reduce(or_, filter(None, bitmaps), 0)

@@ -40,6 +40,7 @@ from weightrelay.protocol.announcements import (
     locate,
     pack,
     unpack,
+    without,
 )
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import PEER, Kind, State
@@ -174,9 +175,9 @@ class Fetcher(Generic[T]):
         self._awaited = ItemSet()
         self._waiters: dict[Item, _Waiters[T]] = {}
         self._prefetched = ItemSet()
+        self._arrived = ItemSet()  # of those. The scheduler knows, so it needn't be told again.
         self._is_prefetching = True
         self._awaited.listeners.append(self._update_want)
-        self._prefetched.listeners.append(self._update_want)
         self._is_dispatch_due = False
         self._ticks, self._ticked_at_s = 0, now_s()
         self.changes = Notifier()  # of what is available
@@ -211,7 +212,9 @@ class Fetcher(Generic[T]):
 
     def prefetch(self, series: Series, bits: int) -> None:
         """Fetches these items once each, when they are announced. It replaces the last call's."""
-        self._prefetched[series] = bits
+        if bits or self._prefetched[series]:
+            self._prefetched[series], self._arrived[series] = bits, 0
+            self._update_want(series)
 
     def place_standing_requests(self, series: Series, ranges: int, stores: list[str]) -> None:
         if self._was_paused():  # It has yet to read what the other relays have brought in since.
@@ -228,7 +231,7 @@ class Fetcher(Generic[T]):
     def abandon(self, is_gone: Callable[[Attempt], bool]) -> None:
         for series in self._prefetched.series:
             if is_gone(series.attempt):
-                self._prefetched[series] = 0
+                self.prefetch(series, 0)
         for series in self._awaited.series:
             if is_gone(series.attempt):
                 for item in series.items(self._awaited[series]):
@@ -364,7 +367,7 @@ class Fetcher(Generic[T]):
             self.on_stalled(series, self._awaited[series])
         for series in overdue.left:
             self.on_left(series)
-            self._prefetched[series] = 0
+            self.prefetch(series, 0)
             for item in series.items(self._awaited[series]):
                 self._fail(item, LeftToRegion(f"another relay has {item}, and has not sent it"))
         if self._sources_show_all:
@@ -424,7 +427,8 @@ class Fetcher(Generic[T]):
 
     def _update_want(self, series: Series) -> None:
         awaited = self._awaited[series]
-        bits = awaited | (self._prefetched[series] if self._is_prefetching else 0)
+        ahead = without(self._prefetched[series], self._arrived[series])
+        bits = awaited | (ahead if self._is_prefetching else 0)
         self._scheduler.want(series, bits, self.clock_s(), is_awaited=bool(awaited))
         self._dispatch_soon()
 
@@ -528,7 +532,8 @@ class Fetcher(Generic[T]):
                 else:
                     self._hand_over(item, check)
                     self._scheduler.delivered(address, item, size_bytes, now, since_s, arrived_s)
-                    self._prefetched.discard(item)
+                    if self._prefetched[locate(item)[0]]:
+                        self._arrived.add(item)
         except Exception as error:
             _end_with(subscription, error)
         subscription.reports.announce()

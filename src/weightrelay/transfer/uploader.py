@@ -11,6 +11,7 @@ from itertools import islice
 from aiohttp import web
 
 from weightrelay.codec.piece import Attempt, Item, is_compacted
+from weightrelay.codec.placement import MAX_RANGES
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net import channel
 from weightrelay.net.channel import Channel
@@ -39,7 +40,7 @@ from weightrelay.protocol.announcements import (
     unpack,
 )
 from weightrelay.protocol.crossing import STANDING_SERIES
-from weightrelay.protocol.sources import ACROSS_LINK
+from weightrelay.protocol.sources import MOST_OWED_IN_REGION
 from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.runtime import metrics
@@ -98,7 +99,7 @@ class Subscriber:
     def take_standing(self, series: Series, bits: int) -> None:
         """Those of these items that stand requested are to be answered now."""
         if bits := bits & self.standing[series]:
-            self.standing[series] &= ~bits
+            self.standing[series] ^= bits
             self.enqueue(series.items(bits))
 
     def take_outbox(self) -> list[FromSource]:
@@ -111,7 +112,7 @@ class Uploader:
     """It announces everything to everyone. A subclass may show each subscriber less."""
 
     heartbeat_s = TIMING.heartbeat_s  # the longest that its subscribers leave between two
-    most_owed = ACROSS_LINK.depth
+    most_owed = MOST_OWED_IN_REGION
     most_per_host = MAX_WORKERS
 
     def __init__(self, held: ItemSet, read: Read, crossing: ItemSet | None = None) -> None:
@@ -304,8 +305,8 @@ class LinkUploader(Uploader):
     """A store as the relays' source. It takes standing requests, and so can announce seldom. It
     also passes on notes between the relays of a region."""
 
-    # Tens of GB. A relay that is further behind connects again, and requests a few at a time.
-    most_owed = 1 << 14
+    # Two of the largest deltas. A relay that is further behind connects again, and requests anew.
+    most_owed = 2 * MAX_RANGES
     # A relay needs one, but many may share an address, and a lost connection lingers.
     most_per_host = 64
     _batches = 0
