@@ -291,13 +291,13 @@ def test_what_a_silent_relay_had_requested_crosses_without_waiting_for_a_stall()
     assert node.requests() == [("store", 1)]
 
 
-def owed_after_a_while(reply_s: float, size_bytes: int) -> Counter[str]:
+def owed_after_a_while(reply_s: float, size_bytes: int, kind: Kind = ACROSS_LINK) -> Counter[str]:
     """The first store has sent a piece every `reply_s`."""
     node, owed = Node(), dict[str, list[int]](a=[], b=[])
-    node.connect("a", ACROSS_LINK)
-    node.connect("b", ACROSS_LINK)
+    node.connect("a", kind)
+    node.connect("b", kind)
     node.want(ALL)
-    for step in range(60):
+    for step in range(600):
         if step:
             node.now_s += reply_s
             node.deliver("a", owed["a"].pop(0), size_bytes=size_bytes)
@@ -306,13 +306,35 @@ def owed_after_a_while(reply_s: float, size_bytes: int) -> Counter[str]:
     return Counter({name: len(positions) for name, positions in owed.items()})
 
 
-@pytest.mark.parametrize(("reply_s", "depth"), [(0.01, ACROSS_LINK.depth), (0.15, 7), (2, 4)])
-def test_a_store_owes_only_what_it_can_soon_send(reply_s: float, depth: int) -> None:
-    assert owed_after_a_while(reply_s, MB)["a"] == depth
+@pytest.mark.parametrize(
+    ("reply_s", "size_bytes", "depth"),
+    [
+        (0.0001, 1, ACROSS_LINK.depth),
+        (0.01, 16 << 20, 19),
+        (0.012, MB, 45),
+        (0.15, MB, 7),
+        (2, MB, 4),
+    ],
+)
+def test_a_store_owes_only_what_it_can_soon_send(
+    reply_s: float, size_bytes: int, depth: int
+) -> None:
+    assert owed_after_a_while(reply_s, size_bytes)["a"] == depth
 
 
 @pytest.mark.parametrize(
-    ("reply_s", "size_bytes", "is_used"), [(0.1, MB, False), (0.01, 1, True), (0.1, 11 * MB, True)]
+    ("reply_s", "size_bytes", "depth"),
+    [(0.001, 5000, 2), (0.012, 2 * MB, 11), (0.012, 16 << 20, 6)],
+)
+def test_a_peer_owes_more_only_if_it_sends_many_bytes(
+    reply_s: float, size_bytes: int, depth: int
+) -> None:
+    assert owed_after_a_while(reply_s, size_bytes, PEER)["a"] == depth
+
+
+@pytest.mark.parametrize(
+    ("reply_s", "size_bytes", "is_used"),
+    [(0.1, MB, False), (0.0001, 1, True), (0.1, 11 * MB, True)],
 )
 def test_a_second_store_is_used_only_when_one_connection_may_not_fill_the_link(
     reply_s: float, size_bytes: int, is_used: bool
@@ -425,7 +447,7 @@ def test_a_version_that_is_claimed_to_be_huge_falls_due_a_part_at_a_time() -> No
     node.connect("a", ACROSS_LINK, held=everything)
     node.want(ALL, is_awaited=False)
     [(_, standing)] = node.scheduler.link.place_standing_requests(V1, MAX_PIECES // 16, ["a"])
-    assert standing.bit_length() < MAX_PIECES // 4
+    assert standing.bit_count() == MAX_PIECES // 16 + 1  # 3 TB, and the manifest
     [(_, _, due)] = node.scheduler.fall_due(node.now_s)
     assert due.bit_count() == 1024 and node.scheduler.fall_due(node.now_s) == []
     node.deliver("a", 0)

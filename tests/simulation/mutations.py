@@ -122,7 +122,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a piece has one seed", "peer", "protocol/tracker.py",
      "OWNER_SEEDS if is_owner else 1", "int(is_owner)"),
     ("nobody is asked for what an overdue peer owes", "peer", "protocol/sources.py",
-     "if source.state is not State.OVERDUE:", "if True:"),
+     "if bits and source.state is not State.OVERDUE:", "if True:"),
     ("a peer's chatter hides a delay", "peer", "transfer/fetcher.py",
      "subscription.framed_bytes = subscription.channel.arrived_bytes()", "pass"),
     ("any byte puts off a peer's deadline", "peer", "protocol/scheduler.py",

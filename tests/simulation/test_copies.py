@@ -163,6 +163,15 @@ def test_a_new_worker_that_loses_half_of_its_peers_finds_the_others(how: str) ->
     assert keyframe_pieces_from_relays(partial(_join_as_peers_leave, how=how)) == 0
 
 
+def _has_new_bits(fleet: Crowd, manifest: Manifest) -> bool:
+    """One that only drops tensors, or brings old ones back, is all in the workers' buffers."""
+    new = {row.tobytes() for row in manifest.hashes}
+    while manifest.base:
+        manifest = fleet.ledger.manifest(manifest.base.attempt)
+        new -= {row.tobytes() for row in manifest.hashes}
+    return bool(new)
+
+
 def _find_the_chain_broken(
     fleet: Crowd, pin_s: float = _SHAPE.lease_s * 2 / 3, needy: int = 10
 ) -> None:
@@ -176,6 +185,8 @@ def _find_the_chain_broken(
     def enough_need_it() -> bool:
         """A version may change nothing, and then no worker needs any of its pieces."""
         head = fleet.ledger.state.head
+        if not (head and _has_new_bits(fleet, fleet.ledger.manifest(head.attempt))):
+            return False
         held = (worker._buffers.manifest for worker in fleet._workers.values())
         return sum(bool(it and head and it.entry.hash != head.hash) for it in held) >= needy
 
