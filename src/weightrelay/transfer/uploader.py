@@ -10,8 +10,8 @@ from itertools import islice
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item, is_compacted
-from weightrelay.codec.placement import MAX_RANGES
+from weightrelay.codec.piece import Attempt, Item, PieceName, is_compacted
+from weightrelay.codec.placement import MAX_RANGES, PIECES_PER_RANGE
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net import channel
 from weightrelay.net.channel import Channel
@@ -56,6 +56,9 @@ Read = Callable[[Item], AsyncGenerator[tuple[memoryview, bool], None]]
 _FRAME_BYTES = 256 << 10
 # What a store's announcements of a compaction may cost a relay's link, on average, in each batch.
 _COMPACTION_BYTES_PER_BATCH = 200
+# A relay needs an announcement of the pieces that no standing request covers. So a store sends one
+# early once they are this large together. Those of three stores then cost the link 0.3% at most.
+_PROMPT_BYTES, _PROMPT_BYTES_PER_POSITION = 256 << 10, 256
 
 
 class Subscriber:
@@ -320,6 +323,14 @@ class LinkUploader(Uploader):
         self._listeners: dict[Subscriber, _Listener] = {}
         self._notes: dict[str, list[Announcement]] = {}  # the last, even of a relay that has gone
         self._heard: set[str] = set()  # since the last batch
+        self._unrequested_bytes = 0  # likewise, of the pending version
+
+    def note_upload(self, piece: PieceName, size_bytes: int) -> None:
+        pending = self._pending_version
+        is_standing = pending and pending.ranges and piece.index % PIECES_PER_RANGE == 0
+        if pending and pending.attempt == piece.attempt and not is_standing:
+            self._unrequested_bytes += size_bytes
+            self._changes.announce()
 
     def count_leaving(self) -> int:
         """The connections that are to be made again with a new certificate, and are still open."""
@@ -333,11 +344,17 @@ class LinkUploader(Uploader):
     async def send_announcements(self) -> None:
         """It waits first, so that a quick publish costs one batch."""
         await self._changes.until(lambda: self._changed or self._heard)
-        await asyncio.sleep(TIMING.link_announce_s)
+        await asyncio.sleep(TIMING.announce_s)
+        await self._changes.until(self._is_batch_due, TIMING.link_announce_s - TIMING.announce_s)
+        self._unrequested_bytes = 0
         self._send_batch()
         heard, self._heard = self._heard, set()
         for subscriber in self._listeners:
             self._pass_on_notes(subscriber, heard)
+
+    def _is_batch_due(self) -> bool:
+        positions = sum(self._held[series].bit_length() for series in self._changed)
+        return self._unrequested_bytes >= _PROMPT_BYTES + _PROMPT_BYTES_PER_POSITION * positions
 
     def _send_batch(self) -> None:
         """A large compaction changes a long bitmap for minutes, while no relay is waiting for it.
