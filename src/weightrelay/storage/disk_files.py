@@ -6,12 +6,13 @@ import os
 import secrets
 import shutil
 import threading
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
 from rich.filesize import decimal
 
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.errors import Missing, NoSpace
 from weightrelay.runtime import metrics
 from weightrelay.runtime.disk_calls import WRITES
@@ -36,6 +37,10 @@ class DiskFiles:
         self.rearranging = threading.RLock()
         self._writing_bytes = 0
         self._named_bytes = 0  # of all the files that it has ever placed or renamed
+        # For each folder, that count as of its last new name, and as of the last that was synced.
+        # One that an earlier process left is in neither, and so is synced once.
+        self._namings = Counter[str]()
+        self._synced_namings: dict[str, int] = {}
         shutil.rmtree(self._partial, ignore_errors=True)
         self.used_bytes = _size_of(self.root)
         metrics.DISK_BYTES.set_function(lambda: self.used_bytes)
@@ -148,11 +153,19 @@ class DiskFiles:
             self.write_trouble = None
 
     def sync(self, attempts: Iterable[Attempt]) -> None:
-        """Files were fsynced as they were put. This makes their names durable too."""
-        for folder in [*(self.root / str(attempt) for attempt in attempts), self.root]:
-            sync_folder(folder)
-        sync_folder(self.root.parent)
-        sync_folder(self.root.parent.parent)
+        """Files were fsynced as they were put. This makes their names durable too.
+
+        Each sync flushes the disk while a commit waits, so an unchanged folder gets no second.
+        """
+        namings = {folder: self._namings[folder] for folder in map(str, attempts)}
+        if changed := [
+            it for it, count in namings.items() if self._synced_namings.get(it) != count
+        ]:
+            for folder in [*(self.root / it for it in changed), self.root]:
+                sync_folder(folder)
+            sync_folder(self.root.parent)
+            sync_folder(self.root.parent.parent)
+            self._synced_namings |= namings
 
     def remove(self, attempt: Attempt) -> None:
         doomed = self._partial / secrets.token_hex(8)
@@ -168,6 +181,8 @@ class DiskFiles:
             size_bytes -= _size_of(doomed)  # The disk may have turned read-only.
             with self._lock:
                 self.used_bytes -= size_bytes
+                self._namings.pop(str(attempt), None)
+                self._synced_namings.pop(str(attempt), None)
 
     def unlink(self, path: Path) -> bool:
         """Returns whether there was such a file."""
@@ -186,6 +201,7 @@ class DiskFiles:
                 self._named_bytes += source.stat().st_size
                 source.rename(target)
                 self.used_bytes -= replaced_bytes
+                self._namings[target.parent.name] = self._named_bytes
             sync_folder(target.parent)
 
     def _place(self, item: Item, data: bytes | bytearray, partial: Path) -> None:
@@ -196,6 +212,7 @@ class DiskFiles:
             self.used_bytes += added_bytes
             self._named_bytes += len(data)
             self._writing_bytes -= len(data)
+            self._namings[str(attempt_of(item))] = self._named_bytes
 
     def _full(self, advice: str) -> NoSpace:
         return NoSpace(

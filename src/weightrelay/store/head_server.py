@@ -81,14 +81,19 @@ class HeadServer:
         return web.Response(body=messages.encode(mark))
 
     async def get_notification(self, request: web.Request) -> web.Response:
-        """Answers as soon as a confirmed head is beyond the asker's, or else with nothing."""
+        """Answers as soon as a confirmed head is beyond the asker's, or else with nothing.
+
+        It keeps nobody fresh, and a confirmed commit stands whatever becomes of the log. So neither
+        etcd nor a second store is asked again.
+        """
         known, high_water = int(request.match_info["version"]), self._high_water
+        await self._reader.catch_up()
         if not await high_water.changes.until(
             lambda: high_water.seen.version > known and self._reader.is_confirmed(high_water.seen),
             _NOTIFICATION_HOLD_S,
         ):
             return web.Response()
-        head = await self._vouch(Batch([PUBLIC_NONCE]).root)
+        head = sign_head(high_water.seen, Batch([PUBLIC_NONCE]).root, self._sign)
         head = replace(head, ages_s=self._reader.ages_s(1 + MAX_BEHIND))
         return web.Response(body=messages.encode(head))
 

@@ -251,6 +251,7 @@ class Store:
             await self._high_water.changes.until(
                 lambda: self._high_water.seen.is_after(state), rest_s
             )
+            await self._reader.is_confirmed_soon(self._high_water.seen)  # The fleet waits for that.
 
         await forever(what, once)
 

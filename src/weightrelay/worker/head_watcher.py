@@ -1,10 +1,11 @@
 """What the worker knows of the head, and since when."""
 
+import asyncio
 import contextlib
 import math
 import secrets
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, NoReturn
 
 from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable, WeightRelayError
@@ -21,6 +22,7 @@ from weightrelay.protocol.signed_head import (
     HeadQuery,
     open_answer,
 )
+from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
@@ -32,6 +34,7 @@ _FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
 # A lease runs from the asking of one read to the answer of the next. Only what it leaves beyond
 # this can be spent on waiting for a silent relay.
 _TWO_READS_S = 0.6
+_LATE_ANSWER_S = 0.5  # A relay's read seldom takes longer, even behind pieces on the link.
 
 
 class _Reply(NamedTuple):
@@ -84,7 +87,7 @@ class HeadWatcher:
         has just started waits its turn, or the link's requests would grow with the fleet's
         churn."""
         if self.read:
-            await self._read(urgent=False)
+            await first_of(self._read(urgent=False), self._listen_at_a_second_relay())
         else:
             # This question takes no notification, so it is asked anew if a hurried read overtakes
             # it.
@@ -117,6 +120,17 @@ class HeadWatcher:
 
         await gather_or_cancel(*map(tell, self._relays.addresses))
 
+    async def _listen_at_a_second_relay(self) -> NoReturn:
+        """A relay that has frozen would hold up a swap until the question is hedged. That must not
+        be soon, as it costs a read over the link. But a question that waits its turn costs none."""
+        await asyncio.sleep(read_period_s(self._lease_s) + _LATE_ANSWER_S)
+        while True:
+            if self.timeline.has_received(self.version + 1):
+                for relay in self._relays.addresses[1:2]:
+                    with contextlib.suppress(WeightRelayError):
+                        self._take(await self._read_from(relay, urgent=False))
+            await asyncio.sleep(TIMING.tick_s)
+
     async def _read(self, *, urgent: bool) -> None:
         first = self._relays.addresses[0]
 
@@ -129,10 +143,16 @@ class HeadWatcher:
         hedge_s = max(0.3, period_s / 2) if urgent else patience_s
         hedge_s = min(hedge_s, max(self._lease_s - _TWO_READS_S, 0.0))
         try:
-            state, asked_at_s, is_confirmed = await self._relays.hedged(ask, hedge_s=hedge_s)
+            reply = await self._relays.hedged(ask, hedge_s=hedge_s)
         except WeightRelayError as error:
             self.trouble = str(error)
             raise
+        if not reply.is_confirmed:
+            self._relays.pass_over(every_s=self._timeout_s)
+        self._take(reply)
+
+    def _take(self, reply: _Reply) -> None:
+        state, asked_at_s, is_confirmed = reply
         read = Read.of(state, asked_at_s, self._own_lease_s)
         if self.is_cut_off:
             self.timeline.mark_connected()
@@ -141,8 +161,6 @@ class HeadWatcher:
             self.timeline.mark(state.version, "hear")
             if self.state is None or state.is_after(self.state):
                 self.state = self.recent_states[state.version] = state
-        else:
-            self._relays.pass_over(every_s=self._timeout_s)
         self.trouble = "no relay is answering"
         self.changes.announce()
 

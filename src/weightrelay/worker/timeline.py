@@ -36,6 +36,10 @@ class Timeline:
             self.mark(version, "first")
             self._of(version)["receive"], self._senders[version] = now_s(), sender
 
+    def has_received(self, version: int) -> bool:
+        """Whether any piece of it has come."""
+        return version in self._senders
+
     def since_s(self, version: int, stage: str) -> float:
         return now_s() - self._ended_at_s.get(version, {}).get(stage, now_s())
 
