@@ -17,7 +17,7 @@ from weightrelay.local.launcher import LocalCluster
 
 POLL_S = 0.002
 
-Moment = Literal["upload", "serving", "relaying", "commit", "building"]
+Moment = Literal["upload", "serving", "relaying", "commit", "quorum", "building"]
 Way = Literal["kill", "freeze"]
 
 # Which of the watched node's counters, and the share of a delta at which to strike.
@@ -26,6 +26,7 @@ TRIGGERS: dict[Moment, tuple[Literal["received", "sent"], float]] = {
     "serving": ("sent", 0.2),  # a store, to relays
     "relaying": ("received", 0.3),  # a relay
     "commit": ("received", 0.9),  # A store is watched, and etcd's leader is struck.
+    "quorum": ("received", 0.9),  # The same, and a follower is struck.
     "building": ("received", 0.4),  # a worker
 }
 
@@ -57,10 +58,10 @@ class Ambush:
         self._version = version
         self._counter, share = TRIGGERS[fault.moment]
         self._trigger_bytes = share * delta_bytes
-        leader, self._follower = _leader_and_follower(cluster)
+        leader, follower, *_, self._follower = _leader_and_followers(cluster)
         self._watched = _watched(cluster, fault)
         # Which store feeds a relay, and which relay is ahead, is theirs to choose.
-        self.suspects = [leader] if fault.moment == "commit" else self._watched
+        self.suspects = {"commit": [leader], "quorum": [follower]}.get(fault.moment, self._watched)
         self._stopping = threading.Event()
 
     def __enter__(self) -> Self:
@@ -124,7 +125,7 @@ def _watched(cluster: LocalCluster, fault: Fault) -> list[str]:
     return [store.name for store in config.stores]
 
 
-def _leader_and_follower(cluster: LocalCluster) -> tuple[str, str]:
+def _leader_and_followers(cluster: LocalCluster) -> list[str]:
     def follows(name: str) -> bool:
         status = cluster.status(name)
         return bool(status["leader"] != status["header"]["member_id"])
@@ -132,4 +133,4 @@ def _leader_and_follower(cluster: LocalCluster) -> tuple[str, str]:
     members = sorted((n for n in cluster.names if cluster.hosts[n].role == "etcd"), key=follows)
     if follows(members[0]):
         raise Unavailable("etcd has no leader, though no fault has been made")
-    return members[0], members[1]
+    return members

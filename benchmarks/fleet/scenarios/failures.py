@@ -30,8 +30,10 @@ def faults(run: Run) -> Figures:
     warm_up(run)
     rows = [_fault(run, fault) for fault in FAULTS]
     on_the_way = [row for row in rows if row["moment"] in ("upload", "serving", "relaying")]
+    worst_s = max(row["time_to_fleet_s"] for row in rows)
     limits = {
-        "time_to_fleet_with_a_fault_s": (max(row["time_to_fleet_s"] for row in rows), 30),
+        "time_to_fleet_with_a_fault_s": (worst_s, 30),
+        "delay_by_a_fault_s": (worst_s - _healthy_s(run), 2),
         "time_to_fleet_without_a_relay_or_store_s": (
             max(row["time_to_fleet_s"] for row in on_the_way),
             10,
@@ -40,6 +42,10 @@ def faults(run: Run) -> Figures:
         "faults_not_in_mid_transfer": (sum(not row["mid_transfer"] for row in rows), 0),
     }
     return {"faults": rows, "limits": {name: limit(*pair) for name, pair in limits.items()}}
+
+
+def _healthy_s(run: Run) -> float:
+    return statistics.median(each.time_to_fleet_s for each in run.rounds if not each.event)
 
 
 def _fault(run: Run, fault: Fault) -> Figures:
@@ -75,8 +81,8 @@ def _fault(run: Run, fault: Fault) -> Figures:
 
 def _strike(strike: Strike, done: Round) -> Figures:
     published, moment = done.published, strike.fault.moment
-    too_late = strike.committed and moment in ("upload", "commit")
-    unfinished = moment == "commit" or strike.moved_bytes < published.size_bytes
+    too_late = strike.committed and moment in ("upload", "commit", "quorum")
+    unfinished = moment in ("commit", "quorum") or strike.moved_bytes < published.size_bytes
     return {
         **asdict(strike.fault),
         "victim": strike.victim,
@@ -113,7 +119,7 @@ class ClusterOfTurncoats(LocalCluster):
 
 def bad_peers(run: Run) -> Figures:
     warm_up(run)
-    healthy_s = statistics.median(each.time_to_fleet_s for each in run.rounds[1:])
+    healthy_s = _healthy_s(run)
     rows = {}
     for way in BAD_WAYS:
         peer = _fed_by_a_relay(run)

@@ -1,0 +1,91 @@
+"""How fast real stores take in pieces, beside bare writes of as many bytes to the same disk.
+
+python -m benchmarks.intake --size 1.6GB --piece 1.4MB
+"""
+
+import argparse
+import os
+import shutil
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import uvloop
+
+from weightrelay.codec.piece import Attempt, PieceName, encode_piece
+from weightrelay.config import Settings
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.local.units import parse_size
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.runtime.tasks import map_bounded
+from weightrelay.runtime.writing import write_file
+from weightrelay.storage.stores import Stores
+
+_STORES = ("store-1", "store-2")  # With the third stopped, each of these must take every piece.
+_CODING_BYTES = 100_000
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size", type=parse_size, default="1.6GB")
+    parser.add_argument("--piece", type=parse_size, default="1.4MB")
+    parser.add_argument("--width", type=int, default=16, help="pieces at once")
+    parser.add_argument("--folder", type=Path, default=Path(), help="on the disk to measure")
+    options = parser.parse_args()
+    with (
+        tempfile.TemporaryDirectory(dir=options.folder) as folder,
+        LocalCluster(folder, 0, 0, Settings()) as local,
+    ):
+        local.kill("store-3")
+        keys = Keyring(local.cluster, Role.TRAINER)
+        coded = [os.urandom(_CODING_BYTES) for _ in range(options.piece // _CODING_BYTES)]
+        names = (PieceName(Attempt(1, 1, 1), n) for n in range(options.size // options.piece))
+        pieces = {name: encode_piece(name, 0, coded, keys.sign) for name in names}
+        size_gb = sum(map(len, pieces.values())) / 1e9
+        bare_s = _write_bare(Path(folder, "bare"), list(pieces.values()), options.width)
+        before_s = _loop_cpu_s(local.pid(_STORES[0]))
+        took_s = uvloop.run(_put(local, keys, pieces, options.width))
+        loop_s = _loop_cpu_s(local.pid(_STORES[0])) - before_s
+        for store in _STORES:
+            held = local.data_dir(store) / "attempts"
+            assert all((held / str(name)).read_bytes() == data for name, data in pieces.items())
+    print(
+        f"two stores took {size_gb:.2f} GB each in {took_s:.2f} s, and bare writes {bare_s:.2f} s;"
+        f" a store's loop spent {loop_s / size_gb:.2f} s/GB (load {os.getloadavg()[0]:.0f})"
+    )
+
+
+async def _put(
+    local: LocalCluster, keys: Keyring, pieces: dict[PieceName, bytes], width: int
+) -> float:
+    async with Client(local.cluster, keys) as client:
+        stores, began_s = Stores(local.cluster, client), time.monotonic()
+        await map_bounded(pieces, lambda name: stores.put(name, pieces[name]), width=width)
+        took_s = time.monotonic() - began_s
+        await stores.close()
+    return took_s
+
+
+def _write_bare(folder: Path, pieces: list[bytes], width: int) -> float:
+    def write(number: int) -> None:
+        write_file(folder / str(number), pieces[number % len(pieces)], durable=True)
+
+    folder.mkdir()
+    with ThreadPoolExecutor(width * len(_STORES)) as pool:
+        began_s = time.monotonic()
+        list(pool.map(write, range(len(pieces) * len(_STORES))))
+        took_s = time.monotonic() - began_s
+    shutil.rmtree(folder)
+    return took_s
+
+
+def _loop_cpu_s(pid: int) -> float:
+    """A node's event loop runs on its first thread."""
+    fields = Path(f"/proc/{pid}/task/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+if __name__ == "__main__":
+    main()
