@@ -28,7 +28,7 @@ import msgspec
 import numpy.typing as npt
 
 from weightrelay.config import Cluster, load_cluster
-from weightrelay.errors import Corrupt, PinRevoked, Stale
+from weightrelay.errors import BadConfig, Corrupt, PinRevoked, Stale
 from weightrelay.release import PROTOCOL, mismatch
 from weightrelay.weights.adapter import CONFIG_TENSOR, Adapter
 from weightrelay.weights.arrays import as_array
@@ -36,7 +36,7 @@ from weightrelay.weights.folder import files_in, write_files
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
-from weightrelay.worker.grants import SOUND, Grant, Greeting, socket_path
+from weightrelay.worker.grants import SOUND, Exactly, Grant, Greeting, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 from weightrelay.worker.unlisted import default_name
 
@@ -164,13 +164,21 @@ class Attachment:
         self._trusted_users = {0, os.geteuid(), _user_id(cluster.security.worker_user)}
 
     @contextlib.contextmanager
-    def pin(self) -> Iterator[Weights]:
-        """Raises Stale on entering if the worker refuses, and PinRevoked on leaving if too late."""
+    def pin(self, *, version: int | None = None, hash: str | None = None) -> Iterator[Weights]:
+        """Raises Stale on entering if the worker refuses, and PinRevoked on leaving if too late.
+
+        A later stage of a pipeline gives the `version` and `hash` that the first stage has pinned
+        on the replica's first host, and gets exactly those.
+        """
+        if (version is None) != (hash is None):
+            raise BadConfig("give both the version and the hash to pin, or neither")
         with socket.socket(socket.AF_UNIX) as link, contextlib.ExitStack() as stack:
             link.settimeout(self._timeout_s)
             try:
-                with socket_path(self._folder) as path:
+                with socket_path(self._folder, is_exact=hash is not None) as path:
                     link.connect(path)
+                if version is not None and hash is not None:
+                    link.sendall(msgspec.json.encode(Exactly(version, hash)) + b"\n")
                 self._check_is_the_worker(link)
                 grant = msgspec.json.decode(_read_line(link), type=Grant)
                 if grant.refusal is not None:

@@ -2,7 +2,8 @@
 
 A pin is a connection to the worker's socket, so a reader that dies lets go of it. The worker sends
 three lines: its greeting, the grant or its refusal, and then `sound` if the reader hangs up in
-time, or `revoked`.
+time, or `revoked`. A reader that needs one exact version uses a second socket, and begins with a
+line that names it.
 
 It is apart from the reader's side, whose array types would double the time a worker takes to start.
 """
@@ -17,7 +18,7 @@ import msgspec
 
 from weightrelay.release import PROTOCOL, mismatch
 
-SOCKET = "socket"
+SOCKET, EXACT_SOCKET = "socket", "exact-socket"
 SOUND = b"sound\n"
 REVOKED = b"revoked\n"
 
@@ -32,6 +33,11 @@ GREETING = msgspec.json.encode(
 )
 
 
+class Exactly(msgspec.Struct, frozen=True):
+    version: int
+    hash: str
+
+
 class Grant(msgspec.Struct, frozen=True):
     version: int = 0
     hash: str = ""
@@ -43,10 +49,10 @@ class Grant(msgspec.Struct, frozen=True):
 
 
 @contextlib.contextmanager
-def socket_path(folder: Path) -> Iterator[str]:
+def socket_path(folder: Path, *, is_exact: bool = False) -> Iterator[str]:
     """A short name for the socket in `folder`, since a socket's may have only 107 bytes."""
     fd = os.open(folder, os.O_PATH)
     try:
-        yield f"/proc/self/fd/{fd}/{SOCKET}"
+        yield f"/proc/self/fd/{fd}/{EXACT_SOCKET if is_exact else SOCKET}"
     finally:
         os.close(fd)
