@@ -17,7 +17,12 @@ _TICK_S = 0.001
 
 async def _claim(buffers: Buffers, layout: Layout) -> tuple[float, float]:
     """How long it took, and the longest time between two ticks of the loop."""
-    claiming = asyncio.ensure_future(buffers.claim_standby(layout))
+
+    async def claim() -> None:
+        await buffers.claim_standby(layout)
+        await buffers.take_standbys_pages()
+
+    claiming = asyncio.ensure_future(claim())
     began_s = ticked_s = time.monotonic()
     stall_s = 0.0
     while not claiming.done():
@@ -35,7 +40,7 @@ async def _measure(folder: Path, size_bytes: int) -> None:
 
     buffers = Buffers(folder, Settings())
     for case, wanted in [
-        ("a start: allocate two", layout("a", 2)),
+        ("a start: allocate the first", layout("a", 2)),
         ("other tensors: free one, allocate one", layout("b", 2)),
         ("config.json grows", layout("b", 3)),
     ]:

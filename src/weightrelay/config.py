@@ -56,6 +56,8 @@ class Settings(_Section, frozen=True):
     # Idle nodes check their disk or their active buffer for rot, and rest this long between passes.
     scrub_pause_s: Seconds = 10.0
     shm_dir: Folder = "/dev/shm"
+    # How many threads code or build a version. By default, one for each core of the process.
+    threads: Count | None = None
 
     @property
     def lease_s(self) -> float:

@@ -115,7 +115,8 @@ def test_only_a_newer_version_starts_the_limit_on_a_pin(
 
     async def build(number: int) -> None:
         await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (8,))]))
-        buffers.swap(cast(Any, SimpleNamespace(version=number, hash="")), 0)
+        buffers.stage(cast(Any, SimpleNamespace(version=number, hash="")), 0)
+        buffers.swap()
 
     async def run() -> None:
         await build(1)

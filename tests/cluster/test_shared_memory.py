@@ -315,6 +315,7 @@ def test_a_new_layout_takes_no_page_again(tmpfs: Callable[[int], Path], added_by
 
     async def change() -> None:
         await buffers.claim_standby(Layout([Tensor("a", DTYPES["U8"], (size_bytes,))]))
+        await buffers.take_standbys_pages()
         for name in "bc":
             before = faults()
             new = await buffers.claim_standby(Layout([Tensor(name, DTYPES["U8"], data.shape)]))
@@ -388,6 +389,7 @@ def test_the_event_loop_runs_while_a_buffer_is_freed_and_another_allocated(
 
     async def claim(size_bytes: int) -> None:
         await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (size_bytes,))]))
+        await buffers.take_standbys_pages()
 
     async def watch() -> set[str]:
         seen = set[str]()

@@ -85,7 +85,7 @@ def test_files_outlast_the_version_that_brought_them(launch: Launch) -> None:
     assert version.size_bytes < 2000
     assert files_served(local, version.number) == FILES
 
-    local.kill("us-worker-2")
+    local.wipe("us-worker-2")
     local.start("us-worker-2")
     assert files_served(local, version.number, "us-worker-2") == FILES
     assert "by peers" in local.log_path("us-worker-2").read_text()

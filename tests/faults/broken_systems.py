@@ -206,18 +206,19 @@ BROKEN = {
         "no such thing was committed",
         [
             Patch(
-                "worker/building/builder.py",
-                "await map_bounded(pieces, pre_apply, width=len(pieces))\n",
-                "await map_bounded(pieces, pre_apply, width=len(pieces));"
-                " pending = await self._swarm.manifest(pieces[0][0].name.attempt);"
-                " route = await find_route(self._swarm, base, pending);"
-                " await self._pre_apply_the_rest(route, standby);"
-                " self._buffers.swap(pending, now_s()); return\n",
+                "worker/building/pre_applier.py",
+                "await self._passes.apply(join_slices(slices), base, standby)\n",
+                "await self._passes.apply(join_slices(slices), base, standby);"
+                " made = await self._swarm.manifest(slices[0].name.attempt);"
+                " from weightrelay.storage.chain import find_route;"
+                " route = await find_route(self._swarm, base.manifest, made);"
+                " await self.finish(route, standby);"
+                " self._buffers.stage(made, 0); self._buffers.swap(); return\n",
             ),
-            before(
-                "worker/building/builder.py",
-                "        was_pinned = ",
-                "if not self._is_needed(): return",
+            Patch(
+                "worker/building/pre_applier.py",
+                "for _ in range(width)",
+                "for _ in range(bool(base))",
             ),
         ],
     ),
@@ -227,11 +228,10 @@ BROKEN = {
         "rollout was not of version",
         [
             Patch(
-                "worker/building/builder.py",
-                "if not standby.has(target, span)]",
-                "if route.origin is None or len(route.steps) != 1]",
-            ),
-            Patch("worker/building/builder.py", "if it != target.chunk_hash(i)", "if it is None"),
+                "worker/contents.py",
+                "differ(self.hashes[rows], wanted)",
+                "~self.hashes[rows].any(axis=1)",
+            )
         ],
     ),
     "lets rollouts run on through a load": Broken(

@@ -167,6 +167,12 @@ def memory_rot(idle: bool, rng: Random) -> Fault:
     return Fault([worker, *stopped], damage, lambda rig: inject(rig, worker, seed))
 
 
+def left_buffers_spoiled(rng: Random) -> Fault:
+    worker, seed = _one(rng, "worker"), rng.getrandbits(32)
+    inject = partial(disks.left_buffers_spoiled, worker=worker, seed=seed)
+    return Fault([worker], _killed([worker]).damage, inject)
+
+
 def wire_rot(rng: Random) -> Fault:
     victim = _one(rng, *ROLES)
     return Fault([victim], Damage(), lambda rig: network.bits_flipped(rig, victim))
@@ -374,6 +380,7 @@ KINDS: dict[str, Kind] = {
     "kill_rank": Kind(partial(rank_lost, True), alone=True),
     "freeze_rank": Kind(partial(rank_lost, False), alone=True),
     "staged_memory_rot": Kind(pre_applied_memory_rot, alone=True),
+    "left_buffers_spoiled": Kind(left_buffers_spoiled),
     "both_relays_lose_disks": Kind(both_relays_lose_disks),
     **{f"stop_{role}": Kind(partial(stop, role), alone=role == "worker") for role in DISKS},
     **{f"move_{role}": Kind(partial(move, role), alone=True) for role in ("store", "relay")},

@@ -57,6 +57,7 @@ _SYBILS = 8
 
 class Crowd(RealFleet):
     tensors = "abcdefghijklmnop"
+    keeps_buffers = False  # Its scenarios restart a worker to have one with nothing.
 
     def __init__(self, world: World, shape: Shape, root: Path) -> None:
         self.peer_lies: dict[str, str] = {}

@@ -37,8 +37,8 @@ from tests.simulation.loop import Loop
 from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, accept, serve
 from tests.simulation.world import World
 from weightrelay.codec import envelope
-from weightrelay.codec.chunk import Decoding, decode_chains
 from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.tables import Decoded, Places, decode_rows
 from weightrelay.config import (
     Cluster,
     RegionNode,
@@ -89,6 +89,8 @@ class RealFleet(Fleet):
     tensors = "abcde"  # their names
     repairs_all = True
 
+    keeps_buffers = True  # for a worker that starts again
+
     def __init__(self, world: World, shape: Shape, root: Path) -> None:
         super().__init__(world, shape)
         self._root = root
@@ -131,18 +133,18 @@ class RealFleet(Fleet):
     def _crashed(self, trace: str) -> None:
         self.world.require(False, f"crash: {self.world.current.name}: {trace}")
 
-    def _decode_alone(self, chains: list[list[Decoding]]) -> list[bytes | None]:
+    def _decode_alone(self, links: Any, base: Any, out: Places, dtypes: Any) -> Decoded:
         """A thread's work is one step here, so two threads can't mix their writes as real ones
         would. It is therefore a violation that both had the same chunk to write at one time."""
-        jobs = [job for chain in chains for job in chain]
+        rows = zip(np.broadcast_to(out.numbers, len(out.sizes)), out.starts, strict=True)
         name, now = self.world.current.name, self.world.events
         loop = self._wire.loops[name]
-        for _, _, out, _ in jobs if name in self.workers else ():
-            chunk = loop, np.frombuffer(out, np.uint8).ctypes.data
+        for number, start in rows if name in self.workers else ():
+            chunk = loop, np.asarray(out.buffers[number]).ctypes.data + int(start)
             has_rival = loop.job_began < self._written_in.get(chunk, 0) < now
             self.world.require(not has_rival, f"2: two threads of {name} write one chunk at once")
             self._written_in[chunk] = now
-        return decode_chains(chains)
+        return decode_rows(links, base, out, dtypes)
 
     def _stand_ins(self) -> dict[str, object]:
         remove, serials = DiskBlobStore.remove, itertools.count()
@@ -196,15 +198,15 @@ class RealFleet(Fleet):
             "weightrelay.storage.disk_files.DiskFiles._free_under_limit": free_under_limit,
             "weightrelay.storage.disk_files.write_file": write_unless_full,
             "weightrelay.runtime.threads.DaemonThread.call": lambda _, *job: in_thread(None, *job),
-            "weightrelay.storage.rebuild.decode_chains": self._decode_alone,
+            "weightrelay.storage.rebuild.decode_rows": self._decode_alone,
+            "weightrelay.worker.building.passes.decode_rows": self._decode_alone,
             "weightrelay.storage.damage.open": open_unless_unreadable,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.placement.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
             "weightrelay.storage.compaction.COMPACTION_THREADS": 2,
             "weightrelay.store.replicator.COMPACTION_THREADS": 2,
-            "weightrelay.worker.building.builder._THREADS": 1,
-            "weightrelay.worker.building.builder._WIDTH": 8,
+            "weightrelay.worker.building.builder.core_count": lambda: 1,
             "weightrelay.worker.buffers.Pin.__hash__": serial,
         }
 
@@ -302,6 +304,8 @@ class RealFleet(Fleet):
             cluster.shm_dir(name).mkdir(parents=True, exist_ok=True)
             worker = Worker(cluster, find_node(cluster.workers, name), client)
             servers[name] = self._starvable(self._forwarding(serve(worker)))
+            if self.keeps_buffers:
+                await worker.take_up_leftovers()
             await self._work(name, worker)
 
     def _forwarding(self, worker: Server) -> Server:
@@ -485,23 +489,23 @@ class RealFleet(Fleet):
 
     async def _work(self, name: str, worker: Worker) -> None:
         buffers, swap = worker._buffers, worker._buffers.swap
-        find_wrong_chunks, pass_began_s = worker._builder._find_wrong_chunks, 0.0
+        find_wrong_chunks, pass_began_s = worker._builder._passes.find_wrong, 0.0
 
-        async def watched_pass(standby: Buffer, target: Manifest) -> list[int]:
+        async def watched_pass(standby: Buffer, target: Manifest) -> Any:
             nonlocal pass_began_s
             pass_began_s = self.world.clock_s()
             return await find_wrong_chunks(standby, target)
 
-        def watched_swap(manifest: Manifest, hashed_since_s: float) -> None:
-            swap(manifest, hashed_since_s)
-            buffer = buffers.active
-            assert buffer is not None
+        def watched_swap() -> None:
+            swap()
+            buffer, manifest = buffers.active, buffers.manifest
+            assert buffer and manifest
             self._rotten.discard(buffer)
             self.ledger.activated(name, manifest, _tensors(buffer))
             is_timed = buffer.scrubbed_at_s <= pass_began_s
             self.world.require(is_timed, f"2: {name} times its scrub from later than its hashing")
 
-        worker._builder._find_wrong_chunks = watched_pass  # type: ignore[method-assign]
+        worker._builder._passes.find_wrong = watched_pass  # type: ignore[method-assign]
         buffers.swap = watched_swap  # type: ignore[method-assign]
         self._workers[name] = worker
         self._spawn(worker.run())
@@ -581,7 +585,7 @@ class RealFleet(Fleet):
         if name not in self.workers:
             self._disks.flip_bit(self._folder(name))
         # No worker could notice a flip between a chunk's hashing and the swap.
-        elif worker and not worker._builder._is_needed():
+        elif worker and not worker._builder._replica.is_build_due():
             for buffer in (worker._buffers.active, worker._buffers._standby):
                 if buffer and self.rng.random() < 0.7:
                     buffer.data[self.rng.randrange(len(buffer.data))] ^= 1

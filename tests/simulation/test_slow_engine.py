@@ -89,7 +89,8 @@ class _Worker:
                 max(self.build_s, self.arrives_s.get(version, 0) - self.world.now_s)
             )
             manifest = Mock(version=version, hash="", labels={}, layout=_LAYOUT, chunk_hashes=b"")
-            buffers.swap(manifest, 0)
+            buffers.stage(manifest, 0)
+            buffers.swap()
             self.timeline.mark(version, "build")
             self.built_s[version] = self.world.now_s
 

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, cast
 
 from weightrelay.codec.piece import Attempt, PieceName
@@ -21,6 +22,7 @@ from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, FILE_PREFIX, Layout, Tensor
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
+from weightrelay.worker.building.passes import Passes
 
 SPANS, KEYFRAME_EVERY = 12, 2
 LAYOUT = Layout([Tensor("w", DTYPES["U8"], (SPANS * CHUNK_BYTES,))])
@@ -36,6 +38,7 @@ class Region:
         self.starts: list[int] = []  # the version that each of those was taken at
         self.peers_hold: Callable[[int], bool] = lambda version: version >= self.version - 1
         self.changes, self.detour = Notifier(), Detour()
+        self.stalls = SimpleNamespace(is_resuming=False)
         self.commit()
 
     @property
@@ -61,6 +64,8 @@ class Region:
 
     def offer_span(self, manifest: Manifest, index: int) -> None: ...
 
+    async def piece(self, *_: object) -> None: ...
+
     async def manifest(self, attempt: Attempt) -> Manifest:
         if attempt.version < self.state.floor:
             raise Missing("it is no longer kept")
@@ -81,8 +86,8 @@ class Region:
                 self.taken[span.start] += 1
                 self.starts.append(route.steps[0].manifest.version)
                 await send(span.start)
-            async with standby.writing(span):
-                standby.note_hashes(span, list(map(target.chunk_hash, span)))
+            async with standby.contents.writing(rows := standby.contents.rows(span)):
+                standby.contents.hashes[rows] = target.hashes[rows]
 
         async def tick() -> None:
             await asyncio.sleep(0)
@@ -93,7 +98,8 @@ class Region:
             return await first_of(filling, forever("tick", tick))
 
         region = cast(Any, self)
-        bootstrap = Bootstrap(region, region, Buffers(folder, Settings()), build, width)
+        bootstrap = Bootstrap(region, region, Buffers(folder, Settings()), build, Passes(1))
+        bootstrap._width = width
         return asyncio.run(asyncio.wait_for(fill(), 30)).version
 
 

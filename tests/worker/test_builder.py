@@ -1,24 +1,21 @@
-"""The real builder and buffers, with real threads whose order the test decides."""
+"""The real passes and buffers, with real threads whose order the test decides."""
 
 import asyncio
 import threading
-from collections.abc import Iterable, Iterator
 from pathlib import Path
-from types import SimpleNamespace
-from typing import Any, cast
+from typing import Any
 
 import pytest
 
-from weightrelay.codec.chunk import Decoding, encode_chunk
+from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import Attempt, Piece, PieceName, decode_piece, encode_piece
-from weightrelay.config import Settings
-from weightrelay.runtime.waiting import Notifier
-from weightrelay.storage.rebuild import make_chunks
+from weightrelay.codec.tables import Decoded, decode_rows
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Layout, Tensor
-from weightrelay.worker.buffers import Buffer, Buffers
-from weightrelay.worker.building import builder
+from weightrelay.weights.parts import WHOLE, select
+from weightrelay.worker.buffers import Buffer
+from weightrelay.worker.building import passes
 
 SIZE_BYTES, U8 = 4096, DTYPES["U8"]
 LAYOUT = Layout([Tensor(name, U8, (SIZE_BYTES,)) for name in "abc"])
@@ -39,23 +36,21 @@ def test_a_chunk_that_two_attempts_want_has_the_hash_of_what_it_holds(
     failed attempt, which cut its pieces elsewhere, runs as far as it can."""
     has_hashed, may_note = threading.Event(), threading.Event()
 
-    def stop_the_first(chains: Iterable[list[Decoding]]) -> Iterator[bytes | None]:
-        hashes = list(make_chunks(chains))
+    def stop_the_first(*tables: Any) -> Decoded:
+        made = decode_rows(*tables)
         if not has_hashed.is_set():
             has_hashed.set()
             assert may_note.wait(60)
-        return iter(hashes)
+        return made
 
-    monkeypatch.setattr(builder, "make_chunks", stop_the_first)
-    monkeypatch.setattr(builder, "_THREADS", 2)
-    active, standby = Buffer(tmp_path, LAYOUT), Buffer(tmp_path, LAYOUT)
+    monkeypatch.setattr(passes, "decode_rows", stop_the_first)
+    active, standby = (Buffer(tmp_path, select(WHOLE, LAYOUT)) for _ in range(2))
 
     async def race() -> None:
-        idle = cast(Any, SimpleNamespace(changes=Notifier()))
-        made = builder.Builder(Settings(), idle, idle, idle, Buffers(tmp_path, Settings()))
+        made = passes.Passes(threads=2)
 
         def start(piece: Piece) -> asyncio.Task[None]:
-            return asyncio.create_task(made._pre_apply_piece([piece], active, standby))
+            return asyncio.create_task(made.apply(piece, active, standby))
 
         retry = start(piece(2, range(2)))
         await asyncio.to_thread(has_hashed.wait)
@@ -64,9 +59,10 @@ def test_a_chunk_that_two_attempts_want_has_the_hash_of_what_it_holds(
         failed = start(piece(1, range(1, 3)))
         for _ in range(20):  # enough for it to reach the pool, if it may
             await asyncio.sleep(0)
-        await asyncio.wrap_future(made._pool.submit(int))  # The one free thread has done all else.
+        await asyncio.wrap_future(made.pool.submit(int))  # The one free thread has done all else.
         may_note.set()
         await asyncio.wait([retry, failed])
 
     asyncio.run(race())
-    assert standby.holds == [hash_chunk(standby.view(chunk)) for chunk in LAYOUT.chunks]
+    noted = list(map(bytes, standby.contents.hashes))
+    assert noted == [hash_chunk(standby.view(chunk)) for chunk in LAYOUT.chunks]

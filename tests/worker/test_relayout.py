@@ -13,7 +13,14 @@ from weightrelay.weights.header import decode_header
 from weightrelay.weights.layout import CHUNK_BYTES, FILE_PREFIX, ChunkKey, Layout, Tensor
 from weightrelay.worker import mapping
 from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.relayout import claim_with_chunks
+
+PASSES = Passes(threads=2)
+
+
+def holds(buffer: Buffer) -> list[bytes | None]:
+    return [bytes(row) if row.any() else None for row in buffer.contents.hashes]
 
 
 def draw_layout(rng: random.Random) -> Layout:
@@ -32,8 +39,8 @@ def fill(buffer: Buffer, rng: random.Random, share: float) -> dict[ChunkKey, byt
     for chunk in buffer.layout.chunks:
         if rng.random() < share:
             buffer.view(chunk)[:] = rng.randbytes(chunk.size_bytes)
-            buffer.holds[chunk.index] = hash_chunk(buffer.view(chunk))
-    return {it.key: held for it in buffer.layout.chunks if (held := buffer.holds[it.index])}
+            buffer.contents.hashes[chunk.index] = list(hash_chunk(buffer.view(chunk)))
+    return {it.key: held for it in buffer.layout.chunks if (held := holds(buffer)[it.index])}
 
 
 @pytest.mark.parametrize("can_move_pages", [True, False])
@@ -46,13 +53,13 @@ def test_every_chunk_that_both_layouts_have_is_kept(
     async def change() -> None:
         held, kept = dict[ChunkKey, bytes](), 0
         for _ in range(100):
-            new = await claim_with_chunks(buffers, layout := draw_layout(rng))
-            assert new.holds == [held.get(chunk.key) for chunk in layout.chunks]
+            new = await claim_with_chunks(buffers, PASSES, layout := draw_layout(rng))
+            assert holds(new) == [held.get(chunk.key) for chunk in layout.chunks]
             for chunk in layout.chunks:
-                assert new.holds[chunk.index] in (None, hash_chunk(new.view(chunk)))
+                assert holds(new)[chunk.index] in (None, hash_chunk(new.view(chunk)))
             assert decode_header(new.path.read_bytes()[: len(new.header)]).layout == layout.weights
             assert len([*tmp_path.glob("*.safetensors"), *mapping.spares_in(tmp_path)]) == 2
-            kept += sum(map(bool, new.holds))
+            kept += sum(map(bool, holds(new)))
             held = fill(new, rng, 0.8)
         assert kept > 20
 
@@ -64,10 +71,10 @@ def test_chunks_whose_file_has_gone_are_not_taken_for_kept(tmp_path: Path) -> No
     tensors = [Tensor(name, DTYPES["U8"], (5000,)) for name in "bca"]
 
     async def change() -> None:
-        old = await claim_with_chunks(buffers, Layout(tensors[:2]))
+        old = await claim_with_chunks(buffers, PASSES, Layout(tensors[:2]))
         held = fill(old, random.Random(1), 1)
         old.path.unlink()
-        new = await claim_with_chunks(buffers, Layout(tensors))
-        assert set(new.holds).isdisjoint(held.values())
+        new = await claim_with_chunks(buffers, PASSES, Layout(tensors))
+        assert set(holds(new)).isdisjoint(held.values())
 
     asyncio.run(change())

@@ -16,7 +16,7 @@ from weightrelay.protocol.announcements import lowest
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.weights.hashing import HASH_BYTES
-from weightrelay.weights.layout import Chunk, Column, Layout
+from weightrelay.weights.layout import Column, Layout
 
 _HASH = f"S{HASH_BYTES}"  # as one element of an array. All zeros, for none, equal b"".
 
@@ -110,30 +110,6 @@ class Unclaimed:
 
     def give_back(self, number: int) -> None:
         self._bits |= 1 << number
-
-
-def spans_held(
-    target: Manifest, holds: Sequence[bytes | None], versions: Iterable[Manifest]
-) -> dict[int, Manifest]:
-    """Which of the target's spans need only deltas, given the hash of each chunk at hand. Each
-    comes with the newest of `versions` whose later deltas are enough. Their layouts may be any.
-
-    A chunk that a version lacked is whole in a later delta. But a span of only such chunks is
-    better taken from a snapshot.
-    """
-    newest_first = sorted(versions, key=attrgetter("version"), reverse=True)
-
-    def start_of(chunk: Chunk) -> Manifest | None:
-        hashes = holds[chunk.index], None
-        return next((it for it in newest_first if it.hash_at(chunk.key) in hashes), None)
-
-    held = {}
-    for number, span in enumerate(target.spans):
-        if any(holds[span.start : span.stop]):
-            starts = [*filter(None, map(start_of, target.layout.chunks[span.start : span.stop]))]
-            if len(starts) == len(span):
-                held[number] = min(starts, key=attrgetter("version"))
-    return held
 
 
 def newest_keyframe(state: LogState, version: int) -> Keyframe:

@@ -104,7 +104,7 @@ class Selection:
 
     def __init__(self, part: Part, whole: Layout) -> None:
         tensors = part.tensors(whole)
-        self.whole = whole
+        self.part, self.whole = part, whole
         self.layout = whole if len(tensors) == len(whole.tensors) else Layout(tensors)
         self.runs: list[range] = []  # of chunks, in order, and each as long as it can be
         for chunks in filter(None, (whole.chunks_of(tensor.name) for tensor in tensors)):

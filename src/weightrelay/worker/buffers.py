@@ -2,7 +2,7 @@
 
 Only the standby buffer is ever written, and only once nothing pins it. The swap is one assignment
 on the event loop, which is also the only place where pins are taken, so no rollout sees it halfway.
-A chunk has one writer at a time (`Buffer.writing`), so the hash noted for it is of what it holds.
+Before the swap a version is *staged*: it is verified, and may wait for a replica's other hosts.
 
 A version with other tensors needs a new buffer, and there is room for only two. So the standby
 buffer goes first, whoever here still refers to it, and leaves its memory (see `mapping`).
@@ -15,38 +15,40 @@ give them a name again. So that buffer is replaced in the same way, once it is t
 import asyncio
 import contextlib
 import errno
-import math
-import mmap
 import secrets
 import shutil
-from collections.abc import AsyncIterator, Callable, Iterable
+import sys
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 
+from weightrelay.codec.tables import ByteRows
 from weightrelay.config import Settings
-from weightrelay.errors import BadConfig, NoSpace
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.errors import NoSpace
+from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
-from weightrelay.runtime.clock import now_s
-from weightrelay.runtime.host import (
-    MODELS_IN_A_WORKER,
-    PAGE_TABLE_SHARE,
-    is_in_memory,
-    memory_limits,
-)
-from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.tasks import map_bounded
+from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.folder import place_for
 from weightrelay.weights.hashing import hash_chunk
-from weightrelay.weights.header import encode_header
-from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
+from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, Layout
+from weightrelay.weights.parts import WHOLE, Part, Selection, select
+from weightrelay.worker.contents import Contents
+from weightrelay.worker.leftovers import empty, find_leftovers, mark_newest
 from weightrelay.worker.mapping import MappedFile, choose_spare, delete_mapped, pins_file, spares_in
+from weightrelay.worker.room import Room, advice, file_bytes, footprint_bytes, header_of
 
-_LOOK_FOR_ROOM_S = 0.1
-_PROCESS_BYTES = 100_000_000  # that a worker needs, whatever the model's size
+_FEW_TENSORS = 2000  # which take the loop a few milliseconds
+_PAGE_THREADS = 8  # More only contend for the kernel's locks on the file.
+_PAGE_SHARE_BYTES = 64 << 20
 
 
 class Buffer:
     """A valid safetensors file, and a Hugging Face folder of it and the version's small files.
+
+    It holds this host's part. Methods that take a span of the whole model deal only with the
+    part's chunks in it.
 
     A name is never reused, so a reader's old mapping stays sound. Making and removing a buffer
     take time in proportion to its size, so they belong on a thread.
@@ -55,7 +57,7 @@ class Buffer:
     def __init__(
         self,
         folder: Path,
-        layout: Layout,
+        selection: Selection,
         replaces: "Buffer | None" = None,
         spare: Path | None = None,
         pages: MappedFile | None = None,
@@ -63,49 +65,75 @@ class Buffer:
         """It takes over the weights' file of the buffer that it `replaces`, which has the same
         tensors, and what that file is known to hold. Otherwise that is made out of any `spare`,
         and its `pages`."""
-        self.layout = layout
+        self.layout = layout = selection.layout  # of the part
         self.folder: Path = replaces.folder if replaces else folder / secrets.token_hex(8)
         self.path = self.folder.with_suffix(".safetensors")
-        self.header = encode_header(layout)
+        self.header = header_of(layout)
         self.header_hash = hash_chunk(self.header)
-        self.holds: list[bytes | None] = [None] * layout.chunk_count  # the hash of each chunk
-        self.manifest: Manifest | None = None  # from its swap until it is claimed again
+        self.manifest: Manifest | None = None  # from its staging until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
         self.is_deleted = False  # by someone else, as far as `look_for_files` has found
-        self._being_written: set[int] = set()  # the chunks that have a writer
-        self._write_ends = Notifier()
+        self.is_overdue = False  # The time of its pins is up.
         self._weights_file: MappedFile | None = None
         self._private: MappedFile | None = None
         self._small_files: dict[str, MappedFile] = {}
+        weights, known = slice(layout.weights.chunk_count), None  # The files' rows come later.
         try:
             if replaces:
+                known = replaces.contents.hashes[weights].copy(), replaces.contents.checks[weights]
                 self._take_over(replaces)
             self._file = self._allocate(spare, pages)
         except BaseException:
-            self.remove()
+            self._remove_folder()
+            self._remove_weights()
             raise
         self.data = self._file[len(self.header) :]  # the weights, without the files
+        files = [file.view for file in self._small_files.values()]
+        self.contents: Contents = Contents(selection, self.data, files)
+        if known:
+            self.contents.note(weights, *known)
         self.write_header()
 
+    @property
+    def selection(self) -> Selection:
+        return self.contents.selection
+
     def _take_over(self, old: "Buffer") -> None:
-        weights = slice(self.layout.weights.chunk_count)  # The files' chunks come after these.
-        self.holds[weights] = old.holds[weights]
         self._weights_file, old._weights_file = old._weights_file, None
         self._private, old._private = old._private, None
-        old._remove_folder()
+        old._forget_and_remove_folder()
 
     def _allocate(self, spare: Path | None, pages: MappedFile | None) -> memoryview:
         self._weights_file = self._weights_file or MappedFile.create(
             self.path, len(self.header) + self.layout.weights.size_bytes, spare, pages
         )
+        self._weights_file.take_pages(0, len(self.header))
         pins_file(self.path).touch(0o640)
         self.folder.mkdir(0o750)
         (self.folder / WEIGHTS_FILE).symlink_to(Path("..", self.path.name))
         for name, file in self.layout.files.items():
             path = place_for(self.folder, name, 0o750)
             self._small_files[file.name] = MappedFile.create(path, file.size_bytes)
+            self._small_files[file.name].take_pages(0, file.size_bytes)
         return self._weights_file.view
+
+    def lacks_pages(self, rows: slice) -> bool:
+        return bool(self._weights_file and self._weights_file.lacks_pages(*self._in_file(rows)))
+
+    def take_pages(self, rows: slice) -> None:
+        """Before they are first read or written."""
+        with _as_no_space(self.folder.parent, self.layout):
+            if file := self._weights_file:
+                file.take_pages(*self._in_file(rows))
+
+    @property
+    def untaken_bytes(self) -> int:
+        return max(0, len(self._file) - _taken_bytes(self.path))
+
+    def _in_file(self, rows: slice) -> tuple[int, int]:
+        edges, start = self.layout.chunk_edges_bytes, len(self.header)
+        return start + int(edges[rows.start]), min(start + int(edges[rows.stop]), len(self._file))
 
     def look_for_files(self) -> bool:
         """Whether all that a reader opens is still there."""
@@ -120,7 +148,10 @@ class Buffer:
 
     def remove(self, keep_bytes: int = 0) -> MappedFile | None:
         """That much of the weights' file stays as a spare. The caller releases its pages."""
-        self._remove_folder()
+        self._forget_and_remove_folder()
+        return self._remove_weights(keep_bytes)
+
+    def _remove_weights(self, keep_bytes: int = 0) -> MappedFile | None:
         weights = self._weights_file
         pages = weights.hand_over(self.path) if weights and keep_bytes else None
         for file in filter(None, (weights, self._private)):
@@ -128,21 +159,30 @@ class Buffer:
         delete_mapped([self.path], keep_bytes)
         return pages
 
-    def _remove_folder(self) -> None:
+    def _forget_and_remove_folder(self) -> None:
         # First, so that whoever reads without a pin finds afterwards that what it read is void.
-        self.holds = [None] * self.layout.chunk_count
+        self.contents.forget(self.contents.all_rows)
+        self._remove_folder()
+
+    def _remove_folder(self) -> None:
         shutil.rmtree(self.folder, ignore_errors=True)
         for file in self._small_files.values():
             file.release()
 
     def view(self, chunk: Chunk) -> memoryview:
-        file = self._small_files.get(chunk.tensor.name)
-        return self.data[chunk.in_data] if file is None else file.view[chunk.in_tensor]
+        """The chunk may be numbered as in the whole model or as in the part."""
+        if file := self._small_files.get(chunk.tensor.name):
+            return file.view[chunk.in_tensor]
+        return self.data[self.layout.starts_bytes[chunk.tensor.name] :][chunk.in_tensor]
+
+    def write_small_files(self, files: list[bytes]) -> None:
+        for file, data in zip(self._small_files.values(), files, strict=True):
+            file.view[:] = data
 
     def move_bytes(self, moves: Iterable[tuple[int, int, int]]) -> None:
         """Within the weights' file: from where, to where and how many. It forgets what it held."""
         assert self._weights_file and self.manifest is None and not self.pins
-        self.holds = [None] * self.layout.chunk_count
+        self.contents.forget(self.contents.all_rows)
         for move in moves:
             self._weights_file.move(*move)
 
@@ -152,41 +192,20 @@ class Buffer:
     def header_is_intact(self) -> bool:
         return self._file[: len(self.header)] == self.header
 
-    def chunks(self, span: range) -> tuple[Chunk, ...]:
-        return self.layout.chunks[span.start : span.stop]
-
-    @contextlib.asynccontextmanager
-    async def writing(self, span: range) -> AsyncIterator[list[bytes | None]]:
-        """Waits until these chunks have no other writer, and gives the hashes of what they held.
-
-        Two attempts at one version have pieces for the same chunks. Side by side, one could
-        overwrite a chunk that the other had hashed but not yet noted.
-        """
-        await self._write_ends.until(lambda: self._being_written.isdisjoint(span))
-        assert self.manifest is None and not self.pins
-        held = self.holds[span.start : span.stop]
-        self.holds[span.start : span.stop] = [None] * len(span)
-        self._being_written.update(span)
-        try:
-            yield held
-        finally:
-            self._being_written.difference_update(span)
-            self._write_ends.announce()
-
-    def note_hashes(self, span: range, hashes: list[bytes | None]) -> None:
-        """Its writer has hashed the span where it lies."""
-        assert self._being_written.issuperset(span)
-        self.holds[span.start : span.stop] = hashes
+    def chunks(self, span: range) -> list[Chunk]:
+        return self.selection.chunks(span)
 
     def has(self, manifest: Manifest, span: range) -> bool:
-        held = b"".join(filter(None, self.holds[span.start : span.stop]))
-        return held == manifest.span_hashes(span) and self.layout == manifest.layout
+        return self.contents.has(manifest, span)
 
-    def held(self, key: ChunkKey) -> dict[bytes, memoryview]:
-        chunk = self.layout.find(key)
-        if chunk is None or (chunk_hash := self.holds[chunk.index]) is None:
-            return {}
-        return {chunk_hash: self.view(chunk)}
+    @contextlib.asynccontextmanager
+    async def writing(self, rows: slice) -> AsyncIterator[ByteRows]:
+        """As `Contents.writing`, and their pages are there."""
+        async with self.contents.writing(rows) as held:
+            assert self.manifest is None and not self.pins
+            if self.lacks_pages(rows):
+                await in_thread(None, self.take_pages, rows)
+            yield held
 
 
 class Pin:
@@ -199,6 +218,7 @@ class Pin:
         self.on_revoked: Callable[[], None] = lambda: None
         self.unsound = False  # The bits were found damaged, so even what it has read is suspect.
         self.is_firm = False  # Its holder keeps to limits of its own, so only rot revokes it.
+        self.is_exact = False  # It continues a rollout or a load, and lasts while a firm pin does.
         self._released = released
         buffer.pins.add(self)
 
@@ -214,14 +234,19 @@ class Pin:
 
 
 class Buffers:
-    def __init__(self, folder: Path, settings: Settings) -> None:
+    def __init__(self, folder: Path, settings: Settings, part: Part = WHOLE) -> None:
+        self.part = part
         self._folder = folder
+        self._room = Room(folder, settings.drain_s)
         self._settings = settings
         self._standby: Buffer | None = None
         self._pin_timer: asyncio.TimerHandle | None = None
         self.changes = Notifier()
         self.active: Buffer | None = None
         self.damaged = False  # The active buffer has rotted, or its files have been deleted.
+        self.staged: Manifest | None = None  # verified in the standby buffer, and not yet served
+        self.rot_count = 0  # in buffers that had been served
+        self._kept: Pin | None = None
         self.on_condemned: Callable[[Buffer], None] = lambda _: None
         self.on_deleted: Callable[[], None] = lambda: None
 
@@ -241,17 +266,67 @@ class Buffers:
     def standby_pins(self) -> set[Pin]:
         return self._standby.pins if self._standby else set()
 
+    def selection(self, manifest: Manifest) -> Selection:
+        """What this host holds of that version."""
+        return select(self.part, manifest.layout)
+
+    async def select(self, whole: Layout) -> Selection:
+        """For a layout that may be new. Its part and its header take time for each tensor, and are
+        then remembered."""
+        if len(whole.tensors) > _FEW_TENSORS:
+            await in_thread(None, lambda: header_of(select(self.part, whole).layout))
+        return select(self.part, whole)
+
     def holding(self, manifest: Manifest, span: range) -> Buffer | None:
-        both = filter(None, (self.active, self._standby))
+        both = (it for it in (self.active, self._standby) if it and it.selection.clip(span))
         return next((buffer for buffer in both if buffer.has(manifest, span)), None)
 
     def pin(self) -> Pin:
         assert self.active is not None and self.manifest is not None and not self.damaged
-        return Pin(self.active, self.manifest, self.changes.announce)
+        return Pin(self.active, self.manifest, partial(self._on_release, self.active))
+
+    def pin_exactly(self, version: int, hash: str) -> Pin | None:
+        """The active version, or the replaced one while another pin keeps it from being written."""
+        active = None if self.damaged else self.active
+        for buffer in filter(None, (active, self._standby if self.standby_pins else None)):
+            if (held := buffer.manifest) and (held.version, held.hash) == (version, hash):
+                pin = Pin(buffer, held, partial(self._on_release, buffer))
+                pin.is_exact = True
+                return pin
+        return None
+
+    def keep(self, entry: Entry | None) -> None:
+        """Holds one firm pin, on behalf of all those that the replica's first host has."""
+        former = self._kept
+        if (former.manifest.entry if former else None) == entry:
+            return
+        self._kept = self.pin_exactly(entry.version, entry.hash) if entry else None
+        if self._kept:
+            self._kept.is_firm = True
+        if former:
+            former.release()
+
+    def _on_release(self, buffer: Buffer) -> None:
+        if buffer.is_overdue:
+            self._revoke(buffer)
+        self.changes.announce()
 
     def readable(self) -> list[Buffer]:
-        pinned = [self._standby] if self._standby and self._standby.pins else []
+        pinned = [self._standby] if self._standby and (self._standby.pins or self.staged) else []
         return [self.active, *pinned] if self.active else pinned
+
+    def take_up_leftovers(self) -> Buffer | None:
+        """Once, at the start, and on a thread. Returns the standby buffer, if that has bytes."""
+        made: list[Buffer] = []
+        for path, layout, files in find_leftovers(self._folder):
+            with contextlib.suppress(OSError):
+                made.append(Buffer(self._folder, select(WHOLE, layout), spare=path))
+                made[-1].write_small_files(files)
+        empty(self._folder, but=[buffer.path for buffer in made])
+        self._standby, self.active = [*made, None, None][:2]
+        if self._standby:
+            mark_newest(self._standby.path)
+        return self._standby
 
     async def drain_standby(self) -> None:
         if self._standby is not None:
@@ -273,116 +348,125 @@ class Buffers:
         if not (standby and active and standby.layout.weights == active.layout.weights):
             return None
         await self.changes.until(lambda: not standby.pins)
-        return await self.claim_standby(active.layout) if standby.look_for_files() else None
+        is_there = standby.look_for_files()
+        return await self.claim_standby(active.selection.whole) if is_there else None
 
     def unseal_standby(self) -> Buffer | None:
         """It has been drained, and may be written from now on."""
         if self._standby is not None:
             assert not self._standby.pins
             self._standby.manifest = None
+            self.unstage()
         return self._standby
 
-    async def claim_standby(self, layout: Layout) -> Buffer:
-        """A buffer of this layout, once it has been drained."""
-        if standby := self.unseal_standby():
-            if standby.layout.weights != layout.weights or not standby.look_for_files():
-                return await self._replace_standby(standby, layout)
-            if standby.layout == layout:
-                return standby
-        if self.active is None:  # Both at once, so that no later version waits for the second.
-            await self._allocate_standby(layout)
-            self.active, self._standby = self._standby, None
-        return await self._allocate_standby(layout)
+    async def claim_standby(self, whole: Layout) -> Buffer:
+        """A buffer for this host's part of the layout, once it has been drained.
 
-    async def _replace_standby(self, old: Buffer, layout: Layout) -> Buffer:
+        A worker with no version makes sure of the room for both buffers, but takes each page only
+        when it is first written, so that it can fetch meanwhile.
+        """
+        standby = self.unseal_standby()
+        is_placed = standby and (standby.selection.part, standby.selection.whole) == (
+            self.part,
+            whole,
+        )
+        if standby and is_placed and self.manifest and standby.look_for_files():
+            return standby
+        selection = await self.select(whole)
+        if self.manifest is None:
+            await self._make_second(selection)
+        if not standby:
+            return await self._allocate_standby(selection)
+        if standby.layout.weights != selection.layout.weights or not standby.look_for_files():
+            return await self._replace_standby(standby, selection)
+        if standby.layout != selection.layout:
+            return await self._allocate_standby(selection)
+        standby.contents.place_in(selection)
+        return standby
+
+    async def take_standbys_pages(self) -> None:
+        """Ahead of need, so that no version waits for them."""
+        if (buffer := self._standby) and buffer.lacks_pages(rows := buffer.contents.all_rows):
+            shares = buffer.contents.share_out(rows, len(buffer.data) // _PAGE_SHARE_BYTES)
+            take = partial(in_thread, None, buffer.take_pages)
+            await map_bounded(shares, take, width=min(_PAGE_THREADS, core_count(), len(shares)))
+
+    async def _make_second(self, selection: Selection) -> None:
+        """Until the first swap, the active buffer only waits to become the standby one."""
+        if (old := self.active) and old.layout.weights != selection.layout.weights:
+            self.active = None
+            await in_thread(None, old.remove, file_bytes(selection.layout))
+        if self.active is None:
+            await self._allocate(selection, partial(setattr, self, "active"))
+
+    async def _replace_standby(self, old: Buffer, selection: Selection) -> Buffer:
         self._standby, pages = None, None
 
         def remove() -> None:  # Assigned on the thread, since the caller may be cancelled.
             nonlocal pages
-            pages = old.remove(keep_bytes=_file_bytes(layout))
+            pages = old.remove(keep_bytes=file_bytes(selection.layout))
 
         try:
             await in_thread(None, remove)
-            return await self._allocate_standby(layout, pages)
+            return await self._allocate_standby(selection, pages)
         finally:
             if pages:
                 await in_thread(None, pages.release)
 
-    async def _allocate_standby(self, layout: Layout, pages: MappedFile | None = None) -> Buffer:
+    async def _allocate_standby(
+        self, selection: Selection, pages: MappedFile | None = None
+    ) -> Buffer:
         """A standby buffer that is still there differs only in its small files."""
-        old, spare = self._standby, None
-        reused_bytes = _footprint_bytes(old.layout) if old else 0
+        own = partial(setattr, self, "_standby")
+        standby = await self._allocate(selection, own, self._standby, pages)
+        if self.manifest is None:
+            mark_newest(standby.path)
+        return standby
+
+    async def _allocate(
+        self,
+        selection: Selection,
+        own: Callable[[Buffer | None], None],
+        old: Buffer | None = None,
+        pages: MappedFile | None = None,
+    ) -> Buffer:
+        layout, spare = selection.layout, None
+        reused_bytes = footprint_bytes(old.layout) if old else 0
         if not old and spares_in(self._folder):
-            size_bytes = _file_bytes(layout)
+            size_bytes = file_bytes(layout)
             spare, reused_bytes = await in_thread(None, choose_spare, self._folder, size_bytes)
-        await self._wait_for_room(layout, reused_bytes)
-        if is_in_memory(self._folder):  # Pages of a disk can be dropped.
-            self._check_memory_limits(layout, reused_bytes)
-        self._standby = None
+        reused_bytes -= sum(it.untaken_bytes for it in (self.active, self._standby) if it)
+        await self._room.wait_for(layout, reused_bytes, has_version=self.manifest is not None)
+        own(None)
 
         def allocate() -> Buffer:
-            # Assigned on the thread, or a cancelled caller would leave a file that nothing owns.
-            self._standby = Buffer(self._folder, layout, old, spare, pages)
-            return self._standby
+            # Owned on the thread, or a cancelled caller would leave a file that nothing owns.
+            own(buffer := Buffer(self._folder, selection, old, spare, pages))
+            return buffer
 
-        try:
+        with _as_no_space(self._folder, layout):
             return await in_thread(None, allocate)
-        except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.ENOMEM):
-                raise
-            raise NoSpace(self._advice(layout)) from None
 
-    async def _wait_for_room(self, layout: Layout, reused_bytes: int) -> None:
-        """Readers take a moment to unmap a deleted buffer, be it this process's or the last's."""
-        need_bytes, deadline_s = _footprint_bytes(layout), now_s() + self._settings.drain_s
-        usage = shutil.disk_usage(self._folder)
-        if not usage.total:  # A tmpfs without a limit.
-            return
-        is_too_small = usage.total < 2 * need_bytes
-        if is_too_small and self.manifest is None:  # With a version, it serves on.
-            raise BadConfig(self._advice(layout))
-        while shutil.disk_usage(self._folder).free + reused_bytes < need_bytes:
-            if is_too_small:
-                raise NoSpace(self._advice(layout))
-            if now_s() > deadline_s:
-                raise NoSpace(
-                    f"too little shared memory is free in {self._folder.parent}, though it is large"
-                    " enough: look for other files there, or a process that holds a deleted buffer"
-                )
-            await asyncio.sleep(_LOOK_FOR_ROOM_S)
-
-    def _check_memory_limits(self, layout: Layout, reused_bytes: int) -> None:
-        """Beyond one of these no allocation fails. The kernel kills the worker instead."""
-        need_bytes = _footprint_bytes(layout)
-        all_bytes = MODELS_IN_A_WORKER * need_bytes + _PROCESS_BYTES
-        for limit_bytes, used_bytes in memory_limits():
-            limit = f"the memory limit of this container or unit, {limit_bytes // 10**6:,} MB,"
-            if limit_bytes < all_bytes:  # With a version, it serves on.
-                raise (NoSpace if self.manifest else BadConfig)(
-                    f"{limit} is too low for two buffers: raise it to"
-                    f" {math.ceil(all_bytes / 1e6):,} MB, and whatever the engine needs,"
-                    f" with {math.ceil(2 * PAGE_TABLE_SHARE * need_bytes / 1e6):,} MB of page"
-                    " tables for each reader but the first"
-                )
-            if limit_bytes - used_bytes + reused_bytes < need_bytes:
-                raise NoSpace(
-                    f"{limit} leaves no room for a buffer beside the {used_bytes // 10**6:,} MB"
-                    " in use: raise it, or look for a process that holds a deleted buffer"
-                )
-
-    def _advice(self, layout: Layout) -> str:
-        return (
-            f"too little shared memory: give {self._folder.parent} room for two buffers of"
-            f" {math.ceil(_footprint_bytes(layout) / 1e6):,} MB, or set shm_dir"
-        )
-
-    def swap(self, manifest: Manifest, hashed_since_s: float) -> None:
-        """The standby buffer has just been hashed, all of it, and holds this version."""
+    def stage(self, manifest: Manifest, checked_since_s: float) -> None:
+        """Every byte of the standby buffer has just been read, and found to be this version's. It
+        is scrubbed from now on, since a replica's other hosts may keep the swap waiting."""
         assert self.manifest is None or manifest.version >= self.manifest.version
         assert self._standby is not None
-        is_repair = manifest.version == self.version
+        self._standby.manifest, self._standby.scrubbed_at_s = manifest, checked_since_s
+        self.staged = manifest
+        self.changes.announce()
+
+    def unstage(self) -> None:
+        if self.staged:
+            self.staged = None
+            self.changes.announce()
+
+    def swap(self) -> None:
+        assert self.staged is not None and self._standby is not None
+        is_repair = self.staged.version == self.version
         self._standby.write_header()  # No hash covers it, and it may have rotted too.
-        self._standby.manifest, self._standby.scrubbed_at_s = manifest, hashed_since_s
+        self._standby.is_overdue, self.staged = False, None
+        mark_newest(self._standby.path)
         self.active, self._standby = self._standby, self.active
         self.damaged = False
         if self._pin_timer:
@@ -393,15 +477,24 @@ class Buffers:
             )
         self.changes.announce()
 
-    def condemn(self, buffer: Buffer, chunk_index: int | None) -> None:
-        """It has rotted, in this chunk or in its header."""
+    def condemn(self, buffer: Buffer, row: int | None) -> None:
+        """It has rotted, in this row's chunk or in its header."""
         self.damaged |= buffer is self.active
-        if chunk_index is not None:
-            buffer.holds[chunk_index] = None
+        if buffer is self._standby and self.staged:
+            self.unstage()
+        else:
+            self.rot_count += 1
+        if row is not None:
+            buffer.contents.forget(row)
         for pin in buffer.pins:
             pin.unsound = True
         self._revoke(buffer)
         self.on_condemned(buffer)
+
+    def report_rot_elsewhere(self) -> None:
+        """An engine may have loaded the damage from another host of the replica."""
+        for buffer in filter(None, (self.active, self._standby)):
+            self.on_condemned(buffer)
 
     def notice_deletion(self) -> None:
         """Has the active buffer repaired if it has lost files. Its pins are sound, and stay."""
@@ -412,8 +505,11 @@ class Buffers:
         self.on_deleted()
 
     def _revoke(self, buffer: Buffer | None) -> None:
-        pins = buffer.pins if buffer else ()
-        for pin in [pin for pin in pins if pin.unsound or not pin.is_firm]:
+        if buffer is None:
+            return
+        buffer.is_overdue, has_firm = True, any(pin.is_firm for pin in buffer.pins)
+        lasting = {pin for pin in buffer.pins if pin.is_firm or (pin.is_exact and has_firm)}
+        for pin in [pin for pin in buffer.pins if pin.unsound or pin not in lasting]:
             pin.buffer.pins.remove(pin)
             metrics.CUT_ROLLOUTS.inc(not pin.is_firm)  # An engine counts its own.
             pin.revoked.set()
@@ -421,12 +517,17 @@ class Buffers:
         self.changes.announce()
 
 
-def _file_bytes(layout: Layout) -> int:
-    return len(encode_header(layout)) + layout.weights.size_bytes
+def _taken_bytes(path: Path) -> int:
+    with contextlib.suppress(FileNotFoundError):
+        return 512 * path.stat().st_blocks
+    return sys.maxsize  # It is to be replaced, and will take no more.
 
 
-def _footprint_bytes(layout: Layout) -> int:
-    """What a buffer takes of shared memory, where each file fills whole pages."""
-    sizes_bytes = [file.size_bytes for file in layout.files.values()]
-    sizes_bytes.append(_file_bytes(layout))
-    return sum(size + -size % mmap.PAGESIZE for size in sizes_bytes)
+@contextlib.contextmanager
+def _as_no_space(folder: Path, layout: Layout) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.ENOMEM):
+            raise
+        raise NoSpace(advice(folder, layout)) from None

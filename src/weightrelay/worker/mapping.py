@@ -20,6 +20,9 @@ The kernel then frees each when its last reader lets go.
 
 Freeing 140 GB and taking them again would need over a minute, and even mapping them again 15 s. So
 for a new layout the old file always becomes a spare, and its page tables move to the new mapping.
+
+A new file has no memory. A page that can't be had when it is touched would kill the process, so
+`take_pages` comes before any use. It asks for huge pages, which come several times as fast.
 """
 
 import contextlib
@@ -32,11 +35,8 @@ import re
 import select
 import time
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO
-
-from weightrelay.runtime.threads import core_count
 
 LOOK_FOR_DELETED_S = 0.5  # how often a reader looks for files to unmap
 _UNMAP_S = 3 * LOOK_FOR_DELETED_S
@@ -44,11 +44,13 @@ _UNMAP_BYTES_PER_S = 12e9  # For a file that could be kept, it pays to wait unti
 _SPARE = "-spare.buffer"
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _SLICE_BYTES = 4 << 20
-_MAX_THREADS = 8  # More only contend for the kernel's locks on the file.
+_HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000  # Linux's values, which the mmap module lacks
+_POPULATE_READ, _POPULATE_WRITE, _COLLAPSE = 22, 23, 25  # the same, for madvise
 _BLANK = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
 _MOVE_PAGES = 0x07  # MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP
-_CAN_MOVE_PAGES = [*map(int, re.findall(r"\d+", os.uname().release)[:2])] >= [5, 13]
+_LINUX = [*map(int, re.findall(r"\d+", os.uname().release)[:2])]
+_CAN_MOVE_PAGES, _CAN_POPULATE = _LINUX >= [5, 13], _LINUX >= [5, 14]
 _MOVE_BYTES = 256 << 20  # Each move may become a mapping of its own, and a process has 65,530.
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -65,11 +67,15 @@ class MappedFile:
         self._status = os.fstat(fd)
         self._size_bytes = self._status.st_size
         self._length_bytes = max(1, self._size_bytes)  # A mapping can't be empty.
-        addresses = mmap.mmap(-1, self._length_bytes, _BLANK)
-        self._address = ctypes.addressof(ctypes.c_char.from_buffer(addresses))
+        # A huge page is mapped as one only at an address that is aligned to it.
+        addresses = mmap.mmap(-1, self._length_bytes + _HUGE_PAGE_BYTES, _BLANK)
+        lowest = ctypes.addressof(ctypes.c_char.from_buffer(addresses))
+        self._address = lowest + -lowest % _HUGE_PAGE_BYTES
+        self._is_taken = bytearray(-(-self._size_bytes // _SLICE_BYTES))  # for each slice
+        self._kept_bytes = 0  # of the spare that it was made out of
         self._map(mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0), sharing, fd)
         # It owns the addresses, so they stay ours for as long as this object exists.
-        self._addresses = memoryview(addresses)
+        self._addresses = memoryview(addresses)[self._address - lowest :]
         view = self._addresses[: self._size_bytes]
         self.view = view if writable else view.toreadonly()
 
@@ -95,10 +101,9 @@ class MappedFile:
         out_of: Path | None = None,
         pages: "MappedFile | None" = None,
     ) -> "MappedFile":
-        """Makes a file and takes all its pages now, since a page that can't be had later would
-        kill the process, and no version should pay for the page faults. The caller deletes the
-        file, also after an error. `out_of` is a spare that is no larger, whose bytes stay, and
-        `pages` may be what `hand_over` gave for it."""
+        """Makes a file, whose pages are still to be taken. The caller deletes the file, also after
+        an error. `out_of` is a spare that is no larger, whose bytes stay, and `pages` may be what
+        `hand_over` gave for it."""
         flags = os.O_RDWR | os.O_CREAT | os.O_EXCL
         if out_of:
             with contextlib.suppress(FileNotFoundError):  # Someone has deleted it to make room.
@@ -108,27 +113,39 @@ class MappedFile:
         try:
             kept_bytes = os.fstat(fd).st_size
             os.ftruncate(fd, size_bytes)
+            if size_bytes and not _CAN_POPULATE:
+                os.posix_fallocate(fd, 0, size_bytes)
             mapped = cls(fd, writable=True)
-            try:
-                mapped._populate(mapped._take_pages(pages, fd) if pages else 0, fd, kept_bytes)
-            except BaseException:
-                mapped.release()
-                raise
+            mapped._kept_bytes = kept_bytes
+            if pages:
+                mapped._move_pages_from(pages, fd)
         finally:
             os.close(fd)
         return mapped
+
+    def lacks_pages(self, start_bytes: int, stop_bytes: int) -> bool:
+        return self._is_taken.find(0, *_slices(start_bytes, stop_bytes)) >= 0
+
+    def take_pages(self, start_bytes: int, stop_bytes: int) -> None:
+        """Raises OSError if there is no room. It changes no byte, so threads may overlap."""
+        for number in range(*_slices(start_bytes, stop_bytes)):
+            if _CAN_POPULATE and not self._is_taken[number]:
+                self._take_slice(number * _SLICE_BYTES)
+            self._is_taken[number] = True
 
     def hand_over(self, path: Path) -> "MappedFile | None":
         """Moves its pages to a mapping of which there are no views, so that the file may shrink."""
         with contextlib.suppress(OSError), path.open("r+b") as file:
             heir = MappedFile(file.fileno(), writable=True)
-            if heir._take_pages(self, file.fileno()):
+            if heir._move_pages_from(self, file.fileno()):
                 return heir
         return None
 
     def move(self, from_bytes: int, to_bytes: int, size_bytes: int) -> None:
         """The two places may overlap."""
         assert max(from_bytes, to_bytes) + size_bytes <= self._size_bytes
+        for start in (from_bytes, to_bytes):
+            self.take_pages(start, start + size_bytes)
         ctypes.memmove(self._address + to_bytes, self._address + from_bytes, size_bytes)
 
     def release(self) -> None:
@@ -147,7 +164,7 @@ class MappedFile:
         if at != self._address:
             raise OSError(code := ctypes.get_errno(), os.strerror(code))
 
-    def _take_pages(self, other: "MappedFile", fd: int) -> int:
+    def _move_pages_from(self, other: "MappedFile", fd: int) -> int:
         """From another mapping of the same file. Returns how many bytes now need no page fault."""
         if not (_CAN_MOVE_PAGES and os.path.samestat(self._status, other._status)):
             return 0
@@ -159,20 +176,22 @@ class MappedFile:
                 return 0
         return end
 
-    def _populate(self, from_bytes: int, fd: int, kept_bytes: int) -> None:
-        """What is kept is written with its own bytes, and the rest with zeros."""
+    def _take_slice(self, start: int) -> None:
+        """Only the last call is needed. Where the kernel grants the others, they make it quick."""
+        at, size_bytes = self._address + start, min(_SLICE_BYTES, self._size_bytes - start)
+        if start < self._kept_bytes:
+            _libc.madvise(at, size_bytes, _POPULATE_READ)  # A read maps 16 pages at each fault.
+        elif size_bytes == _SLICE_BYTES:
+            for page in range(at, at + size_bytes, _HUGE_PAGE_BYTES):  # It collapses no empty one.
+                _libc.madvise(page, mmap.PAGESIZE, _POPULATE_WRITE)
+            _libc.madvise(at, size_bytes, _COLLAPSE)
+        if _libc.madvise(at, size_bytes, _POPULATE_WRITE):
+            code = errno.ENOSPC if (code := ctypes.get_errno()) == errno.EFAULT else code
+            raise OSError(code, os.strerror(code))
 
-        def write(start: int) -> None:
-            view = self.view[start : start + _SLICE_BYTES]
-            _read_into(view, fd if start < kept_bytes else zeros.fileno(), start)
 
-        starts = range(from_bytes, self._size_bytes, _SLICE_BYTES)
-        with Path("/dev/zero").open("rb", buffering=0) as zeros:
-            if len(starts) <= 1:
-                write(from_bytes)
-                return
-            with ThreadPoolExecutor(min(_MAX_THREADS, core_count())) as pool:
-                list(pool.map(write, starts))
+def _slices(start_bytes: int, stop_bytes: int) -> tuple[int, int]:
+    return start_bytes // _SLICE_BYTES, -(-stop_bytes // _SLICE_BYTES)
 
 
 def pins_file(path: Path) -> Path:
@@ -262,15 +281,3 @@ def _is_locked(file: BinaryIO) -> bool:
     except BlockingIOError:
         return True
     return False
-
-
-def _read_into(view: memoryview, fd: int, start: int) -> None:
-    """The kernel does the writing, so a page that can't be had is an error and not a SIGBUS.
-    (`fallocate` locks the whole file, so it gains nothing from threads.)"""
-    try:
-        while view and (size_bytes := os.preadv(fd, [view], start)):
-            view, start = view[size_bytes:], start + size_bytes
-    except OSError as error:
-        if error.errno != errno.EFAULT:
-            raise
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC)) from None

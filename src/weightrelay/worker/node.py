@@ -26,6 +26,7 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.building.alone import Alone
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission
@@ -49,7 +50,14 @@ class Worker:
         self._buffers.on_deleted = self._wake_builder_for_repair
         self._watcher = HeadWatcher(cluster, node.address, relays, high_water, self._condition)
         self._swarm = Swarm(node, settings, relays, self._watcher, self._buffers)
-        self._builder = Builder(settings, self._swarm, self._watcher, high_water, self._buffers)
+        self._builder = Builder(
+            settings,
+            self._swarm,
+            self._watcher,
+            high_water,
+            self._buffers,
+            Alone(self._watcher, self._buffers),
+        )
         self.admission = Admission(self._watcher, self._buffers, self._builder)
         self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.version)
@@ -67,6 +75,10 @@ class Worker:
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
         )
+
+    async def take_up_leftovers(self) -> None:
+        """Before it runs. Whatever else is in its shared memory is deleted."""
+        await self._builder.take_up_leftovers()
 
     def notice_deletion(self) -> None:
         self._buffers.notice_deletion()

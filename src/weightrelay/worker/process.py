@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import shutil
+import signal
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,20 +19,28 @@ from weightrelay.net.service import lock_folder, own_folder
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import run_and_drain
 from weightrelay.runtime.tasks import gather_or_cancel
-from weightrelay.runtime.threads import in_thread
-from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, delete_mapped, pins_file, spares_in
+from weightrelay.worker.leftovers import empty
+from weightrelay.worker.mapping import LOOK_FOR_DELETED_S
 from weightrelay.worker.node import Worker
 from weightrelay.worker.serving.readers import serving_readers
 
 if TYPE_CHECKING:
     from weightrelay.worker.engine import MakeEngine
 
+RESTART_SIGNAL = (
+    signal.SIGUSR1
+)  # It stops as for SIGTERM, but leaves its buffers to the next worker.
+
 
 async def run_worker(
     cluster: Cluster, node: WorkerNode, make_engine: "MakeEngine | None" = None
 ) -> None:
     shm_dir = cluster.shm_dir(node.name)
-    with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir) as restore_folder:
+    will_restart = _stop_at_restart_signal()
+    with (
+        own_folder(cluster.data_dir(node)),
+        _own_shared_memory(shm_dir, will_restart) as restore_folder,
+    ):
         async with Client(cluster, Keyring(cluster, Role.WORKER), node) as client:
             if make_engine is None:
                 worker = Worker(cluster, node, client)
@@ -40,8 +49,8 @@ async def run_worker(
 
                 worker = EngineWorker(cluster, node, client, make_engine)
             async with serving(cluster, node, client.keys, worker):
-                # Freeing a crashed worker's buffers takes long, so the server starts first.
-                await in_thread(None, _empty, shm_dir)
+                # Freeing buffers that are of no use takes long, so the server starts first.
+                await worker.take_up_leftovers()
                 async with serving_readers(shm_dir, worker.admission) as restore_socket:
                     try:
                         await run_and_drain(_OnHost(worker, restore_folder, restore_socket))
@@ -70,8 +79,23 @@ class _OnHost:
         await self.restore_socket()
 
 
+def _stop_at_restart_signal() -> Callable[[], bool]:
+    """Gives a function that says whether it has come."""
+    has_come, task = asyncio.Event(), asyncio.current_task()
+    assert task is not None
+
+    def stop() -> None:
+        has_come.set()
+        task.cancel()
+
+    asyncio.get_running_loop().add_signal_handler(RESTART_SIGNAL, stop)
+    return has_come.is_set
+
+
 @contextlib.contextmanager
-def _own_shared_memory(folder: Path) -> Iterator[Callable[[], None]]:
+def _own_shared_memory(
+    folder: Path, is_to_stay: Callable[[], bool]
+) -> Iterator[Callable[[], None]]:
     """Gives a function that makes the folder again if it has been deleted. The cleaner may still be
     at work then, so an OSError of that function is only a reason to try again."""
     with contextlib.ExitStack() as locks:
@@ -102,19 +126,8 @@ def _own_shared_memory(folder: Path) -> Iterator[Callable[[], None]]:
             yield restore
         finally:
             with contextlib.suppress(OSError):
-                if is_owned():
+                if is_owned() and not is_to_stay():
                     try:
-                        _empty(folder)
+                        empty(folder)
                     finally:
                         shutil.rmtree(folder, ignore_errors=True)  # with any spares
-
-
-def _empty(folder: Path) -> None:
-    """But for the buffers that a paused reader may go on reading."""
-    delete_mapped(filter(Path.is_file, [*folder.glob("*.safetensors"), *spares_in(folder)]))
-    spares = spares_in(folder)
-    for leftover in set(folder.iterdir()) - {*spares, *map(pins_file, spares)}:
-        if leftover.is_dir() and not leftover.is_symlink():
-            shutil.rmtree(leftover)
-        else:
-            leftover.unlink(missing_ok=True)

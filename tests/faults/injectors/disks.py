@@ -226,6 +226,21 @@ def memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None]:
     yield
 
 
+@contextmanager
+def left_buffers_spoiled(rig: Rig, worker: str, seed: int) -> Iterator[None]:
+    """A killed worker's buffers rot, and one of them gets its first half from the other."""
+    rng = Random(seed)
+    with killed(rig, [worker]):
+        buffers = sorted(rig.local.cluster.shm_dir(worker).glob("*.safetensors"))
+        confirm(len(buffers) == 2, "the worker has not left two buffers")
+        torn, other = rng.sample(buffers, 2)
+        with torn.open("r+b") as file:
+            file.write(other.read_bytes()[: torn.stat().st_size // 2])
+        for path in buffers:
+            confirm(_still_holds(path, _flip(path, rng, 1)), "the bit did not flip")
+        yield
+
+
 def flip_bits(buffer: Path, rng: Random) -> None:
     confirm(_still_holds(buffer, _flip(buffer, rng, FLIPS_PER_BUFFER)), "the bits did not flip")
 

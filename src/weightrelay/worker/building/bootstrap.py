@@ -6,6 +6,9 @@ announces is built from the newest keyframe and its chain instead. Finished span
 once, and each bootstrapping worker takes them in an order of its own, so workers that start
 together feed each other. They follow the head by deltas.
 
+The buffer need not be empty. It may be the last process's, or have had pieces before their commit.
+Spans whose hashes match a kept version take only the deltas since.
+
 Peers may also send just enough that nothing stalls. So a worker that would be late at its present
 pace asks its relays for help, and tries a span of the keyframe. If that is quick it prefers the
 keyframe. If not, its own NIC may be what is slow, and a keyframe and chain would cost that more.
@@ -24,9 +27,9 @@ from collections.abc import Awaitable, Callable
 from functools import partial, reduce
 from operator import or_
 
-from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.errors import WrongBase
-from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe, spans_held
+from weightrelay.codec.piece import Attempt, Piece, PieceName
+from weightrelay.errors import Corrupt, WrongBase
+from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
 from weightrelay.protocol.detour import Way
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -34,9 +37,12 @@ from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import Turns
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.compaction import pieces_under
+from weightrelay.storage.matching import find_starts, starts_among
 from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.relayout import claim_with_chunks
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.swarm.supply import Swarm
@@ -51,14 +57,14 @@ _PACE_S = 3 * TIMING.stall_s - 1
 
 class Bootstrap:
     def __init__(
-        self, swarm: Swarm, watcher: HeadWatcher, buffers: Buffers, build: Build, width: int
+        self, swarm: Swarm, watcher: HeadWatcher, buffers: Buffers, build: Build, passes: Passes
     ) -> None:
         self._swarm = swarm
         self._watcher = watcher
         self._buffers = buffers
         self._build = build
-        self._width = width
-        self._spans: list[range] = []  # of the layout that is being filled
+        self._passes, self._width = passes, passes.width
+        self._spans: list[int] = []  # the numbers of those that touch the part
         self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
         self._versions: dict[Attempt, Manifest] = {}  # that a chunk may hold
         # The share of the way round at which it starts. It keeps to it, since a new layout may cost
@@ -90,23 +96,43 @@ class Bootstrap:
     async def _prepare(self) -> Buffer:
         """Gives the standby buffer the layout that is to be filled, and finds what it has of it."""
         target = await first_of(self._head(), self._keyframe_before_head())
-        standby = await claim_with_chunks(self._buffers, target.layout)
+        standby = await claim_with_chunks(self._buffers, self._passes, target.layout)
         oldest = min((held.version for held in self._built.values()), default=0)
         kept = [
             it for it in self._versions.values() if it.version >= max(oldest, self._state.floor)
         ]
+        if self._swarm.detour.way is Way.SNAPSHOTS:  # The region has lost the older deltas.
+            kept = [target, *(it for it in kept if it.version >= target.version - 1)]
         self._versions = {it.attempt: it for it in kept}
-        self._built = await in_thread(None, spans_held, target, standby.holds, kept) if kept else {}
-        self._target, self._spans, self._is_outdated = target, target.spans, False
+        at_hand = target, standby.contents.chunks, standby.contents.hashes
+        if kept:
+            self._built = await in_thread(None, starts_among, kept, *at_hand)
+        elif self._buffers.manifest:  # Its own version has been found to be no start.
+            self._built = {}
+        else:
+            self._built = await find_starts(self._swarm, self._state, *at_hand)
+            self._versions = {it.attempt: it for it in self._built.values()}
+            self._swarm.stalls.is_resuming &= bool(self._built)
+        self._spans = list(standby.selection.touching(target.compacted_chunks))
+        self._target, self._is_outdated = target, False
+        if not kept and len(self._built) < len(self._spans):  # Otherwise the swap soon offers all.
+            await self._offer_found(target)
         return standby
+
+    async def _offer_found(self, target: Manifest) -> None:
+        turns = Turns()
+        for number in [number for number, held in self._built.items() if held is target]:
+            self._swarm.offer_span(target, number)
+            await turns.step()
 
     async def _take_all(self, standby: Buffer) -> None:
         """Or as many spans as are begun before the head has another layout. A few are begun in
         any case, or a head that always has one would keep the worker out."""
         if self._start is None:
             self._start = secrets.randbits(32) / (1 << 32)
-        lacking = [number for number in range(len(self._spans)) if number not in self._built]
-        unclaimed, is_over = Unclaimed(lacking, int(self._start * len(self._spans))), False
+        lacking = [number for number in self._spans if number not in self._built]
+        first = self._spans[int(self._start * len(self._spans))] if lacking else 0
+        unclaimed, is_over = Unclaimed(lacking, first), False
 
         async def take_one(turn: int) -> None:
             is_due = turn < self._width
@@ -165,7 +191,7 @@ class Bootstrap:
         assert self._target is not None
         if not self._is_outdated:
             head = await self._head()
-            if head.layout == self._target.layout:
+            if _are_cut_alike(head, self._target):
                 return head
             self._is_outdated = True
         return self._target
@@ -212,13 +238,14 @@ class Bootstrap:
         async def build() -> bool:
             route = await find_route(self._swarm, start, target)
             is_snapshot = start not in self._state.keyframes and start.entry in recent[1:]
-            if is_snapshot and route.steps[0].manifest.layout != target.layout:
+            if is_snapshot and not _are_cut_alike(route.steps[0].manifest, target):
                 self._has_new_layout = target.entry
                 return False
             pieces.extend(pieces_under(route, Step(target, compacted=True), number))
             began_s = now_s()
+            await self._decode_on_arrival(standby, route.steps[0], target, number)
             await self._build_span(standby, route, target, number)
-            self._prefers_keyframe |= is_trial and now_s() - began_s < _FILL_S / len(target.spans)
+            self._prefers_keyframe |= is_trial and now_s() - began_s < _FILL_S / len(self._spans)
             return True
 
         def has_better_start() -> bool:
@@ -241,6 +268,22 @@ class Bootstrap:
             unclaimed.give_back(number)
         return is_taken
 
+    async def _decode_on_arrival(
+        self, standby: Buffer, start: Step, target: Manifest, number: int
+    ) -> None:
+        """Only what a snapshot piece decodes to can vouch for it. So it is decoded straight into
+        the buffer, and the build then finds it there."""
+
+        async def prove(piece: Piece) -> None:
+            await self._passes.apply(piece, None, standby)
+            if not standby.has(start.manifest, piece.span):
+                raise Corrupt(f"a chunk of {piece.name} does not match its hash")
+
+        if start.compacted and _are_cut_alike(start.manifest, target):
+            span = target.spans[number]
+            if not any(self._buffers.holding(it, span) for it in (target, start.manifest)):
+                await self._swarm.piece(start, number, prove)
+
     def _offered(self, target: Manifest, versions: list[Entry]) -> tuple[int, int]:
         """The spans that are announced as snapshots of these versions, and those of the keyframe.
 
@@ -249,7 +292,7 @@ class Bootstrap:
         offered, keyframe = self._swarm.offered_pieces, self._state.keyframes[-1]
         kept = (entry.attempt for entry in versions if entry.version >= self._state.floor)
         pieces = offered(keyframe.entry.attempt, compacted=keyframe.compacted)
-        counts = keyframe.compacted or pieces.bit_count() >= len(target.spans)
+        counts = keyframe.compacted or pieces.bit_count() >= len(self._spans)
         return reduce(or_, (offered(it, compacted=True) for it in kept), 0), pieces if counts else 0
 
     def _is_keyframe_offered(self, target: Manifest, number: int) -> bool:
@@ -288,6 +331,12 @@ class Bootstrap:
     async def _build_span(
         self, standby: Buffer, route: Route, target: Manifest, number: int
     ) -> None:
-        await self._build(standby, route, target, target.spans[number])
+        if not standby.has(target, span := target.spans[number]):
+            await self._build(standby, route, target, span)
         self._built[number] = self._versions[target.attempt] = target
         self._swarm.offer_span(target, number)
+
+
+def _are_cut_alike(one: Manifest, other: Manifest) -> bool:
+    """Whether a span's number means the same chunks in both."""
+    return one.layout == other.layout and (one.spans is other.spans or one.spans == other.spans)

@@ -9,22 +9,19 @@ The move is not trusted, since a reader or a cleaner may have cost the file its 
 """
 
 from dataclasses import dataclass, field
-from itertools import groupby
 from typing import NamedTuple
 
-from weightrelay.codec.chunk import hash_chunks
-from weightrelay.codec.piece import all_spans
-from weightrelay.runtime.tasks import map_bounded
-from weightrelay.runtime.threads import in_thread
-from weightrelay.weights.header import encode_header
-from weightrelay.weights.layout import Layout
-from weightrelay.worker.buffers import Buffer, Buffers
+import numpy as np
 
-_HASHING_THREADS = 8
+from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.layout import Column, Layout
+from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.building.passes import Passes
+from weightrelay.worker.room import header_of
 
 
 class _Shift(NamedTuple):
-    """One chunk's places in the weights' file."""
+    """The places of a run of chunks in the weights' file."""
 
     from_bytes: int
     to_bytes: int
@@ -33,54 +30,48 @@ class _Shift(NamedTuple):
 
 @dataclass
 class _Kept:
-    """Chunks are named by their indexes in the new layout."""
+    """Chunks are named by their rows in the new buffer."""
 
-    indexes: set[int] = field(default_factory=set)
+    rows: Column
     shifts: list[_Shift] = field(default_factory=list)  # that are still to be made, in file order
     # Making the new buffer destroys the small files, and whatever lies under its header.
     copies: dict[int, bytes] = field(default_factory=dict)
 
 
-async def claim_with_chunks(buffers: Buffers, layout: Layout) -> Buffer:
+async def claim_with_chunks(buffers: Buffers, passes: Passes, whole: Layout) -> Buffer:
     """As `Buffers.claim_standby`. It costs a pass over the buffer, which is wasted if the active
     one holds a later version."""
     old = buffers.unseal_standby()
-    if old is None or old.layout == layout:
-        return await buffers.claim_standby(layout)
+    if old is None:
+        return await buffers.claim_standby(whole)
+    layout = (await buffers.select(whole)).layout
+    if old.layout == layout:
+        return await buffers.claim_standby(whole)
     kept = await in_thread(None, _pack, old, layout)
-    new = await buffers.claim_standby(layout)
+    new = await buffers.claim_standby(whole)
     await in_thread(None, _unpack, kept, new)
-    await find_what_it_holds(new, kept.indexes)
+    await passes.find_out(new, kept.rows)
     return new
 
 
-async def find_what_it_holds(buffer: Buffer, indexes: set[int]) -> None:
-    """Hashes those of these chunks whose hashes are not known."""
-
-    def is_unknown(index: int) -> bool:
-        return index in indexes and buffer.holds[index] is None
-
-    async def look_at(span: range) -> None:
-        for run in [[*group] for unknown, group in groupby(span, is_unknown) if unknown]:
-            async with buffer.writing(chunks := range(run[0], run[-1] + 1)):
-                hashes = await in_thread(None, hash_chunks, map(buffer.view, buffer.chunks(chunks)))
-                buffer.note_hashes(chunks, [*hashes])
-
-    await map_bounded(all_spans(buffer.layout), look_at, width=_HASHING_THREADS)
-
-
 def _pack(old: Buffer, layout: Layout) -> _Kept:
-    kept, header_bytes = _Kept(), len(encode_header(layout))
-    for chunk, chunk_hash in zip(old.layout.chunks, old.holds, strict=True):
-        if chunk_hash is None or (placed := layout.find(chunk.key)) is None:
-            continue
-        kept.indexes.add(placed.index)
-        from_bytes = len(old.header) + chunk.start_bytes
-        to_bytes = header_bytes + placed.start_bytes
-        if chunk.tensor.is_file or from_bytes < header_bytes:
-            kept.copies[placed.index] = bytes(old.view(chunk))
-        elif from_bytes != to_bytes:
-            kept.shifts.append(_Shift(from_bytes, to_bytes, chunk.size_bytes))
+    placed, header_bytes = old.layout.chunks_in(layout), len(header_of(layout))
+    rows = np.flatnonzero(old.contents.hashes.any(axis=1) & (placed >= 0))
+    kept = _Kept(placed[rows])
+    from_bytes = len(old.header) + old.layout.chunk_edges_bytes[rows]
+    is_copied = (rows >= old.layout.weights.chunk_count) | (from_bytes < header_bytes)
+    for row in rows[is_copied].tolist():
+        kept.copies[int(placed[row])] = bytes(old.view(old.layout.chunks[row]))
+    rows = rows[~is_copied]
+    breaks = np.flatnonzero((np.diff(rows) != 1) | (np.diff(placed[rows]) != 1)) + 1
+    for run in filter(len, np.split(rows, breaks)):
+        shift = _Shift(
+            len(old.header) + int(old.layout.chunk_edges_bytes[run[0]]),
+            header_bytes + int(layout.chunk_edges_bytes[placed[run[0]]]),
+            old.layout.span_bytes(range(run[0], run[-1] + 1)),
+        )
+        if shift.from_bytes != shift.to_bytes:
+            kept.shifts.append(shift)
     if header_bytes + layout.weights.size_bytes < len(old.header) + len(old.data):
         _shift(kept, old)  # A file that shrinks has room for both places only before it does.
     return kept
@@ -88,8 +79,9 @@ def _pack(old: Buffer, layout: Layout) -> _Kept:
 
 def _unpack(kept: _Kept, new: Buffer) -> None:
     _shift(kept, new)
-    for index, data in kept.copies.items():
-        new.view(new.layout.chunks[index])[:] = data
+    for row, data in kept.copies.items():
+        new.take_pages(slice(row, row + 1))
+        new.view(new.layout.chunks[row])[:] = data
 
 
 def _shift(kept: _Kept, buffer: Buffer) -> None:

@@ -1,22 +1,24 @@
-"""Rehashes every buffer that rollouts can read: the active one, and a replaced one while pinned.
+"""Reads again every buffer that rollouts can read: the active one, and the other while it is pinned
+or staged. Each chunk must still have the check that it had when it was hashed.
 
 It keeps its own time. A builder that is busy, or stuck behind a slow link, doesn't put it off.
 """
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
-from weightrelay.codec.piece import MAX_SPAN_BYTES
+import numpy as np
+
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
-from weightrelay.weights.hashing import hash_chunk
-from weightrelay.weights.layout import ChunkKey
+from weightrelay.weights.layout import Column
 from weightrelay.worker.buffers import Buffer, Buffers
 
 _DUTY = 0.1
 _LOOKS_PER_PAUSE = 5
+_STEP_BYTES = 64 << 20
 
 
 class Scrubber:
@@ -31,27 +33,19 @@ class Scrubber:
         due = [buffer for buffer in self._buffers.readable() if buffer.scrubbed_at_s <= due_s]
         await asyncio.gather(*map(self._pass_over, due))
 
-    async def check(self, buffer: Buffer, keys: Iterable[ChunkKey]) -> None:
+    async def check(self, buffer: Buffer, rows: Column) -> None:
         manifest = buffer.manifest
         if manifest is None:
             return
-
-        def rotten() -> list[int]:
-            return [
-                chunk.index
-                for chunk in filter(None, map(buffer.layout.find, keys))
-                if buffer.holds[chunk.index] is not None
-                and hash_chunk(buffer.view(chunk)) != buffer.holds[chunk.index]
-            ]
-
-        indexes = await in_thread(None, rotten)
+        changed = await in_thread(None, buffer.contents.changed, rows)
         if buffer.manifest is not manifest:  # It has been written since, which is no rot.
             return
-        for index in indexes:
+        for row in changed[buffer.contents.hashes[changed].any(axis=1)].tolist():
+            index = buffer.contents.chunks[row]
             logger.error(
                 "chunk %d has rotted in memory", index, extra={"version": manifest.version}
             )
-            self._condemn(buffer, index)
+            self._condemn(buffer, row)
 
     async def _pass_over(self, buffer: Buffer) -> None:
         manifest = buffer.manifest
@@ -59,18 +53,17 @@ class Scrubber:
             return
         if not buffer.header_is_intact():
             self._condemn(buffer, None)
-        chunks = buffer.layout.chunks
-        step = max(1, len(chunks) * MAX_SPAN_BYTES // max(1, buffer.layout.size_bytes))
-        for start in range(0, len(chunks), step):
+        contents, count = buffer.contents, buffer.layout.size_bytes // _STEP_BYTES
+        for rows in contents.share_out(contents.all_rows, count):
             if buffer.manifest is not manifest or buffer not in self._buffers.readable():
                 return
             began_s = now_s()
-            await self.check(buffer, (chunk.key for chunk in chunks[start : start + step]))
+            await self.check(buffer, np.arange(rows.start, rows.stop))
             await asyncio.sleep(min(1.0, (now_s() - began_s) / _DUTY))
         if buffer.manifest is manifest:
             buffer.scrubbed_at_s = now_s()
 
-    def _condemn(self, buffer: Buffer, chunk_index: int | None) -> None:
+    def _condemn(self, buffer: Buffer, row: int | None) -> None:
         metrics.BAD_CHUNKS.labels("scrub").inc()
-        self._buffers.condemn(buffer, chunk_index)
+        self._buffers.condemn(buffer, row)
         self._on_rot()

@@ -114,10 +114,17 @@ class Stalls:
         """Whether this worker is too far behind to serve, and is on its way by deltas, though a
         snapshot that it could start from would take it past this one."""
         state, held = self._watcher.state, self._buffers.manifest
-        if not (state and held) or choose_keyframe(state, held.entry):
+        if held:
+            own, takes_deltas = held.version, state and not choose_keyframe(state, held.entry)
+        else:
+            own, takes_deltas = (
+                series.version - 1,
+                self.is_resuming and not self._is_keyframe(series),
+            )
+        if not (state and takes_deltas):
             return False
         oldest = max(series.version, state.version - 1)
-        return state.version - held.version > MAX_BEHIND and any(
+        return state.version - own > MAX_BEHIND and any(
             self._scheduler.available(offered)
             for offered in self._scheduler.announced_series()
             if offered.compacted and oldest <= offered.version <= state.version

@@ -1,0 +1,88 @@
+"""The builder's passes over memory, shared out among its threads.
+
+Each share is one native call, so Python's work doesn't grow with the number of chunks or tensors.
+See journal/worker-passes.md.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import numpy as np
+
+from weightrelay.codec.piece import Piece, places_in
+from weightrelay.codec.tables import decode_rows
+from weightrelay.errors import Corrupt
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
+from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.layout import Column
+from weightrelay.worker.buffers import Buffer
+
+_FETCHES = 7  # that go on while every thread is busy
+_SHARE_BYTES = 128 << 20  # of a whole pass. A cancellation waits for the shares that have begun.
+_SHARES_PER_THREAD = 4  # so that they end together, though one may be held up
+
+
+class Passes:
+    def __init__(self, threads: int) -> None:
+        self.pool = ThreadPoolExecutor(threads)
+        self.width = threads + _FETCHES  # pieces or spans to work on at once
+        self.threads = threads
+        self._applying = 0  # pieces
+
+    async def apply(self, piece: Piece, base: Buffer | None, standby: Buffer) -> None:
+        """Decodes the part's chunks of a piece, stores them, and notes their digests. The base has
+        the same layout."""
+        contents = standby.contents
+        if not piece.span or piece.span.stop > contents.selection.whole.chunk_count:
+            raise Corrupt(f"{piece.name} does not fit the layout of its base")
+
+        def decode(rows: slice) -> None:
+            made = decode_rows(
+                [places_in([piece], contents.chunks[rows])],
+                base.contents.places(rows) if base else None,
+                contents.places(rows),
+                standby.layout.chunk_dtypes[rows],
+            )
+            contents.note(rows, made.hashes, made.checks)
+
+        self._applying += 1
+        try:
+            async with standby.writing(rows := contents.rows(piece.span)):
+                # The swap waits for the last piece, so one that comes alone gets every thread.
+                count = min(self.threads, -(-2 * self.threads // self._applying))
+                shares = contents.share_out(rows, count)
+                await gather_or_cancel(*(in_thread(self.pool, decode, it) for it in shares))
+        finally:
+            self._applying -= 1
+
+    async def find_wrong(self, standby: Buffer, target: Manifest) -> Column:
+        """Reads every byte. Gives the rows that were not hashed as the target's, or have changed
+        since."""
+        contents, wrong = standby.contents, [np.arange(0)]
+
+        def check(rows: slice) -> None:
+            wrong.append(contents.unlike(target, rows))
+            wrong.append(contents.changed(np.arange(rows.start, rows.stop)))
+
+        await self._over_all_of(standby, check)
+        return np.unique(np.concatenate(wrong))
+
+    async def find_out(self, standby: Buffer, rows: Column) -> None:
+        """Hashes those of these rows whose hashes are not known. Nothing may be writing them."""
+
+        def look_at(share: slice) -> None:
+            within = rows[slice(*rows.searchsorted((share.start, share.stop)))]
+            if len(wanted := within[~standby.contents.hashes[within].any(axis=1)]):
+                standby.take_pages(share)
+                standby.contents.find_out(wanted)
+
+        await self._over_all_of(standby, look_at)
+
+    async def _over_all_of(self, buffer: Buffer, work: Callable[[slice], None]) -> None:
+        count = max(buffer.layout.size_bytes // _SHARE_BYTES, _SHARES_PER_THREAD * self.threads)
+        shares = buffer.contents.share_out(buffer.contents.all_rows, count)
+        # With a share queued for each thread, none waits for the loop.
+        width = min(len(shares), 2 * self.threads)
+        await map_bounded(shares, partial(in_thread, self.pool, work), width=width)

@@ -1,0 +1,143 @@
+"""Where each chunk of a buffer lies, and what it is known to hold.
+
+A model may have a million chunks, so this is a table with a *row* for each chunk of the host's
+part. Manifests and pieces number the chunks of the whole model, and `rows` translates.
+
+A row has two digests, which one pass made of the same bytes. Its hash says what the bytes are. Its
+check is keyed, is computed as fast as memory can be read, and says whether they are still the same.
+A row has one writer at a time, so its digests are of what it holds.
+"""
+
+import contextlib
+from collections.abc import AsyncIterator, Sequence
+from itertools import pairwise
+
+import numpy as np
+
+from weightrelay.codec.tables import ABSENT, CHECK_BYTES, ByteRows, Places, check_rows, digest_rows
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.waiting import Notifier
+from weightrelay.storage.matching import differ, numbers_of
+from weightrelay.storage.rebuild import Held
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.weights.layout import Column, Layout
+from weightrelay.weights.parts import Selection
+
+_LEAST_SHARE_BYTES = 4 << 20  # Less is not worth waking a thread for.
+
+
+class Contents:
+    def __init__(self, selection: Selection, data: memoryview, files: list[memoryview]) -> None:
+        self._layout = layout = selection.layout
+        self._memory = [data, *files]
+        self._numbers = np.maximum(0, layout.chunk_tensors + 1 - len(layout.weights.tensors))
+        in_data, in_file = layout.chunk_edges_bytes[:-1], layout.chunk_offsets_bytes
+        self._starts_bytes = np.where(self._numbers, in_file, in_data)
+        self.all_rows = slice(0, layout.chunk_count)
+        self.hashes = np.zeros((layout.chunk_count, HASH_BYTES), np.uint8)  # zeros if unknown
+        self.checks = np.zeros((layout.chunk_count, CHECK_BYTES), np.uint8)
+        self._being_written: list[slice] = []
+        self._write_ends = Notifier()
+        self._rows_for: tuple[Layout, Column] | None = None
+        self.place_in(selection)
+
+    def place_in(self, selection: Selection) -> None:
+        """The same part, of a model whose other parts may have changed."""
+        assert selection.layout == self._layout
+        runs = [np.arange(run.start, run.stop) for run in (range(0), *selection.runs)]
+        self.chunks: Column = np.concatenate(runs)  # each row's index in the whole
+        self.selection = selection
+
+    def rows(self, span: range) -> slice:
+        """Those of the part's chunks among these."""
+        return slice(*self.chunks.searchsorted((span.start, span.stop)).tolist())
+
+    def places(self, rows: slice | Column) -> Places:
+        sizes_bytes = self._layout.chunk_sizes_bytes[rows]
+        return Places(self._memory, self._starts_bytes[rows], sizes_bytes, self._numbers[rows])
+
+    def share_out(self, rows: slice, count: int) -> list[slice]:
+        """Cuts them into at most that many runs, of about the same size."""
+        edges = self._layout.chunk_edges_bytes[rows.start : rows.stop + 1]
+        if (count := min(count, int(edges[-1] - edges[0]) // _LEAST_SHARE_BYTES)) <= 1:
+            return [rows]
+        cuts = edges.searchsorted(edges[0] + np.arange(count + 1) * (edges[-1] - edges[0]) // count)
+        return [slice(*run) for run in pairwise(dict.fromkeys((rows.start + cuts).tolist()))]
+
+    # Writing.
+
+    @contextlib.asynccontextmanager
+    async def writing(self, rows: slice) -> AsyncIterator[ByteRows]:
+        """Waits until these rows have no other writer, and gives the hashes of what they held.
+
+        Two attempts at one version have pieces for the same chunks. Side by side, one could
+        overwrite a chunk that the other had hashed but not yet noted.
+        """
+
+        def overlaps(other: slice) -> bool:
+            return bool(other.start < rows.stop and rows.start < other.stop)
+
+        await self._write_ends.until(lambda: not any(map(overlaps, self._being_written)))
+        held = self.hashes[rows].copy()
+        self.forget(rows)
+        self._being_written.append(rows)
+        try:
+            yield held
+        finally:
+            self._being_written.remove(rows)
+            self._write_ends.announce()
+
+    def note(self, rows: slice | Column, hashes: ByteRows, checks: ByteRows) -> None:
+        """Their writer has made these digests of what it wrote."""
+        self.checks[rows], self.hashes[rows] = checks, hashes
+
+    def forget(self, rows: slice | Column | int) -> None:
+        self.hashes[rows] = 0
+
+    # Reading every byte, which belongs on a thread.
+
+    def find_out(self, rows: slice | Column) -> None:
+        """Hashes whatever lies there. Nothing may be writing it."""
+        self.note(rows, *digest_rows(self.places(rows)))
+
+    def changed(self, rows: Column) -> Column:
+        """Those of these whose bytes are no longer the ones that were hashed."""
+        return rows[differ(check_rows(self.places(rows)), self.checks[rows])]
+
+    # Asking what it is known to hold.
+
+    def has(self, manifest: Manifest, span: range) -> bool:
+        is_alike = self.selection.whole == manifest.layout
+        return is_alike and not len(self.unlike(manifest, self.rows(span)))
+
+    def unlike(self, manifest: Manifest, rows: slice) -> Column:
+        """Those of these rows that don't have this version's hash."""
+        assert self.selection.whole == manifest.layout
+        wanted = manifest.hashes.take(self.chunks[rows], axis=0)
+        return np.flatnonzero(differ(self.hashes[rows], wanted)) + int(rows.start)
+
+    def lacking(self, manifest: Manifest, runs: Sequence[range]) -> list[range]:
+        """Those that it doesn't have. The runs are in order, and cover the model."""
+        if not len(rows := self.unlike(manifest, self.all_rows)):
+            return []
+        counts = np.bincount(numbers_of(runs, self.chunks[rows]))
+        return [runs[number] for number in np.flatnonzero(counts).tolist()]
+
+    def rows_for(self, other: "Contents") -> Column:
+        """For each row of another buffer, the row of the same chunk here, or -1."""
+        if not self._rows_for or self._rows_for[0] != other._layout:
+            self._rows_for = other._layout, other._layout.chunks_in(self._layout)
+        return self._rows_for[1]
+
+    def held_for(self, other: "Contents", rows: slice) -> Held:
+        """What it has of the chunks that are in these rows of another buffer."""
+        if other._layout == self._layout:
+            return Held(self.places(rows), self.hashes[rows].copy())
+        here = self.rows_for(other)[rows]
+        is_here = here >= 0
+        starts_bytes, numbers = np.zeros_like(here), np.full_like(here, ABSENT)
+        hashes = np.zeros((len(here), HASH_BYTES), np.uint8)
+        starts_bytes[is_here] = self._starts_bytes[here := here[is_here]]
+        numbers[is_here], hashes[is_here] = self._numbers[here], self.hashes[here]
+        sizes_bytes = other._layout.chunk_sizes_bytes[rows]
+        return Held(Places(self._memory, starts_bytes, sizes_bytes, numbers), hashes)
