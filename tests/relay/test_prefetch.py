@@ -5,7 +5,7 @@ import contextlib
 import time
 from collections.abc import AsyncIterator, Callable
 from typing import Any
-from unittest.mock import AsyncMock, Mock, call, patch
+from unittest.mock import AsyncMock, MagicMock, Mock, call, patch
 
 import pytest
 from msgspec.structs import replace
@@ -108,7 +108,7 @@ async def level_at_version_2() -> AsyncIterator[Region]:
     link = Mock(**{"fetcher.changes": Notifier(), "scheduler.announced_series.return_value": []})
     link.was_held_by_failed_sibling.return_value = False
     link.left_version = 0
-    prefetcher = region.prefetcher = Prefetcher(Settings(), region, link, region)
+    prefetcher = region.prefetcher = Prefetcher(Settings(), region, link, region, MagicMock())
     running = asyncio.create_task(prefetcher.run())
     try:
         async with asyncio.timeout(20):
@@ -212,7 +212,7 @@ def test_a_keyframe_that_is_sent_waits_for_a_pending_version_but_not_for_ever(
 def test_a_relay_that_has_not_read_the_log_fetches_no_pending_version() -> None:
     """It may be the head, which the region's workers have had for a long time."""
     watcher, link = Mock(state=LogState("test"), has_read=False), Mock()
-    prefetcher = Prefetcher(Settings(), watcher, link, Mock(held=ItemSet()))
+    prefetcher = Prefetcher(Settings(), watcher, link, Mock(held=ItemSet()), MagicMock())
     pending = PendingVersion(Attempt(7, 1, 1), None)
     assert not prefetcher.fetch_pending_version(pending)
     watcher.has_read = True
@@ -222,7 +222,7 @@ def test_a_relay_that_has_not_read_the_log_fetches_no_pending_version() -> None:
 
 def test_only_the_last_few_of_many_pending_versions_are_fetched() -> None:
     link = Mock()
-    prefetcher = Prefetcher(Settings(), Mock(state=LogState("test")), link, Mock(held=ItemSet()))
+    prefetcher = Prefetcher(Settings(), Mock(state=LogState("test")), link, Mock(held=ItemSet()), MagicMock())
     for nonce in range(100):
         prefetcher.fetch_pending_version(PendingVersion(Attempt(7, 1, nonce), None))
     wanted = dict(each.args for each in link.fetcher.prefetch.call_args_list)

@@ -23,8 +23,10 @@ import msgspec
 from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Attempt, Item, PieceName
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import MAX_SEAL_BYTES
 
 ALL = -1  # the bitmap that has every bit set, however many pieces there turn out to be
+ALL_PIECES = ~1  # and not the manifest
 
 MAX_OUTLINE_BYTES = 768 << 10
 _SET_BYTE = re.compile(rb"[^\0]")
@@ -263,6 +265,8 @@ class PendingVersion(_Message, frozen=True, tag=8):
     ranges: Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES // PIECES_PER_RANGE)] = 0  # of a delta
     # Only of a cluster's first version: see `outline.py`.
     outline: Annotated[bytes, msgspec.Meta(max_length=MAX_OUTLINE_BYTES)] = b""
+    # The message is sent again with this once all is coded: see `transfer/assembler.py`.
+    seal: Annotated[bytes, msgspec.Meta(max_length=MAX_SEAL_BYTES)] = b""
 
 
 # Both ways.

@@ -34,6 +34,7 @@ from weightrelay.weights.layout import ChunkKey, Column, Layout
 MAGIC, _SPANLESS_MAGIC, _OLDER_MAGIC = b"WRM3", b"WRM2", b"WRM1"
 MAX_MANIFEST_BYTES = 128 << 20  # for 3 TB of weights
 MAX_LAYOUT_BYTES = 128 << 20  # for over a million tensors
+MAX_SEAL_BYTES = 4096
 _LONGEST_ATTEMPT_BYTES = 28
 
 # JSON, in which etcd keeps the log, can spell numbers that no message could carry.
@@ -75,9 +76,19 @@ class _Body(msgspec.Struct, frozen=True, array_like=True):
     spans: bytes = b""  # how many chunks each has, packed
 
 
-class _Seal(msgspec.Struct, frozen=True, array_like=True):
+class Seal(msgspec.Struct, frozen=True, array_like=True):
+    """All of a delta's manifest that its pieces and its base's manifest do not tell."""
+
+    piece_count: int
     labels: dict[str, str]
     signature: bytes
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> "Seal":
+        try:
+            return msgspec.msgpack.decode(encoded, type=cls)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            raise Corrupt(f"malformed seal: {error}") from None
 
 
 class Manifest:
@@ -134,27 +145,17 @@ class Manifest:
 
     @property
     def seal(self) -> bytes:
-        """All that a delta's pieces and its base's manifest do not tell. See `assembly`."""
-        return msgspec.msgpack.encode(_Seal(self.labels, self.sealed.signature))
+        """Encoded. It is empty if the labels are too long to be sent unasked."""
+        seal = Seal(len(self._body.pieces), self.labels, self.sealed.signature)
+        return encoded if len(encoded := msgspec.msgpack.encode(seal)) <= MAX_SEAL_BYTES else b""
 
-    def successor(
-        self,
-        attempt: Attempt,
-        chunk_hashes: memoryview,
-        pieces: list[PieceInfo],
-        seal: bytes,
-        verify: envelope.Verify,
-    ) -> "Manifest":
-        """The manifest of a delta on this version, with the same layout. Raises Corrupt unless that
-        is, byte for byte, what the trainer signed."""
-        try:
-            told = msgspec.msgpack.decode(seal, type=_Seal)
-        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-            raise Corrupt(f"malformed seal: {error}") from None
+    def encode_successor(
+        self, attempt: Attempt, chunk_hashes: memoryview, pieces: list[PieceInfo], seal: Seal
+    ) -> bytes:
+        """The manifest of a delta on this version, with the same layout. It is not yet checked."""
         own = self._body
-        body = _Body(attempt, self.entry, told.labels, own.layout, chunk_hashes, pieces, own.spans)
-        encoded = envelope.seal([MAGIC, msgspec.msgpack.encode(body)], lambda _: told.signature)
-        return Manifest(encoded, verify, self.layout)
+        body = _Body(attempt, self.entry, seal.labels, own.layout, chunk_hashes, pieces, own.spans)
+        return envelope.seal([MAGIC, msgspec.msgpack.encode(body)], lambda _: seal.signature)
 
     @cached_property
     def hash(self) -> str:

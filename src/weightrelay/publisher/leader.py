@@ -142,6 +142,8 @@ class Leader:
             self._session.mark("code")
             pieces, hashes, changed_bytes = sealed
             manifest = Manifest.make(attempt, base, plan.layout, hashes, pieces, labels, self._sign)
+            if pending_base:
+                stores.announce(PendingVersion(attempt, pending_base, ranges, seal=manifest.seal))
             await stores.put(attempt, manifest.encoded)
             return manifest, changed_bytes / max(plan.layout.weights.size_bytes, 1)
 

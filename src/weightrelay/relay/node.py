@@ -37,6 +37,7 @@ from weightrelay.runtime.writing import replace_file
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS
+from weightrelay.transfer.assembler import Assembler, is_for_workers
 from weightrelay.transfer.uploader import Uploader
 
 # Only a keyframe that the link needs over 30 s for has 30 s more in which to spread. This is by the
@@ -58,7 +59,7 @@ class Relay:
         self._cache = PieceCache(
             DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
             client.keys,
-            lambda *wanted: self._link.fetcher.fetch(*wanted),
+            self._fetch,
             lambda: self._prefetcher.kept_state(),
             may_compact=lambda _, version: (
                 not is_sent(self._watcher.state, version, settings.send_keyframe_every)
@@ -81,7 +82,12 @@ class Relay:
             self._for_siblings,
         )
         self._registry = WorkerRegistry(cluster.data_dir(node), self._watcher, self._link.traffic)
-        self._prefetcher: Prefetcher = Prefetcher(settings, self._watcher, self._link, self._cache)
+        self._assembler = Assembler(self._cache.manifest_at_hand, self._keep_assembled)
+        # If the pieces take longer, the manifest is little beside them, and workers would stall.
+        self._assembly_s = stall_s / 2
+        self._prefetcher: Prefetcher = Prefetcher(
+            settings, self._watcher, self._link, self._cache, self._assembler
+        )
         self._watcher.on_link_restored = self._link.redial_stores
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)
 
@@ -95,6 +101,7 @@ class Relay:
             forever("time the versions", self._registry.follow),
             forever("copy the other relays' registries", self._copy_registries),
             forever("save the history", self._registry.history.save_changes),
+            forever("assemble manifests", self._assembler.finish_one),
             self._prefetcher.run(),
         )
 
@@ -139,8 +146,20 @@ class Relay:
         relays = self._client.cluster.relays_of(self._node.region)
         await self._registry.copy_from(self._client, addresses_of(relays, but=self._node))
 
-    async def _keep(self, item: Item, data: bytearray, has_crossed: bool) -> None:
-        await self._cache.accept(item, data)
+    async def _fetch(self, item: Item, size_bytes: int) -> None:
+        if isinstance(item, Attempt) and item in self._assembler:
+            await self._assembler.wait_for(item, self._assembly_s)
+            if item in self._cache.held:
+                return
+        await self._link.fetcher.fetch(item, size_bytes)
+
+    async def _keep_assembled(self, attempt: Attempt, data: bytes) -> None:
+        await self._keep(attempt, data, has_crossed=True)
+        self._link.fetcher.provide(attempt, None)
+
+    async def _keep(self, item: Item, data: bytes | bytearray, has_crossed: bool) -> None:
+        if piece := await self._cache.accept(item, data):
+            self._assembler.take_piece(piece)
         if self._prefetcher.is_for_workers(item):
             self._seeder.seed(item, has_crossed=has_crossed)
             if isinstance(item, PieceName) and (
@@ -168,12 +187,12 @@ class Relay:
 
     def _on_message(self, source: str, message: Advice) -> None:
         """Only stores hear from the trainer. Workers can apply only what has a known layout."""
-        if (
-            isinstance(message, PendingVersion)
-            and source in addresses_of(self._client.cluster.stores)
-            and self._prefetcher.fetch_pending_version(message)
-            and (message.base or message.outline)
-        ):
+        stores = addresses_of(self._client.cluster.stores)
+        if not isinstance(message, PendingVersion) or source not in stores:
+            return
+        is_new = self._prefetcher.fetch_pending_version(message)
+        is_sealed = self._assembler.take_seal(message) and is_for_workers(message)
+        if is_sealed or (is_new and (message.base or message.outline)):
             self._seeder.pass_on(message)
 
     async def _goodbye(self, request: web.Request) -> web.Response:

@@ -18,6 +18,7 @@ from weightrelay.config import Settings
 from weightrelay.errors import Missing, NoSpace, Unavailable, WeightRelayError
 from weightrelay.protocol.announcements import (
     ALL,
+    ALL_PIECES,
     PendingVersion,
     Series,
     Waiting,
@@ -42,6 +43,7 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import manifests_after, named_manifest
 from weightrelay.storage.compaction import keyframe_before
+from weightrelay.transfer.assembler import Assembler
 from weightrelay.transfer.ended_chain import EndedChain
 from weightrelay.transfer.fetcher import LeftToRegion
 
@@ -57,12 +59,18 @@ _MOST_FOR_WORKERS = 1024
 
 class Prefetcher:
     def __init__(
-        self, settings: Settings, watcher: HeadWatcher, link: Link, cache: PieceCache
+        self,
+        settings: Settings,
+        watcher: HeadWatcher,
+        link: Link,
+        cache: PieceCache,
+        assembler: Assembler,
     ) -> None:
         self._send_every = settings.send_keyframe_every
         self._watcher = watcher
         self._link = link
         self._cache = cache
+        self._assembler = assembler
         self._keyframes = OwnKeyframes(cache)
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[Series] = set()
@@ -104,7 +112,10 @@ class Prefetcher:
         if attempt in self._pending_versions or not is_pending:
             return False
         self._pending_versions.append(attempt)
-        self._link.fetcher.prefetch(series, ALL & ~self._cache.held[series])
+        if not self._cache.held[series]:
+            self._assembler.begin(pending)
+        wanted = ALL_PIECES if attempt in self._assembler else ALL
+        self._link.fetcher.prefetch(series, wanted & ~self._cache.held[series])
         if self._watcher.is_current:  # Otherwise the region may have had it for a long time.
             self._link.place_standing_requests(series, pending.ranges)
         self._end_pending_versions()
@@ -246,6 +257,7 @@ class Prefetcher:
         await self._link.fetcher.changes.until(old)
         for attempt in old():
             self._dropped.add(attempt)
+            self._assembler.give_up(attempt)
             self._link.fetcher.prefetch(Series(attempt), 0)
 
     def _end_pending_versions(self) -> None:
@@ -260,6 +272,7 @@ class Prefetcher:
             if has_failed or attempt.version <= max(done, skipped) or attempt in surplus:
                 self._pending_versions.remove(attempt)
                 self._dropped.discard(attempt)
+                self._assembler.give_up(attempt)
                 self._link.fetcher.prefetch(Series(attempt), 0)
 
     # Keyframes.

@@ -129,6 +129,9 @@ class PieceCache:
                     raise
         return self._manifests[attempt]
 
+    def manifest_at_hand(self, attempt: Attempt) -> Manifest | None:
+        return self._manifests.get(attempt)
+
     async def manifest_on_disk(self, entry: Entry) -> Manifest | None:
         """Also one that the log has released. Nothing is fetched for it."""
         attempt = entry.attempt
@@ -167,20 +170,20 @@ class PieceCache:
             size_bytes = step.size_bytes(item.index)
         await self._recover_or_fetch(item, size_bytes, upstream or self._upstream)
 
-    async def accept(self, item: Item, data: bytes | bytearray) -> None:
-        """Checks and keeps what another node has sent."""
-        manifest = self._manifests.get(attempt_of(item))
+    async def accept(self, item: Item, data: bytes | bytearray) -> Piece | None:
+        """Checks and keeps what another node has sent. Returns it opened, if it is a piece."""
+        manifest, piece = self._manifests.get(attempt_of(item)), None
 
         def check_and_keep() -> None:
-            nonlocal manifest
+            nonlocal manifest, piece
             if isinstance(item, Attempt):
                 manifest = self._open_manifest(item, data)
             elif manifest is None and item.compacted:
                 raise Missing(f"{item} is no longer wanted")
             elif manifest is None:
-                self._open_signed_piece(item, data)
+                piece = self._open_signed_piece(item, data)
             elif item.index in (step := Step(manifest, item.compacted)).piece_chunks:
-                prove_piece(step, item.index, data)
+                piece = prove_piece(step, item.index, data)
             else:
                 raise Corrupt(f"there is no piece {item}")
             self._keep(item, data)
@@ -192,6 +195,9 @@ class PieceCache:
             if isinstance(item, Attempt) and manifest:
                 self._manifests[item] = manifest
             raise
+        if isinstance(item, Attempt) and manifest:
+            self._manifests.setdefault(item, manifest)
+        return piece
 
     async def put(self, item: Item, data: bytes) -> None:
         """A required write, of what the caller has checked."""

@@ -351,10 +351,12 @@ class Store:
     async def _fetch(self, item: Item, size_bytes: int) -> None:
         """The other stores come before the bucket, as they are nearer and cost nothing."""
         if self._async_bucket is None:
-            return await self._fetcher.fetch(item)
+            await self._fetcher.fetch(item)
+            return
         if self._scheduler.is_available(item):
             with contextlib.suppress(WeightRelayError):
-                return await self._fetcher.fetch(item)
+                await self._fetcher.fetch(item)
+                return
         try:
             await fetch_from_bucket(self._async_bucket, self._cache, item, size_bytes)
         except WeightRelayError as error:
@@ -366,7 +368,7 @@ class Store:
     async def _put_pending_version(self, request: web.Request) -> web.Response:
         pending, last = messages.decode(await request.read(), PendingVersion), self._pending_version
         is_live = last is not None and may_commit(last.attempt, self._high_water.seen)
-        if not (last and is_live) or _seniority(pending.attempt) > _seniority(last.attempt):
+        if not (last and is_live) or _seniority(pending) > _seniority(last):
             self._pending_version = pending
             self._for_relays.pass_on(pending)
         return web.Response()
@@ -456,5 +458,5 @@ class Store:
         return web.Response(body=messages.encode(progress))
 
 
-def _seniority(attempt: Attempt) -> tuple[int, int]:
-    return attempt.fence, attempt.version
+def _seniority(pending: PendingVersion) -> tuple[int, int, bool]:
+    return pending.attempt.fence, pending.attempt.version, bool(pending.seal)

@@ -203,6 +203,12 @@ class Fetcher(Generic[T]):
                 del self._waiters[item]
                 self._awaited.discard(item)
 
+    def provide(self, item: Item, value: T) -> None:
+        """The node has come by the item in another way."""
+        self._prefetched.discard(item)
+        for future in self._end_wait(item):
+            future.set_result(value)
+
     @property
     def awaited(self) -> list[Item]:
         return list(self._waiters)

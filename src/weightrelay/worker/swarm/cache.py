@@ -24,7 +24,7 @@ _CACHE_BYTES, _CACHE_SHARE_OF_MODEL, _PREFETCH_SHARE = 48 << 20, 0.025, 0.75
 
 @dataclass(slots=True)
 class Cached:
-    data: bytearray  # as it is sent
+    data: bytes | bytearray  # as it is sent
     opened: Piece | Manifest
 
 

@@ -25,6 +25,7 @@ from weightrelay.codec.piece import (
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.announcements import (
     ALL,
+    ALL_PIECES,
     ItemSet,
     PendingVersion,
     Series,
@@ -34,6 +35,7 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.outline import open_outline
+from weightrelay.transfer.assembler import Assembler, is_for_workers
 from weightrelay.weights.layout import Layout
 from weightrelay.weights.parts import WHOLE, Part, select
 from weightrelay.worker.buffers import Buffers
@@ -51,11 +53,12 @@ class PendingVersions:
         prefetch: Callable[[Series, int], None],
         verify_trainer: Verify,
         part: Part,
+        assembler: Assembler,
     ) -> None:
         self._watcher, self._buffers, self._cache = watcher, buffers, cache
         self._held, self._prefetch = held, prefetch
         self._by_relay: dict[str, list[PendingVersion]] = {}
-        self._verify_trainer, self._part = verify_trainer, part
+        self._verify_trainer, self._part, self._assembler = verify_trainer, part, assembler
         # What to fetch of a delta. It takes a layout to tell which ranges touch a part.
         self._own_items, self._newest_version = ALL if part == WHOLE else 1, 0
         self._first: tuple[Attempt, Layout] | None = None  # the latest try at the first version
@@ -63,9 +66,11 @@ class PendingVersions:
 
     def add(self, relay: str, pending: PendingVersion) -> None:
         if pending.base and pending.attempt.version > self._buffers.version:
-            if not self.has(series := Series(pending.attempt)):
-                self._prefetch(series, self._own_items & ~self._held[series])
-            self._by_relay.setdefault(relay, []).append(pending)
+            if not self.has(Series(pending.attempt)):
+                self._begin(pending)
+            self._assembler.take_seal(pending)
+            told = self._by_relay.setdefault(relay, [])
+            told[:] = [*(it for it in told if it.attempt != pending.attempt), pending]
             self.drop_ended()
             self._cache.arrivals.announce()
         elif pending.outline and not (self._first and pending.attempt <= self._first[0]):
@@ -81,8 +86,18 @@ class PendingVersions:
             before, self._newest_version = self._own_items, manifest.version
             self._own_items = _own_items(self._part, manifest.layout, is_delta=True)
             for pending in self.live() if self._own_items != before else ():
-                series = Series(pending.attempt)
-                self._prefetch(series, self._own_items & ~self._held[series])
+                self._fetch(pending.attempt)
+
+    def _begin(self, pending: PendingVersion) -> None:
+        """A part's pieces have only some of the hashes, so its host fetches the manifest."""
+        is_whole = self._part == WHOLE and not self._held[Series(pending.attempt)]
+        if is_whole and is_for_workers(pending):
+            self._assembler.begin(pending)
+        self._fetch(pending.attempt)
+
+    def _fetch(self, attempt: Attempt) -> None:
+        wanted = ALL_PIECES if attempt in self._assembler else self._own_items
+        self._prefetch(Series(attempt), wanted & ~self._held[Series(attempt)])
 
     def drop_ended(self) -> None:
         state, before = self._watcher.state, self.live()

@@ -46,6 +46,7 @@ from weightrelay.storage.checks import (
     prove_piece,
 )
 from weightrelay.storage.remote import Remote
+from weightrelay.transfer.assembler import Assembler
 from weightrelay.transfer.ended_chain import EndedChain
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import in_blocks
@@ -97,6 +98,7 @@ class Swarm:
             self._fetcher.set_prefetching,
         )
         self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held, self._part)
+        self._assembler = Assembler(self._manifest_at_hand, self._accept_assembled)
         self.pending = PendingVersions(
             watcher,
             buffers,
@@ -105,6 +107,7 @@ class Swarm:
             self._fetcher.prefetch,
             self._keys.verify_trainer,
             self._part,
+            self._assembler,
         )
         self.stalls = Stalls(
             relays=relays,
@@ -142,6 +145,7 @@ class Swarm:
                 forever("announce pieces", self._peers.send_announcements),
                 forever("find peers", self._peers.keep_enough),
                 forever("say what it waits for", self.stalls.say_what_it_waits_for),
+                forever("assemble manifests", self._assembler.finish_one),
                 forever("follow the log", self._follow_the_log),
                 forever("watch an ended chain", self._watch_ended_chain),
             )
@@ -267,19 +271,32 @@ class Swarm:
                 own = chain(*select(self._part, manifest.layout).clip(opened.span))
                 await in_thread(None, prove_chunks, manifest, opened, own)
             self.used_peers |= source not in self._relays.addresses
-        elif len(data) > _INLINE_BYTES:
-            opened = await in_thread(None, self._open_signed, item, data)
         else:
-            opened = self._open_signed(item, data)
+            opened = await self._check_signed(item, data)
         self._watcher.timeline.mark_received(attempt_of(item).version, source)
         self._peers.note_delivery(source)
         self.detour.delivered(item)
-        self._cache.put(item, Cached(data, opened))
-        if isinstance(opened, Manifest):
-            self.pending.note_manifest(opened)
+        self._keep(item, Cached(data, opened))
         return opened
 
-    def _open_signed(self, item: Item, data: bytearray) -> Piece | Manifest:
+    async def _accept_assembled(self, attempt: Attempt, data: bytes) -> None:
+        opened = await self._check_signed(attempt, data)
+        self._keep(attempt, Cached(data, opened))
+        self._fetcher.provide(attempt, opened)
+
+    def _keep(self, item: Item, cached: Cached) -> None:
+        self._cache.put(item, cached)
+        if isinstance(cached.opened, Manifest):
+            self.pending.note_manifest(cached.opened)
+        else:
+            self._assembler.take_piece(cached.opened)
+
+    async def _check_signed(self, item: Item, data: bytes | bytearray) -> Piece | Manifest:
+        if len(data) > _INLINE_BYTES:
+            return await in_thread(None, self._open_signed, item, data)
+        return self._open_signed(item, data)
+
+    def _open_signed(self, item: Item, data: bytes | bytearray) -> Piece | Manifest:
         """A manifest vouches for its pieces, even if the key that signed those has been retired."""
         if isinstance(item, Attempt):
             return open_manifest(self._keys, item, data)
@@ -290,7 +307,9 @@ class Swarm:
     def _manifest_at_hand(self, attempt: Attempt) -> Manifest | None:
         cached = self._cache.get(attempt)
         manifest = cached.opened if cached else self._building.get(attempt)
-        return manifest if isinstance(manifest, Manifest) else None
+        return (
+            manifest if isinstance(manifest, Manifest) else self._snapshots.manifests.get(attempt)
+        )
 
     def _on_message(self, source: str, message: Advice) -> None:
         if source not in self._relays.addresses:

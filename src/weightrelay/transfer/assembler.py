@@ -1,0 +1,136 @@
+"""Makes a delta's manifest where it is needed, so that it need not follow the last piece.
+
+A manifest is megabytes long, and the trainer can write it only at the very end. But its layout and
+its unchanged hashes are those of its base, and the other hashes come in the pieces. The rest is its
+*seal*, of about 100 bytes, which is passed on unasked. What is made from these is checked as if it
+had been fetched, so it is used only if it is what the trainer signed, byte for byte.
+
+This is only a short cut: a node that lacks any of them fetches the manifest (journal/seals.md).
+"""
+
+import contextlib
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from weightrelay.codec import envelope
+from weightrelay.codec.piece import Attempt, Piece
+from weightrelay.errors import Corrupt, WeightRelayError
+from weightrelay.protocol.announcements import PendingVersion
+from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.manifest import Manifest, PieceInfo, Seal
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.recent import Recent
+from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import Notifier
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.weights.layout import Column
+
+# A seal is one more message from each relay to each worker. Beside fewer pieces than this, that
+# costs a region more than it does to pass round so small a manifest.
+_LEAST_RANGES_FOR_WORKERS = 32
+
+
+def is_for_workers(pending: PendingVersion) -> bool:
+    """Whether workers assemble this version's manifest, as relays always do."""
+    return pending.ranges >= _LEAST_RANGES_FOR_WORKERS
+
+
+class _Noted(NamedTuple):
+    info: PieceInfo
+    changed: Column
+    hashes: bytes
+
+
+@dataclass
+class _Draft:
+    base: Attempt
+    pieces: dict[int, _Noted] = field(default_factory=dict)
+    seal: Seal | None = None
+
+
+class Assembler:
+    def __init__(
+        self,
+        at_hand: Callable[[Attempt], Manifest | None],
+        accept: Callable[[Attempt, bytes], Awaitable[None]],
+    ) -> None:
+        """`accept` checks and keeps a manifest, and raises Corrupt if it is wrong."""
+        self._at_hand, self._accept = at_hand, accept
+        self._drafts = Recent[Attempt, _Draft](MAX_BEHIND + 1)
+        self._changes = Notifier()
+
+    def __contains__(self, attempt: Attempt) -> bool:
+        return attempt in self._drafts
+
+    def begin(self, pending: PendingVersion) -> None:
+        """For a version of which no piece has come yet, and all are to be fetched."""
+        base = pending.base
+        if base and pending.attempt not in self and (base in self or self._at_hand(base)):
+            self._drafts[pending.attempt] = _Draft(base)
+
+    def take_seal(self, pending: PendingVersion) -> bool:
+        """Returns whether it brings one that was lacking."""
+        if pending.seal and (draft := self._drafts.get(pending.attempt)) and draft.seal is None:
+            with contextlib.suppress(Corrupt):
+                draft.seal = Seal.decode(pending.seal)
+                self._changes.announce()
+                return True
+        return False
+
+    def take_piece(self, piece: Piece) -> None:
+        name = piece.name
+        if name.compacted or (draft := self._drafts.get(name.attempt)) is None:
+            return
+        chunk_count = len(piece.span) if name.index == piece.slices.start else 0
+        size_bytes = len(piece.sealed.body) + envelope.TRAILER_BYTES
+        info = PieceInfo(name.index, chunk_count, size_bytes, piece.sealed.checksum)
+        changed = piece.sizes_bytes.nonzero()[0][: len(piece.hashes) // HASH_BYTES]
+        draft.pieces[name.index] = _Noted(info, piece.span.start + changed, bytes(piece.hashes))
+        if draft.seal and len(draft.pieces) >= draft.seal.piece_count:
+            self._changes.announce()
+
+    def give_up(self, attempt: Attempt) -> None:
+        self._drafts.pop(attempt, None)
+        self._changes.announce()
+
+    async def wait_for(self, attempt: Attempt, timeout_s: float) -> None:
+        """Waits while only pieces are lacking. A seal is sent before the commit, so one that has
+        not come by the time that the manifest is needed has been lost."""
+
+        def is_due() -> bool:
+            draft = self._drafts.get(attempt)
+            return bool(draft and draft.seal and (draft.base in self or self._at_hand(draft.base)))
+
+        await self._changes.until(lambda: not is_due(), timeout_s)
+
+    async def finish_one(self) -> None:
+        while (ready := self._find_ready()) is None:
+            await self._changes.next()
+        attempt = ready[0]
+        try:
+            if self._at_hand(attempt) is None:
+                await self._accept(attempt, await in_thread(None, _assemble, *ready))
+        except WeightRelayError as error:
+            logger.debug("the manifest of %s must be fetched: %s", attempt, error)
+        finally:
+            self.give_up(attempt)
+
+    def _find_ready(self) -> tuple[Attempt, Manifest, dict[int, _Noted], Seal] | None:
+        for attempt, draft in self._drafts.items():
+            seal, base = draft.seal, self._at_hand(draft.base)
+            if seal and base and len(draft.pieces) >= seal.piece_count:
+                return attempt, base, dict(draft.pieces), seal
+        return None
+
+
+def _assemble(attempt: Attempt, base: Manifest, pieces: dict[int, _Noted], seal: Seal) -> bytes:
+    noted, hashes = [pieces[index] for index in sorted(pieces)], base.hashes.copy()
+    changed = np.concatenate([np.arange(0), *(it.changed for it in noted)])
+    if (changed >= len(hashes)).any():
+        raise Corrupt("its pieces do not fit the layout of its base")
+    new = np.frombuffer(b"".join(it.hashes for it in noted), np.uint8)
+    hashes[changed] = new.reshape(-1, HASH_BYTES)
+    return base.encode_successor(attempt, hashes.ravel().data, [it.info for it in noted], seal)
