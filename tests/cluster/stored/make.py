@@ -1,0 +1,73 @@
+"""Makes the archive of a stopped cluster, with whichever weightrelay is on the path:
+
+    PYTHONPATH=OLD_CHECKOUT/src python tests/cluster/stored/make.py tests/cluster/stored/NAME.tar.xz
+
+It holds every node's disk, etcd's too, the keys of that cluster alone, and a delta file.
+"""
+
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from hashlib import shake_256
+from pathlib import Path
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+import numpy.typing as npt
+from safetensors.numpy import save_file
+
+import weightrelay
+from weightrelay.config import Settings
+from weightrelay.local.launcher import LocalCluster
+
+HEAD, KEYFRAME_EVERY = 7, 4
+
+
+def weights(version: int) -> dict[str, npt.NDArray[Any]]:
+    """Experts, several to a span of the first formats. They repeat, so that the archive is small,
+    and come from no random generator, whose numbers might change."""
+    tensors: dict[str, npt.NDArray[Any]] = {}
+    for number in range(24):
+        bits = np.full(100_000, 0x3800 + number)
+        varied = bits[:: 997 if number else 1]
+        varied += np.arange(len(varied)) % 1024
+        for step in range(1, version + 1 if number % 4 else 0):
+            bits[step + number :: 401] += 1
+        name = f"model.layers.{number // 8}.experts.{number // 2 % 4}.w{number % 2}"
+        tensors[name] = bits.astype(np.uint16).view(ml_dtypes.bfloat16)
+    # All of it changes, and too much for one piece, so its deltas are cut into slices.
+    tensors["dense"] = np.frombuffer(shake_256(bytes([version])).digest(20_000) * 6, np.uint8)
+    return tensors
+
+
+def _run_a_cluster(folder: Path) -> None:
+    settings = Settings(cutoff_s=3.0, keyframe_every=KEYFRAME_EVERY)
+    with LocalCluster(folder, 1, 1, settings) as local:
+        with weightrelay.Publisher(local.config_path) as publisher:
+            for version in range(1, HEAD + 1):
+                print(publisher.publish(weights(version), step=version).hash)
+        local.wait_for_version(HEAD)
+        time.sleep(5)  # for the third store, and the relays
+        assert len({path.parent for path in folder.glob("data/*/attempts/*/k*")}) == 5
+
+
+def main(archive: Path) -> None:
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        _run_a_cluster(folder / "cluster")
+        for version in (1, 2):
+            save_file(weights(version), folder / str(version))
+        diff = [sys.executable, "-m", "weightrelay", "diff", "1", "2", "-o", "2.delta"]
+        subprocess.run(diff, cwd=folder, check=True)
+        for path in folder.glob("cluster/data/etcd-*/member/wal/*"):  # 64 MB each, most unused
+            path.write_bytes(path.read_bytes().rstrip(b"\0") + bytes(4096))
+        with tarfile.open(archive, "w:xz", preset=9) as tar:
+            for part in ("cluster/cluster.toml", "cluster/keys", "cluster/data", "2.delta"):
+                tar.add(folder / part, part)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))

@@ -1,0 +1,99 @@
+"""Clusters that earlier releases left, as `stored/make.py` archived them, go on under this one."""
+
+import fcntl
+import tarfile
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+from safetensors.numpy import save_file
+
+import weightrelay
+from tests.cluster.kit import QUICK, cli, files_of, served_by
+from tests.cluster.stored.make import HEAD, KEYFRAME_EVERY, weights
+from tests.conftest import Launch
+from tests.waiting import wait_until
+from tests.weights.files import read_with_safetensors
+from weightrelay.config import load_cluster
+from weightrelay.files.deltafile import patch
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.manifest import Manifest
+
+COMPACTED = 1 + KEYFRAME_EVERY
+
+
+@pytest.fixture(params=["e7a5425", "6cb05e6"])
+def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
+    with tarfile.open(Path(__file__).parent / f"stored/{request.param}.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="tar")
+    return tmp_path
+
+
+@pytest.fixture
+def alone(stored: Path) -> Iterator[None]:
+    """A cluster's addresses follow from its name, so two runs on one machine must take turns."""
+    name = load_cluster(stored / "cluster/cluster.toml").cluster
+    with Path(tempfile.gettempdir(), f"weightrelay-{name}.lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+def bits_of(version: int) -> dict[str, bytes]:
+    return {name: array.tobytes() for name, array in weights(version).items()}
+
+
+def assert_exports(local: LocalCluster, versions: range) -> None:
+    for version in versions:
+        path = local.dir / f"{version}.safetensors"
+        done = cli("export", "--config", local.config_path, "--version", version, "-o", path)
+        assert done.returncode == 0, done.stderr
+        tensors = read_with_safetensors(path.read_bytes())
+        assert {name: it["data"] for name, it in tensors.items()} == bits_of(version)
+
+
+def assert_serves(local: LocalCluster, version: int) -> None:
+    data = b"".join(bits_of(version).values())
+    assert served_by(local, "us-worker-1", version) == (version, data)
+
+
+def test_an_old_cluster_is_read_repaired_continued_and_compacted(
+    alone: None, launch: Launch
+) -> None:
+    def manifest(version: int) -> Manifest:
+        return Manifest(files_of(local, "store-1", version, "manifest")[0].read_bytes())
+
+    def has_keyframe(store: str, of: Manifest) -> bool:
+        return len(files_of(local, store, of.version, "k*")) == len(of.spans)
+
+    local = launch(settings=replace(QUICK, keyframe_every=KEYFRAME_EVERY))
+    old = manifest(COMPACTED)
+    assert old.encoded.startswith(b"WRM2") and has_keyframe("store-1", old)
+    assert_serves(local, HEAD)
+    assert_exports(local, range(1, HEAD + 1))
+
+    local.wipe("store-2")
+    local.start("store-2")
+    wait_until(lambda: has_keyframe("store-2", old))
+
+    with weightrelay.Publisher(local.config_path) as publisher:
+        for number in range(HEAD + 1, COMPACTED + KEYFRAME_EVERY + 2):
+            version = publisher.publish(weights(number), step=number)
+            assert (version.number, version.keyframe) == (number, False)
+            assert_serves(local, number)
+    wait_until(lambda: files_of(local, "store-1", COMPACTED + KEYFRAME_EVERY, "k*"))
+    new = manifest(COMPACTED + KEYFRAME_EVERY)
+    assert new.layout == old.layout and new.spans != old.spans
+    wait_until(lambda: all(has_keyframe(it.name, new) for it in local.cluster.stores))
+    assert_exports(local, range(HEAD + 1, number + 1))
+    local.wipe("us-worker-1")
+    local.start("us-worker-1")
+    assert_serves(local, number)
+
+
+def test_an_old_delta_file_still_patches(stored: Path) -> None:
+    for version in (1, 2):
+        save_file(weights(version), stored / str(version))
+    patch(stored / "1", stored / "2.delta", stored / "patched")
+    assert (stored / "patched").read_bytes() == (stored / "2").read_bytes()
