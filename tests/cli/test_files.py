@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from tests.weights.files import Tensors, frame, read_with_safetensors, write_tensors
+from weightrelay.codec.tables import Coded, Column, Places, encode_rows
 from weightrelay.errors import BadConfig, Corrupt, WrongBase
 from weightrelay.files import deltafile
 from weightrelay.release import RELEASE
@@ -172,7 +173,10 @@ def test_every_cut_and_every_damaged_byte_of_a_delta_is_caught(tmp_path: Path) -
 def test_an_intact_delta_that_gives_other_weights_is_refused(
     files: Files, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(deltafile, "encode_chunk", lambda new, *_: b"\1" + bytes(len(new)))
+    def encode_zeros(new: Places, base: Places, dtypes: Column) -> Coded:
+        return encode_rows(Places.whole([bytes(int(size)) for size in new.sizes]), base, dtypes)
+
+    monkeypatch.setattr(deltafile, "encode_rows", encode_zeros)
     deltafile.diff(files.base, files.new, files.delta)
     refuse(files, "does not give the weights", "patch", files.base, files.delta, "-o", files.out)
 

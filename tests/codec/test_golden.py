@@ -63,7 +63,7 @@ def test_a_new_delta_does_not_pass_for_the_first_format(tmp_path: Path) -> None:
     """A reader of that format would blame a chunk in 128 lanes on the delta's maker."""
     diff(BASE, NEW, tmp_path / "delta")
     file = (tmp_path / "delta").read_bytes()
-    assert file[:4] == file[-4:] == b"WRD2"
+    assert file[:4] == file[-4:] == b"WRD3"
 
 
 def unseal(sealed: bytes) -> bytes:

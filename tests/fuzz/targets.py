@@ -28,6 +28,7 @@ from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_pie
 from weightrelay.config import Cluster, parse_cluster
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Missing, Unavailable, WrongBase
 from weightrelay.files import deltafile
+from weightrelay.files.delta_index import Index, Listed
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
@@ -306,8 +307,8 @@ def safetensors_index(fuzz: Mutator) -> None:
 
 
 @cache
-def real_delta() -> tuple[bytes, bytes, Manifest]:
-    """The base's file, and the delta's one piece and manifest."""
+def real_delta() -> tuple[bytes, bytes, Index]:
+    """The base's file, and the delta's one piece and index."""
     base = encode_header(LAYOUT) + bytes(LAYOUT.size_bytes)
     with tempfile.TemporaryDirectory() as folder:
         paths = [Path(folder, name) for name in ("base", "new", "delta")]
@@ -315,21 +316,26 @@ def real_delta() -> tuple[bytes, bytes, Manifest]:
         paths[1].write_bytes(base[:-600] + b"\0\0\1" * 200)
         deltafile.diff(paths[0], paths[1], paths[2], threads=1)
         with contextlib.closing(deltafile.DeltaFile(paths[2])) as delta:
-            return base, bytes(delta.piece(0).sealed.body), delta.manifest
+            return base, bytes(delta.piece(0).sealed.body), delta.index
 
 
 def forged_delta(fuzz: Mutator) -> bytes:
     _, body, real = real_delta()
-    part = fuzz.choose(["piece", "manifest", "header", "file"])
+    part = fuzz.choose(["piece", "index", "manifest", "header", "file"])
     data = envelope.seal([fuzz.edit(body) if part == "piece" else body])
-    info = PieceInfo.of(0, range(LAYOUT.chunk_count), data)
-    made = Manifest.make(real.attempt, real.base, LAYOUT, real.chunk_hashes, [info], {})
-    encoded = forged_manifest(fuzz, made) if part == "manifest" else made.encoded
+    chunks, magic = range(LAYOUT.chunk_count), deltafile.MAGIC
+    encoded = real._replace(pieces=[Listed.of(chunks, data)]).encode()
+    if part == "index":
+        encoded = envelope.seal([fuzz.edit(encoded[: -envelope.TRAILER_BYTES])])
+    if part == "manifest":
+        base, info = Entry(Attempt(0, 0, 0), real.base_hash, b"", 0), PieceInfo.of(0, chunks, data)
+        made = Manifest.make(Attempt(1, 0, 0), base, LAYOUT, bytes(32 * len(chunks)), [info], {})
+        encoded, magic = forged_manifest(fuzz, made), b"WRD2"
     header = b""
     if part == "header":
         header = envelope.seal([compressed(fuzz, forged_header(fuzz), header_bomb)])
-    footer = struct.pack("<II4s", len(encoded), len(header), deltafile.MAGIC)
-    whole = deltafile.MAGIC + data + encoded + header + footer
+    footer = struct.pack("<II4s", len(encoded), len(header), magic)
+    whole = magic + data + encoded + header + footer
     return fuzz.edit(whole) if part == "file" else whole
 
 

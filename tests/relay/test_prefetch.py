@@ -222,7 +222,9 @@ def test_a_relay_that_has_not_read_the_log_fetches_no_pending_version() -> None:
 
 def test_only_the_last_few_of_many_pending_versions_are_fetched() -> None:
     link = Mock()
-    prefetcher = Prefetcher(Settings(), Mock(state=LogState("test")), link, Mock(held=ItemSet()), MagicMock())
+    prefetcher = Prefetcher(
+        Settings(), Mock(state=LogState("test")), link, Mock(held=ItemSet()), MagicMock()
+    )
     for nonce in range(100):
         prefetcher.fetch_pending_version(PendingVersion(Attempt(7, 1, nonce), None))
     wanted = dict(each.args for each in link.fetcher.prefetch.call_args_list)

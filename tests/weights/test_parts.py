@@ -1,9 +1,9 @@
-from dataclasses import replace
 from itertools import pairwise, starmap
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from weightrelay.errors import BadConfig
 from weightrelay.weights.dtypes import DTYPES

@@ -18,6 +18,7 @@ from itertools import accumulate, compress, islice, pairwise, starmap
 import numpy as np
 from numpy.typing import ArrayLike
 
+from weightrelay.errors import Corrupt
 from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
 MAX_SPAN_BYTES = 16 << 20
@@ -69,6 +70,20 @@ def plan_spans(layout: Layout, within: slice = slice(None)) -> list[range]:
     A WRM2 manifest records no spans, and means these. So this rule alone must never change.
     """
     return _fill(layout, range(layout.chunk_count)[within], _span_bytes(layout))
+
+
+def spans_of_counts(layout: Layout, chunk_counts: ArrayLike) -> list[range]:
+    """Spans as they are recorded. Raises Corrupt unless they cover the layout within the limits."""
+    counts = np.asarray(chunk_counts, np.int64)
+    edges = np.concatenate(([0], counts.cumsum()))
+    if (
+        edges[-1] != layout.chunk_count
+        or len(counts) > MAX_PIECES
+        or ((counts < 1) | (counts > MAX_SPAN_CHUNKS)).any()
+        or (np.diff(layout.chunk_edges_bytes[edges]) > MAX_SPAN_BYTES).any()
+    ):
+        raise Corrupt("the spans do not match the layout")
+    return list(starmap(range, pairwise(edges.tolist())))
 
 
 def cut_range(

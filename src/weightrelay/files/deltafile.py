@@ -1,10 +1,10 @@
-"""A delta as one file: the pieces and manifest that a cluster would send. See docs/format.md.
+"""A delta as one file: pieces as a cluster would send them, and an index. See docs/format.md.
 
 Making and applying one both stream, a piece for each thread, so files may be larger than memory.
 """
 
-import re
 import struct
+import threading
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -14,35 +14,40 @@ from itertools import accumulate
 from pathlib import Path
 from typing import TypeVar
 
+import numpy as np
+
 from weightrelay.codec import envelope, packing
-from weightrelay.codec.chunk import Coding, coding_of, decode_chunk, encode_chunk
+from weightrelay.codec.chunk import Coding, coding_of
 from weightrelay.codec.piece import (
     Attempt,
     Piece,
     PieceName,
     decode_piece,
     encode_piece,
-    plan_spans,
 )
+from weightrelay.codec.placement import MAX_SPAN_BYTES, plan_spans
+from weightrelay.codec.tables import Places, decode_rows, encode_rows, hash_rows
 from weightrelay.errors import BadConfig, Corrupt, WrongBase
+from weightrelay.files.delta_index import Index, Listed
+from weightrelay.files.runs import runs_of
 from weightrelay.files.tensorfile import InputFile, TensorFiles
-from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES, Entry, Manifest, PieceInfo
+from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.runtime import progress
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import core_count
 from weightrelay.runtime.writing import output_file, write_at
-from weightrelay.weights.hashing import hash_chunk, hash_weights
+from weightrelay.weights.hashing import HASH_BYTES, hash_weights
 from weightrelay.weights.header import MAX_HEADER_BYTES, Header, decode_header, encode_header
-from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Layout
+from weightrelay.weights.layout import Column, Layout, as_column
 
 T = TypeVar("T")
 
-MAGIC = b"WRD2"
-_READABLE = (b"WRD1", MAGIC)  # They differ only in that WRD2 may have chunks in 128 lanes.
-_FOOTER = struct.Struct("<II4s")  # the manifest's size, the packed header's size, magic
+MAGIC = b"WRD3"
+_INDEX_READERS = {b"WRD1": Index.from_manifest, b"WRD2": Index.from_manifest, MAGIC: Index.decode}
+_FOOTER = struct.Struct("<II4s")  # the index's size, the packed header's size, magic
 
-# No log numbers these versions. Constants make the same inputs give the same file.
-_BASE_ATTEMPT, _ATTEMPT = Attempt(0, 0, 0), Attempt(1, 0, 0)
+# No log numbers this version. A constant makes the same inputs give the same file.
+_ATTEMPT = Attempt(1, 0, 0)
 _DEFAULT_MAX_THREADS = 16  # More would only wait for memory and disk.
 
 
@@ -90,14 +95,12 @@ def diff(
         out.write(MAGIC)
         code = partial(_code_piece, base, new, spans)
         with _in_order("coding", code, layout, spans, threads) as coded:
-            for index, piece in enumerate(coded):
+            for span, piece in zip(spans, coded, strict=True):
                 out.write(piece)
-                pieces.append(PieceInfo.of(index, spans[index], piece))
-        base_entry = Entry(_BASE_ATTEMPT, base.hash(threads), b"", 0)
-        hashes = new.chunk_hashes(threads)
-        manifest = Manifest.make(_ATTEMPT, base_entry, layout, hashes, pieces, {}).encoded
+                pieces.append(Listed.of(span, piece))
+        index = Index(base.hash(threads), new.hash(threads), layout, pieces).encode()
         header = _pack_header(new_files.header)
-        out.write(manifest + header + _FOOTER.pack(len(manifest), len(header), MAGIC))
+        out.write(index + header + _FOOTER.pack(len(index), len(header), MAGIC))
 
 
 def patch(base_path: Path, delta_path: Path, new_path: Path, threads: int | None = None) -> str:
@@ -111,15 +114,23 @@ def patch(base_path: Path, delta_path: Path, new_path: Path, threads: int | None
         _refuse_to_overwrite(new_path, delta_path, *(set(base_files.paths) - set(replaceable)))
         base = _Source(base_files)
         write_at(fd, delta.header.encoded, 0)
-        apply = partial(_apply_piece, base, delta, fd)
-        layout, spans = delta.manifest.layout, list(delta.manifest.piece_chunks.values())
-        with _in_order("applying", apply, layout, spans, threads) as outcomes:
-            exact = all(outcomes)
-        # A chunk that comes out wrong doesn't say whose fault it is. The base's hash does.
+        layout, spans = delta.index.layout, delta.spans
+        starts_bytes = np.array([delta.header.starts_bytes[t.name] for t in layout.tensors], int)
+        fds, buffer = np.full(len(starts_bytes), fd), _SpanBuffer(layout)
+
+        def apply(index: int) -> bytes:
+            hashes = _apply_piece(base, layout, delta.piece(index), buffer.view)
+            for _, start_bytes, part in runs_of(layout, spans[index], fds, starts_bytes):
+                write_at(fd, buffer.view[part], start_bytes)
+            return hashes
+
+        with _in_order("applying", apply, layout, spans, threads) as hashes:
+            made = hash_weights(layout, b"".join(hashes))
+        # A result that comes out wrong doesn't say whose fault it is. The base's hash does.
         _check_base(base_path, base.hash(threads), delta)
-        if not exact:
+        if made != delta.index.hash:
             raise Corrupt(f"{delta_path} does not give the weights that it names: make it again")
-    return delta.manifest.hash
+    return made
 
 
 class DeltaFile:
@@ -131,55 +142,47 @@ class DeltaFile:
         self.size_bytes = self._file.size_bytes
         try:
             with self._blame():
-                self.manifest, self.header = self._read_end()
-                self.base_hash = _base_hash(self.manifest)
+                self.index, packed_header = self._read_end()
+                self.spans = self.index.checked_spans()
+                self.header = _unpack_header(packed_header, self.index.layout)
         except BaseException:
             self.close()
             raise
-        sizes = (piece.size_bytes for piece in self.manifest.pieces.values())
+        sizes = (piece.size_bytes for piece in self.index.pieces)
         self._starts_bytes = list(accumulate(sizes, initial=len(MAGIC)))
 
     def close(self) -> None:
         self._file.close()
 
     def piece(self, index: int) -> Piece:
-        info = self.manifest.pieces[index]
+        info = self.index.pieces[index]
         data = memoryview(bytearray(info.size_bytes))
         self._file.read_into(data, self._starts_bytes[index])
         with self._blame():
             piece = decode_piece(data)
-            if (
-                piece.sealed.checksum != info.checksum
-                or piece.span != self.manifest.piece_chunks[index]
-            ):
-                raise Corrupt("a piece is not the one that its manifest names")
+            if piece.sealed.checksum != info.checksum or piece.span != self.spans[index]:
+                raise Corrupt("a piece is not the one that its index names")
         return piece
 
     def count_codings(self) -> Counter[Coding]:
         """Reads, and so checks, every piece."""
-        pieces = map(self.piece, self.manifest.pieces)
+        pieces = map(self.piece, range(len(self.spans)))
         return Counter(coding_of(coded) for piece in pieces for coded in piece.coded)
 
-    def _read_end(self) -> tuple[Manifest, Header]:
+    def _read_end(self) -> tuple[Index, bytes]:
         read, footer_start = self._file.read, self.size_bytes - _FOOTER.size
-        if (magic := read(0, len(MAGIC))) not in _READABLE:
+        if (magic := read(0, len(MAGIC))) not in _INDEX_READERS:
             raise Corrupt("it is some other kind of file, or in a newer format")
         if footer_start < 0 or not (footer := read(footer_start, _FOOTER.size)).endswith(magic):
             raise Corrupt("it is cut short, or its end is damaged")
-        manifest_bytes, header_bytes, _ = _FOOTER.unpack(footer)
-        start = footer_start - header_bytes - manifest_bytes
-        if start < 0 or manifest_bytes > MAX_MANIFEST_BYTES or header_bytes > MAX_HEADER_BYTES:
+        index_bytes, header_bytes, _ = _FOOTER.unpack(footer)
+        start = footer_start - header_bytes - index_bytes
+        if start < 0 or index_bytes > MAX_MANIFEST_BYTES or header_bytes > MAX_HEADER_BYTES:
             raise Corrupt("its end is damaged")
-        manifest = Manifest(read(start, manifest_bytes))
-        if len(MAGIC) + manifest.size_bytes != start:
+        index = _INDEX_READERS[magic](read(start, index_bytes))
+        if len(MAGIC) + sum(piece.size_bytes for piece in index.pieces) != start:
             raise Corrupt("its pieces do not add up to its size")
-        if list(manifest.pieces) != list(range(len(manifest.pieces))):
-            raise Corrupt("its pieces are not numbered from 0 without gaps")
-        if not all(piece.chunk_count for piece in manifest.pieces.values()):
-            raise Corrupt("its pieces are not whole")
-        if manifest.layout.files:
-            raise Corrupt("it carries more than weights")
-        return manifest, _unpack_header(read(start + manifest_bytes, header_bytes), manifest.layout)
+        return index, read(start + index_bytes, header_bytes)
 
     @contextmanager
     def _blame(self) -> Iterator[None]:
@@ -190,79 +193,70 @@ class DeltaFile:
             raise Corrupt(f"{problem}; copy it or make it again") from None
 
 
+class _SpanBuffer(threading.local):
+    """Each thread keeps its own, since fresh memory would cost as much as the read."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.view = np.empty(min(layout.size_bytes, MAX_SPAN_BYTES), np.uint8).data
+
+
 class _Source:
     """Weights that are hashed as they are read, so that no chunk is read twice."""
 
     def __init__(self, files: TensorFiles) -> None:
-        self.layout = files.layout
+        self.layout, self._buffer = files.layout, _SpanBuffer(files.layout)
         self._files = files
-        self._hashes = [b""] * self.layout.chunk_count
+        self._hashes = np.zeros((self.layout.chunk_count, HASH_BYTES), np.uint8)
 
-    def read(self, chunk: Chunk, buffer: memoryview) -> memoryview:
-        data = buffer[: chunk.size_bytes]
-        self._files.read(chunk, data)
-        self._hashes[chunk.index] = hash_chunk(data)
-        return data
+    def read(self, chunks: Column) -> Places:
+        """At most a span's worth, which lasts until this thread reads again. -1 is no chunk."""
+        own, sizes_bytes = chunks[chunks >= 0], np.zeros_like(chunks)
+        sizes_bytes[chunks >= 0] = own_bytes = self.layout.chunk_sizes_bytes[own]
+        self._files.read_chunks(own, self._buffer.view)
+        self._hashes[own] = hash_rows(Places.end_to_end(self._buffer.view, own_bytes))
+        places = Places.end_to_end(self._buffer.view, sizes_bytes)
+        return places._replace(numbers=np.minimum(chunks, 0))
 
-    def read_base_of(self, chunk: Chunk, buffer: memoryview) -> memoryview | None:
-        base = self.layout.find(chunk.key)
-        return None if base is None else self.read(base, buffer)
-
-    def chunk_hashes(self, threads: int | None) -> bytes:
-        spans = plan_spans(self.layout)
-        with _in_order(
-            "hashing", lambda index: self._hash_span(spans[index]), self.layout, spans, threads
-        ) as hashes:
-            return b"".join(hashes)
+    def read_bases_of(self, layout: Layout, span: range) -> Places:
+        return self.read(layout.chunks_in(self.layout)[span.start : span.stop])
 
     def hash(self, threads: int | None) -> str:
-        return hash_weights(self.layout, self.chunk_hashes(threads))
+        spans = plan_spans(self.layout)
 
-    def _hash_span(self, span: range) -> bytes:
-        buffer = _chunk_buffer()
-        for index in span:
-            if not self._hashes[index]:
-                self.read(self.layout.chunks[index], buffer)
-        return b"".join(self._hashes[span.start : span.stop])
+        def hash_span(index: int) -> bytes:
+            chunks = as_column(spans[index])
+            self.read(chunks[~self._hashes[chunks].any(axis=1)])
+            return self._hashes[chunks].tobytes()
+
+        with _in_order("hashing", hash_span, self.layout, spans, threads) as hashes:
+            return hash_weights(self.layout, b"".join(hashes))
 
 
 def _code_piece(base: _Source, new: _Source, spans: Sequence[range], index: int) -> bytes:
-    span, base_buffer, new_buffer = spans[index], _chunk_buffer(), _chunk_buffer()
-    coded = []
-    for chunk in new.layout.chunks[span.start : span.stop]:
-        before = base.read_base_of(chunk, base_buffer)
-        coded.append(encode_chunk(new.read(chunk, new_buffer), before, chunk.tensor.dtype))
-    return encode_piece(PieceName(_ATTEMPT, index), span.start, coded)
+    span, chunks = spans[index], as_column(spans[index])
+    before = base.read_bases_of(new.layout, span)
+    body, sizes_bytes = encode_rows(new.read(chunks), before, new.layout.chunk_dtypes[chunks])
+    return encode_piece(PieceName(_ATTEMPT, index), span.start, [body], sizes_bytes=sizes_bytes)
 
 
-def _apply_piece(base: _Source, delta: DeltaFile, fd: int, index: int) -> bool:
-    """False as soon as a chunk comes out other than the manifest says."""
-    piece, buffer = delta.piece(index), _chunk_buffer()
-    for chunk in delta.manifest.layout.chunks[piece.span.start : piece.span.stop]:
-        before, out = base.read_base_of(chunk, buffer), buffer[: chunk.size_bytes]
-        try:
-            decode_chunk(piece.chunk(chunk.index), before, out, chunk.tensor.dtype)
-        except Corrupt:
-            coding_of(piece.chunk(chunk.index))  # An unknown coding has advice of its own.
-            return False
-        if hash_chunk(out) != delta.manifest.chunk_hash(chunk.index):
-            return False
-        write_at(fd, out, delta.header.starts_bytes[chunk.tensor.name] + chunk.offset_bytes)
-    return True
+def _apply_piece(base: _Source, layout: Layout, piece: Piece, bits: memoryview) -> bytes:
+    """Returns the hashes of the chunks that it has left in `bits`, with zeros where it failed."""
+    chunks = as_column(piece.span)
+    coded = Places.end_to_end(piece.payload, piece.sizes_bytes)
+    before = base.read_bases_of(layout, piece.span)
+    out = Places.end_to_end(bits, layout.chunk_sizes_bytes[chunks])
+    made = decode_rows([coded], before, out, layout.chunk_dtypes[chunks])
+    for index in chunks[~made.ok]:
+        coding_of(piece.chunk(index))  # An unknown coding has advice of its own.
+    return made.hashes.tobytes()
 
 
 def _check_base(path: Path, found: str, delta: DeltaFile) -> None:
-    if found == delta.base_hash:
+    if found == delta.index.base_hash:
         return
-    what = "already the result" if found == delta.manifest.hash else "not the base"
-    wanted = f"give the weights whose hash is {delta.base_hash[:16]}..., not {found[:16]}..."
+    what = "already the result" if found == delta.index.hash else "not the base"
+    wanted = f"give the weights whose hash is {delta.index.base_hash[:16]}..., not {found[:16]}..."
     raise WrongBase(f"{path} is {what} of {delta.path}: {wanted}")
-
-
-def _base_hash(manifest: Manifest) -> str:
-    if manifest.base is None or not re.fullmatch("[0-9a-f]{64}", manifest.base.hash):
-        raise Corrupt("it names no base")
-    return manifest.base.hash
 
 
 def _pack_header(header: Header | None) -> bytes:
@@ -278,17 +272,13 @@ def _unpack_header(packed: bytes, layout: Layout) -> Header:
     frame = envelope.unseal(packed, "its safetensors header").body
     header = decode_header(packing.unpack(frame, MAX_HEADER_BYTES, "its safetensors header"))
     if header.layout != layout:
-        raise Corrupt("its safetensors header does not match its manifest")
+        raise Corrupt("its safetensors header does not match its layout")
     return header
 
 
 def _refuse_to_overwrite(output: Path, *inputs: Path | None) -> None:
     if output.exists() and any(it and it.exists() and output.samefile(it) for it in inputs):
         raise BadConfig(f"{output} is one of the inputs: write to another path")
-
-
-def _chunk_buffer() -> memoryview:
-    return memoryview(bytearray(CHUNK_BYTES))
 
 
 @contextmanager

@@ -9,19 +9,23 @@ import re
 import shlex
 import stat
 from contextlib import ExitStack, closing, suppress
+from functools import cached_property
 from pathlib import Path
 from typing import Self
+
+import numpy as np
 
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.files.checkpoint import JOIN_ADVICE, Checkpoint, check_lists, find_checkpoint
 from weightrelay.files.finished import newer_stray, out_of_order
+from weightrelay.files.runs import runs_of
 from weightrelay.runtime.host import is_open_for_writing
 from weightrelay.runtime.logging import logger
 from weightrelay.weights import adapter
 from weightrelay.weights.difference import some_of
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.header import LENGTH_BYTES, Header, decode_header, header_size_bytes
-from weightrelay.weights.layout import MAX_FILES_BYTES, Chunk, Layout, Tensor
+from weightrelay.weights.layout import MAX_FILES_BYTES, Chunk, Column, Layout, Tensor
 
 # What may be about to replace a shard, as safetensors, rsync and downloaders name it.
 _TEMPORARY = re.compile(r"\.tmp\w{6}|.*\.safetensors\..+")
@@ -123,6 +127,24 @@ class TensorFiles:
         file, start_bytes = self._places[chunk.tensor.name]
         file.read_into(out[: chunk.size_bytes], start_bytes + chunk.offset_bytes)
         file.check_unchanged()
+
+    def read_chunks(self, chunks: range | Column, out: memoryview) -> None:
+        """Fills `out` with them, end to end. Many threads may call it at once."""
+        for number, start_bytes, part in runs_of(self.layout, chunks, *self._columns):
+            if number < 0:
+                out[part] = self._adapter_config[start_bytes:][: part.stop - part.start]
+            else:
+                self._opened[number].read_into(out[part], start_bytes)
+                self._opened[number].check_unchanged()
+
+    @cached_property
+    def _columns(self) -> tuple[Column, Column]:
+        """Which of the opened files has each tensor, and where. An adapter's config has -1."""
+        numbers = {file: number for number, file in enumerate(self._opened)}
+        places = (self._places.get(tensor.name) for tensor in self.layout.tensors)
+        rows = [(numbers[place[0]], place[1]) if place else (-1, 0) for place in places]
+        files, starts_bytes = np.array(rows, np.int64).reshape(-1, 2).T
+        return files, starts_bytes
 
     def check_finished(self) -> None:
         """Raises Corrupt if these may be half of one checkpoint and half of another.

@@ -8,7 +8,6 @@ import contextlib
 from bisect import bisect_right
 from collections.abc import Iterable
 from functools import cached_property, lru_cache
-from itertools import pairwise, starmap
 from operator import attrgetter
 from typing import Annotated
 
@@ -21,11 +20,11 @@ from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt
 from weightrelay.codec.placement import (
     MAX_PIECES,
     MAX_RANGE_BYTES,
-    MAX_SPAN_BYTES,
     MAX_SPAN_CHUNKS,
     PIECES_PER_RANGE,
     all_spans,
     plan_spans,
+    spans_of_counts,
 )
 from weightrelay.errors import Corrupt
 from weightrelay.weights.hashing import HASH_BYTES, hash_weights
@@ -269,15 +268,7 @@ def _unpack_spans(layout: Layout, packed: bytes) -> tuple[list[range], dict[int,
     """In order, and by number."""
     if packed:
         counts = packing.unpack_numbers(packed, layout.chunk_count, "a manifest's table of spans")
-        edges = np.concatenate(([0], counts.cumsum()))
-        if (
-            edges[-1] != layout.chunk_count
-            or len(counts) > MAX_PIECES
-            or ((counts < 1) | (counts > MAX_SPAN_CHUNKS)).any()
-            or (np.diff(layout.chunk_edges_bytes[edges]) > MAX_SPAN_BYTES).any()
-        ):
-            raise Corrupt("malformed manifest: its spans do not match its layout")
-        spans = list(starmap(range, pairwise(edges.tolist())))
+        spans = spans_of_counts(layout, counts)
     else:
         spans = plan_spans(layout)
     return spans, dict(enumerate(spans))
