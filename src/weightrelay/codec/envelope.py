@@ -5,7 +5,7 @@ of the body's hash and the signature, so one pass over the bytes serves both, an
 damage without a key.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from blake3 import blake3
@@ -15,6 +15,7 @@ from weightrelay.errors import Corrupt
 SIGNATURE_BYTES = 64
 CHECKSUM_BYTES = 32
 TRAILER_BYTES = SIGNATURE_BYTES + CHECKSUM_BYTES
+_FEW_PARTS = 4
 
 Sign = Callable[[bytes], bytes]
 # Raises Corrupt unless the second argument is a trusted signature of the first.
@@ -32,12 +33,14 @@ def unsigned(_message: bytes) -> bytes:
     return bytes(SIGNATURE_BYTES)
 
 
-def seal(parts: Iterable[bytes | memoryview], sign: Sign = unsigned) -> bytes:
-    # Hashing each of a delta's small parts would be slower, and would hand over the GIL each time.
-    body = b"".join(parts)
-    body_hash = blake3(body).digest()
+def seal(parts: Sequence[bytes | memoryview], sign: Sign = unsigned) -> bytes:
+    """Each byte is copied once, unless the parts are so many that hashing each would be slower."""
+    body, hasher = parts if len(parts) <= _FEW_PARTS else [b"".join(parts)], blake3()
+    for part in body:
+        hasher.update(part)
+    body_hash = hasher.digest()
     signature = sign(body_hash)
-    return b"".join([body, signature, blake3(body_hash + signature).digest()])
+    return b"".join([*body, signature, blake3(body_hash + signature).digest()])
 
 
 def unseal(sealed: bytes | memoryview, what: str) -> Opened:

@@ -72,7 +72,10 @@ class BlobStore(ABC):
         """Its manifest too."""
         attempt = step.manifest.attempt
         held = set(self._leaves(attempt))
-        pieces = (name for name in step.pieces() if name.leaf not in held)
+        prefix = step.piece(0).leaf.removesuffix("0")  # A name for each would cost ten times more.
+        pieces = [
+            step.piece(index) for index in step.piece_chunks if f"{prefix}{index}" not in held
+        ]
         return [*([] if MANIFEST in held else [attempt]), *pieces]
 
 

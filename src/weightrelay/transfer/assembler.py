@@ -11,9 +11,9 @@ This is only a short cut: a node that lacks any of them fetches the manifest (jo
 import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Piece
@@ -26,11 +26,11 @@ from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.hashing import HASH_BYTES
-from weightrelay.weights.layout import Column
 
 # A seal is one more message from each relay to each worker. Beside fewer pieces than this, that
 # costs a region more than it does to pass round so small a manifest.
 _LEAST_RANGES_FOR_WORKERS = 32
+_HASH = np.dtype(f"V{HASH_BYTES}")
 
 
 def is_for_workers(pending: PendingVersion) -> bool:
@@ -38,16 +38,12 @@ def is_for_workers(pending: PendingVersion) -> bool:
     return pending.ranges >= _LEAST_RANGES_FOR_WORKERS
 
 
-class _Noted(NamedTuple):
-    info: PieceInfo
-    changed: Column
-    hashes: bytes
-
-
 @dataclass
 class _Draft:
     base: Attempt
-    pieces: dict[int, _Noted] = field(default_factory=dict)
+    hashes: NDArray[np.void]  # one element for each chunk
+    is_changed: NDArray[np.bool_]  # whether a piece has brought that hash
+    pieces: dict[int, PieceInfo] = field(default_factory=dict)
     seal: Seal | None = None
 
 
@@ -67,9 +63,12 @@ class Assembler:
 
     def begin(self, pending: PendingVersion) -> None:
         """For a version of which no piece has come yet, and all are to be fetched."""
-        base = pending.base
-        if base and pending.attempt not in self and (base in self or self._at_hand(base)):
-            self._drafts[pending.attempt] = _Draft(base)
+        if pending.base is None or pending.attempt in self:
+            return
+        if base := self._at_hand(pending.base) or self._drafts.get(pending.base):
+            count = len(base.hashes)
+            blank = np.zeros(count, _HASH), np.zeros(count, bool)
+            self._drafts[pending.attempt] = _Draft(pending.base, *blank)
 
     def take_seal(self, pending: PendingVersion) -> bool:
         """Returns whether it brings one that was lacking."""
@@ -86,9 +85,12 @@ class Assembler:
             return
         chunk_count = len(piece.span) if name.index == piece.slices.start else 0
         size_bytes = len(piece.sealed.body) + envelope.TRAILER_BYTES
-        info = PieceInfo(name.index, chunk_count, size_bytes, piece.sealed.checksum)
-        changed = piece.sizes_bytes.nonzero()[0][: len(piece.hashes) // HASH_BYTES]
-        draft.pieces[name.index] = _Noted(info, piece.span.start + changed, bytes(piece.hashes))
+        checksum = piece.sealed.checksum
+        draft.pieces[name.index] = PieceInfo(name.index, chunk_count, size_bytes, checksum)
+        if piece.hashes and piece.span.stop <= len(draft.hashes):
+            changed = piece.span.start + piece.sizes_bytes.nonzero()[0]
+            draft.hashes[changed] = np.frombuffer(piece.hashes, _HASH)
+            draft.is_changed[changed] = True
         if draft.seal and len(draft.pieces) >= draft.seal.piece_count:
             self._changes.announce()
 
@@ -118,19 +120,15 @@ class Assembler:
         finally:
             self.give_up(attempt)
 
-    def _find_ready(self) -> tuple[Attempt, Manifest, dict[int, _Noted], Seal] | None:
+    def _find_ready(self) -> tuple[Attempt, Manifest, _Draft, Seal] | None:
         for attempt, draft in self._drafts.items():
             seal, base = draft.seal, self._at_hand(draft.base)
             if seal and base and len(draft.pieces) >= seal.piece_count:
-                return attempt, base, dict(draft.pieces), seal
+                return attempt, base, draft, seal
         return None
 
 
-def _assemble(attempt: Attempt, base: Manifest, pieces: dict[int, _Noted], seal: Seal) -> bytes:
-    noted, hashes = [pieces[index] for index in sorted(pieces)], base.hashes.copy()
-    changed = np.concatenate([np.arange(0), *(it.changed for it in noted)])
-    if (changed >= len(hashes)).any():
-        raise Corrupt("its pieces do not fit the layout of its base")
-    new = np.frombuffer(b"".join(it.hashes for it in noted), np.uint8)
-    hashes[changed] = new.reshape(-1, HASH_BYTES)
-    return base.encode_successor(attempt, hashes.ravel().data, [it.info for it in noted], seal)
+def _assemble(attempt: Attempt, base: Manifest, draft: _Draft, seal: Seal) -> bytes:
+    np.copyto(draft.hashes, np.frombuffer(base.chunk_hashes, _HASH), where=~draft.is_changed)
+    pieces = [draft.pieces[index] for index in sorted(draft.pieces)]
+    return base.encode_successor(attempt, draft.hashes.view(np.uint8).data, pieces, seal)

@@ -32,7 +32,7 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import SERVER, State
-from weightrelay.protocol.timing import worker_timing
+from weightrelay.protocol.timing import TIMING, worker_timing
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
@@ -163,6 +163,8 @@ class Swarm:
     # What it supplies to the builder.
 
     async def manifest(self, attempt: Attempt) -> Manifest:
+        if attempt in self._assembler:  # Only briefly: relays hear of nothing that isn't asked for.
+            await self._assembler.wait_for(attempt, TIMING.deadline_s)
         manifest = self._snapshots.manifests.get(attempt) or await self._take(attempt)
         assert isinstance(manifest, Manifest)
         return manifest
