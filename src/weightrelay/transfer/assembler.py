@@ -9,6 +9,7 @@ This is only a short cut: a node that lacks any of them fetches the manifest (jo
 """
 
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
@@ -21,6 +22,7 @@ from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.manifest import Manifest, PieceInfo, Seal
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.threads import in_thread
@@ -30,6 +32,7 @@ from weightrelay.weights.hashing import HASH_BYTES
 # A seal is one more message from each relay to each worker. Beside fewer pieces than this, that
 # costs a region more than it does to pass round so small a manifest.
 _LEAST_RANGES_FOR_WORKERS = 32
+_PAUSE_S = 0.5  # The brief's link brings a piece in half of this, even of a small model.
 _HASH = np.dtype(f"V{HASH_BYTES}")
 
 
@@ -57,6 +60,8 @@ class Assembler:
         self._at_hand, self._accept = at_hand, accept
         self._drafts = Recent[Attempt, _Draft](MAX_BEHIND + 1)
         self._changes = Notifier()
+        self._progress_at_s = -math.inf  # when a piece or a seal last came
+        self._in_hand: Attempt | None = None
 
     def __contains__(self, attempt: Attempt) -> bool:
         return attempt in self._drafts
@@ -74,7 +79,7 @@ class Assembler:
         """Returns whether it brings one that was lacking."""
         if pending.seal and (draft := self._drafts.get(pending.attempt)) and draft.seal is None:
             with contextlib.suppress(Corrupt):
-                draft.seal = Seal.decode(pending.seal)
+                draft.seal, self._progress_at_s = Seal.decode(pending.seal), now_s()
                 self._changes.announce()
                 return True
         return False
@@ -85,7 +90,7 @@ class Assembler:
             return
         chunk_count = len(piece.span) if name.index == piece.slices.start else 0
         size_bytes = len(piece.sealed.body) + envelope.TRAILER_BYTES
-        checksum = piece.sealed.checksum
+        checksum, self._progress_at_s = piece.sealed.checksum, now_s()
         draft.pieces[name.index] = PieceInfo(name.index, chunk_count, size_bytes, checksum)
         if piece.hashes and piece.span.stop <= len(draft.hashes):
             changed = piece.span.start + piece.sizes_bytes.nonzero()[0]
@@ -99,25 +104,34 @@ class Assembler:
         self._changes.announce()
 
     async def wait_for(self, attempt: Attempt, timeout_s: float) -> None:
-        """Waits while only pieces are lacking. A seal is sent before the commit, so one that has
-        not come by the time that the manifest is needed has been lost."""
+        """Waits while only pieces are lacking, and those keep coming. If they pause, a source may
+        have failed, and nothing counts as stalled until the manifest is asked for.
 
-        def is_due() -> bool:
+        A seal is sent before the commit, so one that has not come by now has been lost.
+        """
+
+        def is_over() -> bool:
             draft = self._drafts.get(attempt)
-            return bool(draft and draft.seal and (draft.base in self or self._at_hand(draft.base)))
+            return not (draft and draft.seal and (draft.base in self or self._at_hand(draft.base)))
 
-        await self._changes.until(lambda: not is_due(), timeout_s)
+        latest_s = now_s() + timeout_s
+        while (left_s := min(latest_s, self._progress_at_s + _PAUSE_S) - now_s()) > 0:
+            before_s = self._progress_at_s
+            if await self._changes.until(is_over, left_s) or self._progress_at_s == before_s:
+                break
+        await self._changes.until(lambda: attempt != self._in_hand)
 
     async def finish_one(self) -> None:
         while (ready := self._find_ready()) is None:
             await self._changes.next()
-        attempt = ready[0]
+        attempt = self._in_hand = ready[0]
         try:
             if self._at_hand(attempt) is None:
                 await self._accept(attempt, await in_thread(None, _assemble, *ready))
         except WeightRelayError as error:
             logger.debug("the manifest of %s must be fetched: %s", attempt, error)
         finally:
+            self._in_hand = None
             self.give_up(attempt)
 
     def _find_ready(self) -> tuple[Attempt, Manifest, _Draft, Seal] | None:
