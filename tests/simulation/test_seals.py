@@ -18,7 +18,7 @@ def _who_fetches_manifests(spoiler: str | None, how: str = "") -> tuple[set[str]
     fetchers: set[str] = set()
 
     def watch(end: Socket, message: object) -> Iterable[object]:
-        if isinstance(message, Block) and message.position == 0:
+        if isinstance(message, Block) and message.position == 0 and end.other.name not in STORES:
             fetchers.add("relay" if end.other.name in fleet.relays else "worker")
         is_spoiler = spoiler == ("store" if end.name in STORES else "relay")
         if isinstance(message, PendingVersion) and message.seal and is_spoiler:

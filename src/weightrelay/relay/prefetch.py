@@ -42,7 +42,7 @@ from weightrelay.runtime.tasks import SingleFlight, first_of, gather_or_cancel, 
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import manifests_after, named_manifest
-from weightrelay.storage.compaction import keyframe_before
+from weightrelay.storage.compaction import COMPACTION_THREADS, keyframe_before
 from weightrelay.transfer.assembler import Assembler
 from weightrelay.transfer.ended_chain import EndedChain
 from weightrelay.transfer.fetcher import LeftToRegion
@@ -312,7 +312,7 @@ class Prefetcher:
                 await self._fetch([step], _BACKGROUND_WIDTH, self._after_deltas)
             else:
                 compact = partial(self._compact, self._keyframes.added_to(state))
-                await self._fetch([step], 2 * _BACKGROUND_WIDTH, compact)
+                await self._fetch([step], _BACKGROUND_WIDTH + COMPACTION_THREADS, compact)
 
     # For stalled workers.
 
@@ -410,14 +410,17 @@ class Prefetcher:
             has_base = self._cache.held[Series(base.entry.attempt, base.compacted)] > 1
             return has_base and not fetched.issuperset(range(base.version + 1, newest.version + 1))
 
-        if may_cross() and self._lacks_what_has_crossed(
-            range(base.version + 1, newest.version + 1)
-        ):
-            raise _NotInRegion
+        def check_has_not_crossed() -> None:
+            versions = range(base.version + 1, newest.version + 1)
+            if may_cross() and self._lacks_what_has_crossed(versions):
+                raise _NotInRegion
+
+        check_has_not_crossed()
         # A version may stay pending for ever, if its publisher has died.
         changes = self._watcher.changes
         await changes.until(lambda: not may_cross() or self._is_link_free(), _LOOK_AGAIN_S)
         await changes.until(lambda: not may_cross() or self._caught_up == self._watcher.state.head)
+        check_has_not_crossed()  # It may have learnt so only as it caught up.
         await self._from_region(item)
 
     def _lacks_what_has_crossed(self, versions: range) -> bool:
