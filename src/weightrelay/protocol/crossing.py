@@ -59,6 +59,7 @@ _LINK_QUEUE_S, _SPARE_LINK_DEPTH = 0.5, 3
 _MOST_LINK_QUEUE_BYTES = 256 << 20  # twice what a connection's buffers let it have on its way
 # However slow its link, a router may queue 64 packets, and one that it drops waits for them again.
 _ROUTER_QUEUE_BYTES = 256 << 10
+_DOUBT = 4  # Another node may be held up for this many times as long as this relay has been.
 # Connections share a link very unevenly, so a relay uses one. But near this rate it may be TCP's
 # buffers that hold a connection back, and not the link.
 _CONNECTION_BYTES_PER_S = 16e6
@@ -158,6 +159,8 @@ class Crossing:
         self._parted: dict[str, Source] = {}  # by sibling: what its notes say
         self.distrusted: Collection[str] = ()
         self.pace = Pace()
+        # By how much this relay's own ticks have lately been late.
+        self.late_ticks_s = deque([0.0], maxlen=round(timing.disconnect_s / timing.tick_s))
         self._former_s_per_byte = math.inf  # the pace when no store last owed anything
         self._overtaken_store = ""  # the last one, which is used last
 
@@ -433,7 +436,16 @@ class Crossing:
 
     def deadline_s(self) -> float:
         """For how long a store that owes a reply may be silent."""
-        return max(self._timing.link_deadline_s, self.queue_s())
+        return max(self.silence_s(), self.queue_s())
+
+    def silence_s(self) -> float:
+        """After this long a store or a sibling is taken to have frozen. Each second of it makes the
+        region a second later, and each mistake sends pieces twice. Sound nodes fall silent behind a
+        slow link or on busy machines, so it is short only where this relay sees neither."""
+        if self.pace.usual_reply_s == math.inf:
+            return self._timing.link_deadline_s
+        doubt_s = self.queue_s() + _DOUBT * max(self.late_ticks_s)
+        return min(self._timing.deadline_s + doubt_s, self._timing.link_deadline_s)
 
     # Stalls.
 

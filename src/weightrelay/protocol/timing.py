@@ -16,7 +16,8 @@ class Timing:
     # A source in the node's own region that owes a reply may be silent for this long,
     deadline_s: float = 1.0
     # and a store beyond the link for this long, unless the link is so slow that its queue takes
-    # longer. A relay whose heartbeat is this late is down.
+    # longer. A relay whose heartbeat is this late is down. On a fast link both get less time: see
+    # `Crossing.silence_s`.
     link_deadline_s: float = 2.5
     # A series stalls when nothing of it has arrived for this long.
     # For workers it is only an upper limit: see `worker_timing`.
@@ -24,7 +25,7 @@ class Timing:
     # Subscribers send a heartbeat this often, and give a new connection this long to open.
     heartbeat_s: float = 5.0
     # The relays of a region must notice each other's failure quickly, so they send one this often.
-    relay_heartbeat_s: float = 0.5
+    relay_heartbeat_s: float = 0.25
     # A worker has many peers, and one that is silent does no harm, so it sends them one this often.
     peer_heartbeat_s: float = 30.0
     # A connection is closed when a heartbeat or a reply is this late.

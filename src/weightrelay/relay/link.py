@@ -116,9 +116,7 @@ class Link:
             claimed=for_siblings.crossing,
         )
         self.scheduler.link.distrusted = self._distrusted_until_s
-        self.fetcher = Fetcher(
-            client, self.scheduler, self._accept, sources_show_all=True, near_silence_s=silence_s
-        )
+        self.fetcher = Fetcher(client, self.scheduler, self._accept, sources_show_all=True)
         self.fetcher.on_stalled, self.fetcher.on_left = self._on_stalled, self._on_left
         self.fetcher.on_note, self.fetcher.on_message = self._on_note, on_message
         self.left_version = 0  # the newest delta that it has left to the other relays

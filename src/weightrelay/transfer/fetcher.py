@@ -86,7 +86,6 @@ class _Reply(NamedTuple):
 class _Subscription:
     channel: Channel
     heartbeat_s: float
-    silence_s: float  # It is down once its heartbeat is this late.
     heard_at_s: float
     outbox: list[FromSubscriber]
     pinged_at_s: float = field(default_factory=now_s)
@@ -154,20 +153,16 @@ class Fetcher(Generic[T]):
         accept: Callable[[str, Item, bytearray], Awaitable[T]],
         *,
         sources_show_all: bool,
-        near_silence_s: float = TIMING.link_deadline_s,
     ) -> None:
         """`accept` checks and keeps what a source has sent, and raises Corrupt if it is wrong.
 
         Stores and relays announce all that they hold to each other. If `sources_show_all`, an item
         that none of them announces is therefore not waited for.
-
-        A listed source in this node's region is down once its heartbeat is `near_silence_s` late.
         """
         self._client = client
         self._scheduler = scheduler
         self._accept = accept
         self._sources_show_all = sources_show_all
-        self._near_silence_s = near_silence_s
         self._subscriptions: dict[str, _Subscription] = {}
         self._presence: dict[str, Presence] = {}
         self._last_announced: dict[str, ItemSet] = {}  # by those, on their last connection
@@ -259,10 +254,7 @@ class Fetcher(Generic[T]):
         async with self._client.connect(address, path, TIMING.heartbeat_s) as channel:
             if address in self._subscriptions:
                 raise Unavailable(f"{address}: it is a source already")
-            silence_s = TIMING.link_deadline_s if kind.is_across_link else self._near_silence_s
-            subscription = _Subscription(
-                channel, heartbeat_s, silence_s, self.clock_s(), list(greeting)
-            )
+            subscription = _Subscription(channel, heartbeat_s, self.clock_s(), list(greeting))
             subscription.is_across_link = subscription.may_ask_to_leave = kind.is_across_link
             self._subscriptions[address] = subscription
             self._scheduler.connected(address, kind)
@@ -356,6 +348,7 @@ class Fetcher(Generic[T]):
         await asyncio.sleep(TIMING.tick_s)
         if self._was_paused():  # What has arrived meanwhile is read before anything is decided.
             await asyncio.sleep(TIMING.tick_s)
+        self._scheduler.link.late_ticks_s.append(now_s() - self._ticked_at_s - TIMING.tick_s)
         self._ticks, self._ticked_at_s = self._ticks + 1, now_s()
         for address, subscription in self._subscriptions.items():
             if self._scheduler.state_of(address) is not State.IDLE:
@@ -408,8 +401,9 @@ class Fetcher(Generic[T]):
         if late_s > TIMING.disconnect_s:
             _give_up(subscription, "it has fallen silent")
         # Behind a very slow link the NICs may be slow too, and heartbeats wait in their queues.
-        silence_s = max(subscription.silence_s, self._scheduler.link.queue_s() / 3)
-        if late_s > silence_s and address in self._presence:
+        link = self._scheduler.link
+        silence_s = TIMING.link_deadline_s if subscription.is_across_link else link.silence_s()
+        if late_s > max(silence_s, link.queue_s() / 3) and address in self._presence:
             self._presence[address] = Presence.DOWN
             self._scheduler.link.fell_silent(address)
 
