@@ -1,0 +1,55 @@
+"""The delay line, with random loss. `LINE` in the environment names it, and `LOSS` the chance.
+
+The kernel hands over trains of up to 45 packets, and a wire loses single ones. So a loss cuts one
+packet out of its train.
+"""
+
+import os
+import random
+import runpy
+import struct
+
+_IP_START, _TCP_START = 24, 44  # after the tap's own header, and Ethernet's
+
+
+class Loser:
+    def __init__(self, chance: float) -> None:
+        self._chance, self._write = chance, os.write
+        self._gap = self._draw()  # packets before the next loss
+
+    def write(self, sink: int, frame: bytes | memoryview) -> None:
+        is_tcp = frame[22:24] == b"\x08\x00" and frame[_IP_START + 9] == 6
+        start = _TCP_START + 4 * (frame[_TCP_START + 12] >> 4) if is_tcp else len(frame)
+        packet_bytes, at = int.from_bytes(frame[4:6], "little") or 1500, start
+        while (lost := at + self._gap * packet_bytes) < len(frame):
+            self._write_part(sink, frame, start, at, lost)
+            at, self._gap = lost + packet_bytes, self._draw()
+        self._gap -= max(0, -((at - len(frame)) // packet_bytes))
+        if at == start:
+            self._write(sink, frame)
+        else:
+            self._write_part(sink, frame, start, at, len(frame))
+
+    def _draw(self) -> int:
+        return int(random.expovariate(self._chance))
+
+    def _write_part(
+        self, sink: int, frame: bytes | memoryview, start: int, at: int, stop: int
+    ) -> None:
+        if at >= stop:
+            return
+        head = bytearray(frame[:start])
+        if stop - at <= int.from_bytes(head[4:6], "little"):  # It is no train any more.
+            head[1], head[4:6] = 0, bytes(2)
+        [sequence] = struct.unpack_from("!I", head, _TCP_START + 4)
+        struct.pack_into("!I", head, _TCP_START + 4, (sequence + at - start) % (1 << 32))
+        struct.pack_into("!H", head, _IP_START + 2, start - _IP_START + stop - at)
+        struct.pack_into("!H", head, _IP_START + 10, 0)
+        checksum = -sum(struct.unpack_from("!10H", head, _IP_START)) % 0xFFFF
+        struct.pack_into("!H", head, _IP_START + 10, checksum)
+        os.writev(sink, [head, frame[at:stop]])
+
+
+if __name__ == "__main__":
+    os.write = Loser(float(os.environ["LOSS"])).write  # type: ignore[assignment]
+    runpy.run_path(os.environ["LINE"], run_name="__main__")
