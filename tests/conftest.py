@@ -60,6 +60,7 @@ class Launch(Protocol):
         settings: Settings | None = None,
         network: Network | None = None,
         engine: EngineSettings | None = None,
+        hosts_per_replica: int = 1,
     ) -> LocalCluster: ...
 
 
@@ -74,10 +75,17 @@ def launch(tmp_path: Path) -> Iterator[Launch]:
             settings: Settings | None = None,
             network: Network | None = None,
             engine: EngineSettings | None = None,
+            hosts_per_replica: int = 1,
         ) -> LocalCluster:
             settings = settings or Settings(cutoff_s=3.0)
             local = LocalCluster(
-                tmp_path / "cluster", regions, workers, settings, network, engine=engine
+                tmp_path / "cluster",
+                regions,
+                workers,
+                settings,
+                network,
+                engine=engine,
+                hosts_per_replica=hosts_per_replica,
             )
             return stack.enter_context(local)
 

@@ -323,6 +323,10 @@ def _check(cluster: Cluster) -> None:
             raise BadConfig(f"engine.worker_options names {name!r}, which is no worker")
     for worker in cluster.workers:
         worker.check()
+    split = ((it.region, it.replica, it.model_part) for it in cluster.workers if it.replica)
+    for (_, replica, part), count in Counter(split).items():
+        if count > 1:
+            raise BadConfig(f"{count} hosts of {replica!r} have part {part}: leave spares unlisted")
     for region in {worker.region for worker in cluster.workers}:
         if not cluster.relays_of(region):
             raise BadConfig(f"add a relay to region {region!r}, which has workers")

@@ -43,3 +43,19 @@ OwnAddress = Annotated[
         show_default="the one that faces the relays, port 7402",
     ),
 ]
+
+# For a host that holds a part of the model.
+Replica = Annotated[
+    str | None,
+    typer.Option(envvar="WEIGHTRELAY_REPLICA", help="Serve one model with this replica's hosts."),
+]
+LayerPart = Annotated[
+    str | None,
+    typer.Option(metavar="I/N", envvar="WEIGHTRELAY_PART", help="Hold pipeline stage I of N."),
+]
+TensorPattern = Annotated[
+    str | None,
+    typer.Option(
+        metavar="REGEX", envvar="WEIGHTRELAY_TENSORS", help="Hold the tensors that match."
+    ),
+]

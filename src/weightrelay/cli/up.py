@@ -18,7 +18,10 @@ DEFAULTS = Settings()
 def run(
     folder: Annotated[Path, typer.Option("--dir", help="For cluster.toml, the data and logs.")],
     regions: Annotated[int, typer.Option(min=1, help="Each has two relays.")] = 3,
-    workers: Annotated[int, typer.Option(min=0, help="In each region.")] = 2,
+    workers: Annotated[int, typer.Option(min=0, help="Replicas in each region.")] = 2,
+    hosts_per_replica: Annotated[
+        int, typer.Option(min=1, help="Split each replica by layer over this many workers.")
+    ] = 1,
     # config.py explains `engine` and `bucket`, from journal/gateway.md and journal/bucket.md.
     engine: Annotated[
         str | None,
@@ -62,6 +65,7 @@ def run(
         settings,
         network,
         tls=tls,
+        hosts_per_replica=hosts_per_replica,
         engine=EngineSettings(kind=engine) if engine else None,
         monitor=True,
         bucket=_bucket(bucket, bucket_endpoint),

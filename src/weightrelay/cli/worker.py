@@ -1,7 +1,16 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
+from weightrelay.cli.options import (
+    Config,
+    DataRoot,
+    LayerPart,
+    OwnAddress,
+    OwnName,
+    Region,
+    Replica,
+    TensorPattern,
+)
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.net.service import run_node
@@ -25,10 +34,13 @@ def run(
     region: Region = None,
     address: OwnAddress = None,
     data_root: DataRoot = None,
+    replica: Replica = None,
+    part: LayerPart = None,
+    tensors: TensorPattern = None,
 ) -> None:
     """Run a worker, which serves the newest version to rollouts on this host."""
     cluster = load_cluster(config, data_root)
-    node = find_worker(cluster, name, region, address)
+    node = find_worker(cluster, name, region, address, replica=replica, part=part, tensors=tensors)
     make_engine = find_engine(cluster.engine.kind) if cluster.engine else None
     run_node(node.name, run_worker(cluster, node, make_engine))
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from rich.filesize import decimal
 
-from weightrelay.config import Cluster, Node, RegionNode
+from weightrelay.config import Cluster, Node, RegionNode, WorkerNode
 from weightrelay.doctor import etcd, host, network, start
 from weightrelay.doctor.findings import Finding
 from weightrelay.doctor.keys import check_keys
@@ -15,6 +15,7 @@ from weightrelay.errors import BadConfig, BadLog, Corrupt, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import SIGNERS, Keyring, Role
+from weightrelay.weights.parts import WHOLE
 
 _DELTA_SHARE = 0.011  # of the model, with 3% of its elements changed
 _HEAD_TIMEOUT_S = 20.0
@@ -38,6 +39,8 @@ class Doctor:
     ) -> None:
         self._find_engine = find_engine
         self._cluster, self._role, self._node = cluster, role, node
+        self._part = node.model_part if isinstance(node, WorkerNode) else WHOLE
+        size_bytes //= self._part.count  # Without a layout, stages are taken to be equal.
         self._model = _Model(size_bytes, int(_DELTA_SHARE * size_bytes))
 
     async def examine(self) -> AsyncIterator[Finding]:
@@ -97,10 +100,12 @@ class Doctor:
         if head is None:
             return Finding("model", "warn", "nothing is published yet", advice)
         size_bytes = head.layout.size_bytes
-        self._model = _Model(
-            size_bytes, head.size_bytes if head.base else int(_DELTA_SHARE * size_bytes)
-        )
-        return Finding("model", "ok", f"version {head.version} is {decimal(size_bytes)}")
+        part_bytes = sum(tensor.size_bytes for tensor in self._part.tensors(head.layout))
+        delta_share = head.size_bytes / max(size_bytes, 1) if head.base else _DELTA_SHARE
+        self._model = _Model(part_bytes, round(delta_share * part_bytes))
+        text = f"version {head.version} is {decimal(size_bytes)}"
+        text += f", and this host's part {decimal(part_bytes)}" * (self._part != WHOLE)
+        return Finding("model", "ok", text)
 
     def _examine_host(self) -> Iterator[Finding]:
         role, node, size_bytes = self._role, self._node, self._model.size_bytes

@@ -59,11 +59,14 @@ class LocalCluster:
         engine: EngineSettings | None = None,
         monitor: bool = False,
         bucket: BucketSettings | Literal["local"] | None = None,
+        hosts_per_replica: int = 1,
     ) -> None:
+        """With several `hosts_per_replica`, `workers` counts replicas, each split by layer over
+        consecutive workers."""
         self.dir = Path(dir).absolute()
         self.config_path = self.dir / "cluster.toml"
         self.network = network or Loopback()
-        hosts = plan_hosts(regions, workers, relays, monitor, bucket == "local")
+        hosts = plan_hosts(regions, workers, relays, monitor, bucket == "local", hosts_per_replica)
         self.hosts = {host.name: host for host in hosts}
         self.names = [host.name for host in self.hosts.values() if host.role != "trainer"]
         self.regions = list(dict.fromkeys(h.region for h in self.hosts.values() if h.region))

@@ -194,12 +194,15 @@ class StatusCollector:
         await map_bounded(
             list(roster.addresses) if is_small else roster.to_ask(has_relay), ask, width=256
         )
-        reports = []
+        reports, split = [], {node.name: node for node in cluster.workers if node.replica}
         for name, address in roster.addresses.items():
             if roster.has_joined_as_another(name, said.get(name)):
                 continue
             report = roster.report(name, said.get(name), cluster.settings.lease_s)
             report.name, report.region, report.url = name, region, self._client.url(address)
+            if report.replica is None and (node := split.get(name)):  # It has not been heard.
+                report.replica, report.part = node.replica, str(node.model_part)
+            report.replica = report.replica or name
             if name in roster.listed or report.state != "stopped":
                 reports.append(report)
         return reports
@@ -246,6 +249,8 @@ def make_readable(fleet_status: FleetStatus, names: Mapping[str, str]) -> None:
         node.reason = readable(node.reason and node.reason.replace(f"{_at(node)}: ", ""))
     for worker in fleet_status.workers:
         worker.slowest = readable(worker.slowest)
+        worker.replica, worker.part = readable(worker.replica), readable(worker.part)
+        worker.waits_for = tuple(map(printable, worker.waits_for))
     for store in fleet_status.stores:
         store.boot_id = printable(store.boot_id)
         store.bucket_place = store.bucket_place and printable(store.bucket_place)

@@ -85,6 +85,9 @@ class WorkerReport(NodeReport, kw_only=True):
     slowest: str | None = None  # what most of that time went on
     connected_s: int = 0  # since it joined, or was last cut off
     is_hearsay: bool = False  # The relays that report it have only another relay's word for it.
+    replica: str | None = None  # A worker that holds the whole model is a replica of its own name.
+    part: str | None = None
+    waits_for: tuple[str, ...] = ()  # the hosts that keep its replica from serving or swapping
 
     @property
     def is_following(self) -> bool:

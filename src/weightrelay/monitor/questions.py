@@ -15,7 +15,14 @@ from weightrelay.monitor.fleet import NodeReport
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import Natural
-from weightrelay.protocol.reports import MAX_REPORT_BYTES, MAX_WORD, Condition
+from weightrelay.protocol.reports import (
+    MAX_REPORT_BYTES,
+    MAX_WORD,
+    Condition,
+    HostNames,
+    PartName,
+    Word,
+)
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
@@ -98,6 +105,9 @@ class _WorkerStatus(msgspec.Struct):
     connected_s: Natural
     members_tag: Natural
     has_outdated_keys: bool
+    replica: Word | None = None
+    part: PartName | None = None
+    waits_for: HostNames = ()
 
 
 class Questions:

@@ -13,7 +13,8 @@ _RECORDING_S = 3.0  # The trainer's account of a version reaches the stores afte
 
 
 def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
-    """The reasons to wait. A worker that is down holds nothing that the others need."""
+    """The reasons to wait. A worker that is down holds nothing that the others need, unless they
+    are hosts of its replica."""
     if fleet_status.log_error:
         yield f"the log can't be read: {fleet_status.log_error}"
     for node in [*fleet_status.etcd, *fleet_status.stores, *fleet_status.relays]:
@@ -42,6 +43,9 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
             yield f"{store.name} has not yet found every version in the bucket"
     serving = [worker for worker in fleet_status.workers if worker.state == "serving"]
     yield from (f"{it.name} lacks version {version}" for it in serving if it.version < version)
+    for host in fleet_status.workers:
+        if host.part and host.state == "stale":
+            yield f"replica {host.replica} refuses rollouts: {host.reason}"
 
 
 def unaware(

@@ -8,10 +8,12 @@ from collections.abc import Mapping
 from typing import Annotated, Any
 
 import msgspec
+from msgspec.structs import replace
 
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.manifest import Manifest, Natural
 from weightrelay.protocol.tracker import MAX_WORKERS
+from weightrelay.weights.parts import MAX_PATTERN_LENGTH
 
 MAX_TEXT = 300
 MAX_WORD = 64
@@ -26,6 +28,8 @@ UNKNOWN_SILENCE_S = 10**9  # of a worker that a relay remembers only from before
 
 Word = Annotated[str, msgspec.Meta(max_length=MAX_WORD)]
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]
+PartName = Annotated[str, msgspec.Meta(max_length=MAX_PATTERN_LENGTH + 1)]
+HostNames = Annotated[tuple[Word, ...], msgspec.Meta(max_length=16)]
 Seconds = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
 Age = Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # Sums of a few of these fit in Seconds.
 Stages = Annotated[dict[Word, Seconds], msgspec.Meta(max_length=12)]  # by the names in STAGES
@@ -69,13 +73,20 @@ class Condition(_Record, frozen=True):
     connected_s: Natural  # since it joined, or was last cut off
     members_tag: Natural | None = None
     has_outdated_keys: bool = False
+    # Of a host that holds a part of the model.
+    replica: Word | None = None
+    part: PartName | None = None
+    waits_for: HostNames = ()
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
         """From what its `/status` says."""
         reason = "; ".join(filter(None, (refusal, status["delay"])))[:MAX_TEXT] or None
         rest = (status[it] for it in ("staging", "connected_s", "members_tag", "has_outdated_keys"))
-        return cls(name, status["version"], status["hash"], status["state"], reason, *rest)
+        said = cls(name, status["version"], status["hash"], status["state"], reason, *rest)
+        if (part := status["part"]) is None:
+            return said
+        return replace(said, replica=status["replica"], part=part, waits_for=status["waits_for"])
 
 
 class Report(_Record, frozen=True):

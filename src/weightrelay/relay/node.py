@@ -134,6 +134,7 @@ class Relay:
             (Role.WORKER,): [
                 web.get("/subscribe/worker", self._seeder.handle),
                 web.post("/goodbye", self._goodbye),
+                web.post("/replica", self._registry.get_replica),
             ],
             (Role.OPERATOR,): [web.post("/forget", self._registry.post_forget)],
             STATUS_READERS: [

@@ -25,6 +25,7 @@ from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.replica import Host, HostList
 from weightrelay.protocol.reports import (
     MAX_REPORT_BYTES,
     MAX_TEXT,
@@ -48,6 +49,7 @@ from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import replace_file
 from weightrelay.storage.history import VersionHistory, check_asker, packed
+from weightrelay.weights.parts import MAX_PARTS
 
 _LINGER_S = 900.0  # for a goodbye to reach every relay, before its worker's rows are dropped
 _CROWDED = MAX_WORKERS * 9 // 10  # From this many rows on, those that have left go at once.
@@ -202,6 +204,16 @@ class WorkerRegistry:
         head_bytes = self._traffic.crossed(self._watcher.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
         return packed(RegistryReport(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
+
+    async def get_replica(self, request: web.Request) -> web.Response:
+        """Hosts that no configuration lists find each other here."""
+        replica, hosts, now = messages.decode(await request.read(), str), [], now_s()
+        for row, heard_at_s in self._newest_rows().values():  # They may ask different relays.
+            said, is_there = row.condition, now - heard_at_s < _VOUCHED_S
+            if said.replica == replica and said.part and is_there and not _has_left(said):
+                with contextlib.suppress(Corrupt):
+                    hosts.append(Host(said.name, row.address, said.part))
+        return web.Response(body=messages.encode(HostList(hosts[:MAX_PARTS])))
 
     async def get_history(self, request: web.Request) -> web.Response:
         check_asker(request, self._watcher.state)

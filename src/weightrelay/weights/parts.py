@@ -7,7 +7,7 @@ part also holds the model's small files.
 import re
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
 from functools import lru_cache
 from operator import attrgetter
@@ -59,6 +59,11 @@ class Part:
 
     def __str__(self) -> str:
         return f"{self.number}/{self.count}" if self.pattern is None else f"~{self.pattern}"
+
+    @property
+    def pipeline(self) -> list["Part"]:
+        """All the stages, if this is one."""
+        return [Part(n + 1, self.count) for n in range(self.count)] if self.pattern is None else []
 
     def tensors(self, layout: Layout) -> tuple[Tensor, ...]:
         """In the layout's order."""
@@ -156,15 +161,21 @@ def layer_of(name: str) -> int | None:
     return int(match[1]) if match else None
 
 
-def check_cover(parts: Iterable[Part], layout: Layout) -> None:
-    """Raises BadConfig, with a tensor's name, unless each tensor is in one of the parts."""
-    held = {tensor.name for part in set(parts) for tensor in part.tensors(layout)}
-    left_out = [tensor.name for tensor in layout.weights.tensors if tensor.name not in held]
-    if left_out:
-        others = f" and {len(left_out) - 1} more" if len(left_out) > 1 else ""
-        raise BadConfig(
-            f"no part holds tensor {left_out[0]!r}{others}: add a host, or widen a part"
-        )
+def left_out(parts: Set[Part], layout: Layout) -> str | None:
+    """Names a tensor that is in none of the parts, which are stages of one pipeline or patterns."""
+    tensors = layout.weights.tensors
+    if pipeline := next(iter(parts)).pipeline:
+        if (missing := next((it for it in pipeline if it not in parts), None)) is None:
+            return None
+        # A tensor that two stages share is on all of them, or on the first and the last.
+        ends = (pick(parts, key=lambda part: part.number) for pick in (min, max))
+        tensors, parts = missing.tensors(layout.weights), set(ends)
+    names = {tensor.name: None for tensor in tensors}
+    for part in parts:
+        for tensor in part.tensors(layout):
+            names.pop(tensor.name, None)
+    others = " and others" if len(names) > 1 else ""
+    return f"no part holds tensor {next(iter(names))!r}{others}" if names else None
 
 
 def _beside(stack: str, kind: re.Pattern[str], names: list[str]) -> list[str]:

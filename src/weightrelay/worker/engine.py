@@ -11,7 +11,7 @@ The worker calls from its event loop, which nothing here may block.
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncGenerator, Callable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, Protocol, TypeVar, runtime_checkable
@@ -22,18 +22,25 @@ from weightrelay.errors import BadConfig, BadWeights, Unavailable
 from weightrelay.weights.adapter import has_adapter
 from weightrelay.weights.folder import files_in
 from weightrelay.weights.layout import Layout
+from weightrelay.weights.parts import WHOLE, Part
 
 T = TypeVar("T")
 
 Json = dict[str, Any]
 Route = Literal["completions", "chat/completions"]  # under /v1/
+# Gives each answer under its host's name. Raises Stale, naming a host that gave none.
+AskOthers = Callable[[Json], Awaitable[dict[str, Json]]]
 
 UNFINISHED = "abort"  # the `finish_reason` of a choice that was cut short, as in vLLM and SGLang
 
 
+async def _ask_nobody(_: Json) -> dict[str, Json]:
+    return {}
+
+
 @dataclass(frozen=True, slots=True)
 class Load:
-    """One version, verified, in shared memory."""
+    """One version, or this host's part of it, verified, in shared memory."""
 
     token: str  # Random hex. No other load has it, not even one of the same version.
     version: int
@@ -49,6 +56,9 @@ class Load:
     step: int | None = None
     run: int = 0
     files_hash: str = ""  # of the small files alone
+    # On a replica of several hosts.
+    whole_layout: Layout | None = None  # of all the weights, whose chunks `chunk_hashes` are of
+    ask_others: AskOthers = _ask_nobody  # It reaches their `answer`, in the order of their parts.
 
     def read_files(self) -> dict[str, bytes]:
         """The version's small files, by name. It blocks, so call it on a thread."""
@@ -157,7 +167,7 @@ class Engine(Protocol):
 
     async def holds(self, token: str) -> bool:
         """Whether it is alive and still has that load. Asked every second, and after a failure.
-        It only makes the worker load again: no tag depends on it."""
+        It only makes the worker load again: no tag depends on it. To say why not, it may raise."""
 
     async def close(self) -> None:
         """The worker is stopping. Ends any process that the engine started."""
@@ -203,6 +213,19 @@ class MeteredEngine(Protocol):
         for longer than 3 s, as long as the next version can still be in time."""
 
 
+@runtime_checkable
+class SpanningEngine(Protocol):
+    """An engine needs this method too, to run on a replica of several hosts.
+
+    Each host then has an engine, and each engine's `load` gets its own host's part of the same
+    version, under the same token. The first host's is called last, and all parts stay pinned until
+    it returns. `holds` and `check` are asked on every host, and only the first gets requests.
+    """
+
+    async def answer(self, token: str, question: Json) -> Json:
+        """To the first host's `Load.ask_others`. Raises Unavailable unless it has that load."""
+
+
 @dataclass(frozen=True, slots=True)
 class Setup:
     """What an engine is made from: `[engine]` in cluster.toml, for one worker."""
@@ -211,6 +234,8 @@ class Setup:
     model: str
     options: Mapping[str, Any]
     data_dir: Path  # the worker's, for logs and the like
+    part: Part = WHOLE
+    host: str = "127.0.0.1"  # this machine, as other workers reach it
 
     def options_as(self, kind: type[T]) -> T:
         try:
@@ -221,3 +246,10 @@ class Setup:
 
 # Called on the worker's event loop. Leave anything slow to the first load.
 MakeEngine = Callable[[Setup], Engine]
+
+
+def describe(error: Exception) -> str:
+    """An engine's error, as one line for operators."""
+    if isinstance(error, TimeoutError):
+        return "it does not answer"
+    return " ".join(str(error).split())[:500] or type(error).__name__

@@ -2,24 +2,40 @@
 
 from typing import Any
 
-from weightrelay.config import Cluster, Node, WorkerNode
+from aiohttp import web
+
+from weightrelay.config import Cluster, WorkerNode, split_address
+from weightrelay.errors import BadConfig, Stale
 from weightrelay.net.access import API_KEY, Routes
 from weightrelay.net.client import Client
+from weightrelay.net.keyring import Role
+from weightrelay.protocol import messages
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import gather_or_cancel
-from weightrelay.worker.engine import MakeEngine, Setup
+from weightrelay.weights.parts import WHOLE
+from weightrelay.worker.engine import Engine, Load, MakeEngine, Setup, SpanningEngine
 from weightrelay.worker.node import Worker
 from weightrelay.worker.serving.gateway import Gateway
 from weightrelay.worker.serving.loader import Loader
+from weightrelay.worker.serving.stages import OwnStage
 
 
-def setup_for(cluster: Cluster, node: Node) -> Setup:
+def engine_for(cluster: Cluster, node: WorkerNode, make_engine: MakeEngine) -> Engine:
     settings = cluster.engine
     assert settings is not None
     options = settings.options | settings.worker_options.get(node.name, {})
-    return Setup(node.name, settings.model, options, cluster.data_dir(node))
+    part, host = node.model_part, split_address(node.address)[0]
+    engine = make_engine(
+        Setup(node.name, settings.model, options, cluster.data_dir(node), part, host)
+    )
+    if part != WHOLE and not isinstance(engine, SpanningEngine):
+        raise BadConfig(
+            f"the engine {settings.kind!r} needs the whole model on one host, and {node.name}"
+            " holds only a part: use vllm, or take the worker out of its replica"
+        )
+    return engine
 
 
 class EngineWorker(Worker):
@@ -29,14 +45,19 @@ class EngineWorker(Worker):
         super().__init__(cluster, node, client)
         settings, drain_s = cluster.engine, cluster.settings.drain_s
         assert settings is not None
-        self._engine = make_engine(setup_for(cluster, node))
+        self._engine = engine_for(cluster, node, make_engine)
         self._loader = Loader(
             self._engine, settings, drain_s, self.admission, self._watcher, self._buffers
         )
+        self._stage = OwnStage(self._engine, self.replica, self._buffers, settings.load_timeout_s)
         self._gateway = Gateway(self._engine, self._loader, settings)
         for metric in metrics.OF_ENGINE:
             metrics.REGISTRIES["worker"].register(metric)
-        metrics.ACTIVE_VERSION.set_function(lambda: self._loader.version)
+        metrics.ACTIVE_VERSION.set_function(lambda: self._loaded.version if self._loaded else 0)
+
+    @property
+    def _loaded(self) -> Load | None:
+        return self._loader.last if self.replica.is_first else self._stage.last
 
     async def run(self) -> None:
         await gather_or_cancel(super().run(), forever("load the engine", self._loader.run))
@@ -46,12 +67,13 @@ class EngineWorker(Worker):
         await super().close()
 
     async def _drain_rollouts(self, timeout_s: float) -> None:
-        await gather_or_cancel(super()._drain_rollouts(timeout_s), self._loader.drain(timeout_s))
+        engine = self._loader if self.replica.is_first else self._stage
+        await gather_or_cancel(super()._drain_rollouts(timeout_s), engine.drain(timeout_s))
 
     def status(self, ready: bool) -> dict[str, Any]:
-        load = self._loader.last
+        load = self._loaded
         return super().status(ready) | {
-            "version": self._loader.version,
+            "version": load.version if load else 0,
             "hash": load.hash if load else None,
             "state": self._state(ready, has_served=load is not None),
             "buffer_version": self._buffers.version,
@@ -60,10 +82,32 @@ class EngineWorker(Worker):
         }
 
     async def check_ready(self) -> None:
-        await self._loader.check_ready()
+        if self.replica.is_first:
+            await self._loader.check_ready()
+        else:
+            await self.admission.check_ready(self._check_stage().version)
 
     def _check_now(self) -> None:
-        self._loader.check(now_s())
+        if self.replica.is_first:
+            self._loader.check(now_s())
+        else:
+            self.admission.check(now_s(), self._check_stage().version)
+
+    def _check_stage(self) -> Load:
+        self.admission.check(now_s())  # Trouble with the buffers is the cause of any other.
+        if self._stage.trouble or self._stage.last is None:
+            raise Stale(self._stage.trouble)
+        return self._stage.last
 
     def routes(self) -> Routes:
-        return {**super().routes(), (API_KEY,): self._gateway.routes(self._open_requests)}
+        routes, idle = super().routes(), web.post("/engine/idle", self._answer_when_idle)
+        return {
+            **routes,
+            (API_KEY,): self._gateway.routes(self._open_requests),
+            (Role.WORKER,): [*routes[Role.WORKER,], *self._stage.routes(), idle],
+        }
+
+    async def _answer_when_idle(self, _: web.Request) -> web.Response:
+        if self.replica.hosts[1:]:
+            await self._loader.until_idle(self._stop_timeout_s)
+        return web.Response(body=messages.encode(True))

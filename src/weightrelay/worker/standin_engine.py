@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import AsyncGenerator
+from operator import xor
 from typing import Annotated
 
 import msgspec
@@ -38,7 +40,14 @@ class _Chat(_Options):
     messages: Annotated[list[_Message], msgspec.Meta(min_length=1)]
 
 
+class _Question(msgspec.Struct):
+    prompt: str
+    count: _MaxTokens
+
+
 class StandinEngine:
+    """On a replica of several hosts, a token is the XOR of those that each makes from its part."""
+
     maps_buffer = True
     takes_adapters = True  # Its tokens depend on every byte.
 
@@ -54,8 +63,17 @@ class StandinEngine:
     async def close(self) -> None:
         self._load = None
 
+    async def answer(self, token: str, question: Json) -> Json:
+        asked, tokens = msgspec.convert(question, _Question), []
+        for made in itertools.islice(
+            generate(self._load_for(token).data, asked.prompt), asked.count
+        ):
+            tokens.append(made)
+            await asyncio.sleep(0)
+        return {"tokens": tokens}
+
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        load, asked = self._load_for(request), _parse(request)
+        load, asked = self._load_for(request.token), _parse(request)
         prompt_ids = _prompt_ids(asked)
         if len(prompt_ids) > _MOST_PROMPT_TOKENS:
             raise Rejected(f"send a prompt of at most {_MOST_PROMPT_TOKENS} tokens")
@@ -72,7 +90,9 @@ class StandinEngine:
                     (reply if request.is_chat else choice)["prompt_token_ids"] = prompt_ids
             return reply | {"choices": [{"index": index, **choice} for index in range(choices)]}
 
-        tokens = generate(load.data, _text(prompt_ids))
+        tokens = generate(load.data, prompt := _text(prompt_ids))
+        for part in (await load.ask_others({"prompt": prompt, "count": count})).values():
+            tokens = map(xor, tokens, part["tokens"])
         while len(made) < count and await self._pace(request, asked.token_interval_s):
             made.append(next(tokens))
             if request.is_streamed:
@@ -87,11 +107,11 @@ class StandinEngine:
         yield envelope | {"choices": [], "usage": usage}
 
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
-        self._load_for(request)
+        self._load_for(request.token)
         return request.text_field(_text(ids))
 
-    def _load_for(self, request: Request) -> Load:
-        if self._load is None or self._load.token != request.token:
+    def _load_for(self, token: str) -> Load:
+        if self._load is None or self._load.token != token:
             raise Unavailable("the engine has lost its weights")
         return self._load
 

@@ -10,6 +10,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.replica import Replica
 
 _PROBE_PATIENCE_S = 0.8  # Health checks commonly give up after a second.
 
@@ -25,7 +26,10 @@ def counted() -> Iterator[None]:
 
 
 class Admission:
-    def __init__(self, watcher: HeadWatcher, buffers: Buffers, builder: Builder) -> None:
+    def __init__(
+        self, watcher: HeadWatcher, buffers: Buffers, builder: Builder, replica: Replica
+    ) -> None:
+        self.replica = replica
         self._watcher = watcher
         self._buffers = buffers
         self._builder = builder
@@ -74,8 +78,16 @@ class Admission:
 
     def check(self, arrived_at_s: float, version: int | None = None) -> float | None:
         """Raises Stale, or admits with None, or says how long to wait for a newer read."""
+        patience_s = self.check_host(arrived_at_s, version)
+        if lack := self.replica.lack():
+            raise Stale(lack)
+        return patience_s
+
+    def check_host(self, arrived_at_s: float, version: int | None = None) -> float | None:
+        """The same, whatever the replica's other hosts hold."""
         read, manifest, now = self._watcher.read, self._buffers.manifest, now_s()
-        trouble = f" ({self._builder.trouble})" if self._builder.trouble else ""
+        cause = self._builder.trouble or self.replica.delay()
+        trouble = f" ({cause})" if cause else ""
         if self.is_closed:
             raise Stale("draining: this worker has been told to stop, so use another")
         if read is None:

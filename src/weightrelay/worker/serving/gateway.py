@@ -19,9 +19,9 @@ from weightrelay.config import EngineSettings
 from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.net.bodies import read_body
 from weightrelay.runtime.stopping import OpenRequests
-from weightrelay.worker.engine import Engine, Json, Load, MeteredEngine, Request, Route
+from weightrelay.worker.engine import Engine, Json, Load, MeteredEngine, Request, Route, describe
 from weightrelay.worker.serving.admission import counted
-from weightrelay.worker.serving.loader import LEAST_CUT_S, Loader, Turn, describe
+from weightrelay.worker.serving.loader import LEAST_CUT_S, Loader, Turn
 from weightrelay.worker.serving.replies import Stream, Whole, tag_of
 from weightrelay.worker.serving.rollouts import min_version_in_header
 

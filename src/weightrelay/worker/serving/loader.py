@@ -7,6 +7,8 @@ loop tries until there is one.
 
 A pin has the buffers' version, which may be ahead of the engine's. So that no client sees a step
 back, a request waits for the newest version that a pin has had.
+
+On a replica of several hosts only the first runs this loop, and a load covers them all (`stages`).
 """
 
 import asyncio
@@ -22,12 +24,13 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
-from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
-from weightrelay.worker.engine import Engine, Load, StallingEngine, check_takes
+from weightrelay.worker.engine import Engine, Load, StallingEngine, describe
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission
-from weightrelay.worker.serving.preflight import Preflight, load_of
+from weightrelay.worker.serving.loads import load_of
+from weightrelay.worker.serving.preflight import Preflight
+from weightrelay.worker.serving.stages import Stages
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
@@ -68,6 +71,7 @@ class _Held:
 
     load: Load
     pin: Pin
+    stages: Stages
     turns: set[Turn] = field(default_factory=set)
     is_rotten: bool = False
 
@@ -86,10 +90,11 @@ class Loader:
         self._settings = settings
         self._drain_s = drain_s
         self._admission = admission
+        self._replica = admission.replica
         self._watcher = watcher
         self._buffers = buffers
         self._changes = buffers.changes
-        self._preflight = Preflight(engine, buffers, settings.load_timeout_s)
+        self._preflight = Preflight(engine, buffers, settings.load_timeout_s, self._replica)
         self._held: _Held | None = None  # from the start of its load until the next one's
         self._closed_at_s: float | None = -math.inf  # None while the door is open
         self._is_suspect = self._is_stalled = False
@@ -135,6 +140,12 @@ class Loader:
             await self._changes.until(lambda: not held.turns, timeout_s)
             self._cut(held)
 
+    async def until_idle(self, timeout_s: float) -> None:
+        """For another host of the replica, which is stopping, and so makes it refuse."""
+        await self._changes.until(
+            lambda: self._replica.lack() and not (self._held and self._held.turns), timeout_s
+        )
+
     def delay(self) -> str | None:
         """What keeps the engine from the buffers' version."""
         if self._held is None or self._closed_at_s is None:
@@ -149,6 +160,10 @@ class Loader:
         self._changes.announce()
 
     def check(self, arrived_at_s: float) -> None:
+        if not self._replica.is_first:
+            first = self._replica.first_host
+            where = f", {first.name} at {self._client.url(first.address)}" if first else ""
+            raise Stale(f"this host has a later stage: ask its replica's first host{where}")
         self._admission.check(arrived_at_s)  # Trouble with the buffers is the cause of any other.
         if self._trouble:
             raise Stale(self._trouble)
@@ -189,7 +204,8 @@ class Loader:
 
         def ended(turn: Turn) -> None:
             held.turns.discard(turn)
-            if not held.turns and (self._closed_at_s is not None or self._admission.is_closed):
+            is_closed = self._closed_at_s is not None or self._admission.is_closed
+            if not held.turns and (is_closed or self._replica.lack()):
                 self._changes.announce()
 
         held.turns.add(turn := Turn(held.load, ended))
@@ -243,25 +259,32 @@ class Loader:
         spare_s = self._time_to_spare_s(buffers.version)
         patience_s = min(saves_s, self._drain_s, _CATCH_UP_SHARE * spare_s)
         await self._changes.until(lambda: buffers.version >= head, patience_s)
-        await self._changes.until(
-            lambda: buffers.manifest and not buffers.damaged and not self._preflight.is_pending
-        )
-        pin = self._preflight.end()
+        while True:
+            await self._changes.until(
+                lambda: buffers.manifest and not buffers.damaged and not self._preflight.is_pending
+            )
+            pin = self._preflight.end()
+            if self._has_all_hosts():
+                break
+            pin.release()  # A host that comes back may need the replica to move on.
+            await self._changes.until(self._has_all_hosts)
         try:
-            self._held = _Held(load_of(pin), pin)
+            load = load_of(pin)
+            self._held = _Held(load, pin, Stages(self._engine, self._replica, load))
         except OSError:  # Nothing else would ever release it.
             pin.release()
             raise
         return self._held
+
+    def _has_all_hosts(self) -> bool:
+        return self._replica.is_first and not self._replica.lack()
 
     async def _load(self, held: _Held) -> bool:
         load, began_s = held.load, now_s()
         self._watcher.timeline.mark(load.version, "finish")
         try:
             async with asyncio.timeout(self._settings.load_timeout_s):
-                await in_thread(None, load.undo_writes)  # Or they would hide this version's bits.
-                check_takes(self._engine, load.layout)
-                await self._engine.load(load)
+                await held.stages.load()
         except Exception as error:  # An engine's bug must not end the worker, which feeds others.
             why = describe(error)
             if now_s() - began_s >= self._settings.load_timeout_s:
@@ -305,7 +328,7 @@ class Loader:
 
         # The watch has the last word, or an engine that froze in the drain would go unreported.
         is_drained = asyncio.Event()
-        watch = first_of(self._watch(held.load, is_drained), self._until_trouble())
+        watch = first_of(self._watch(held, is_drained), self._until_trouble())
         await gather_or_cancel(serve_and_drain(), watch)
 
     async def _until_trouble(self) -> None:
@@ -349,16 +372,16 @@ class Loader:
         spares_s = (_DUE_S - age_s - self._load_s for age_s in ages_s)
         return min((it for it in spares_s if it > 0), default=math.inf)
 
-    async def _watch(self, load: Load, is_drained: asyncio.Event) -> None:
+    async def _watch(self, held: _Held, is_drained: asyncio.Event) -> None:
         """Ends once the engine has lost it, or has said after the drain that it has not."""
-        is_last = False
+        engine, load, is_last = self._engine, held.load, False
         while not is_last:
             await self._changes.until(lambda: self._is_suspect or is_drained.is_set(), _ASK_EVERY_S)
             is_last = is_drained.is_set()
             self._is_suspect, why = False, "it has stopped or restarted"
             try:
                 async with asyncio.timeout(min(_ANSWER_S, self._settings.load_timeout_s)):
-                    if await (engine := self._engine).holds(load.token):
+                    if await held.stages.hold():
                         self._is_stalled = (
                             isinstance(engine, StallingEngine) and engine.is_stalled()
                         )
@@ -382,9 +405,3 @@ class Loader:
         metrics.ENGINE_FAILURES.inc()
         self._trouble, self._closed_at_s = trouble, self._closed_at_s or now_s()
         self._changes.announce()
-
-
-def describe(error: Exception) -> str:
-    if isinstance(error, TimeoutError):
-        return "it does not answer"
-    return " ".join(str(error).split())[:500] or type(error).__name__

@@ -5,25 +5,21 @@ can't load would stop every engine at once. One that the engine refuses is skipp
 engine serves on, and admission refuses its rollouts as usual once it is too far behind.
 """
 
-import asyncio
-import secrets
-
-from blake3 import blake3
-
-from weightrelay.errors import WeightRelayError
 from weightrelay.protocol.freshness import MAX_BEHIND
-from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.threads import in_thread
-from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.worker.buffers import Buffers, Pin
-from weightrelay.worker.engine import CheckingEngine, Engine, Load, check_takes
-from weightrelay.worker.serving.rollouts import step_of
+from weightrelay.worker.engine import Engine
+from weightrelay.worker.replica import Replica
+from weightrelay.worker.serving.loads import objection_of
+from weightrelay.worker.serving.stages import objection_of_others
 
 
 class Preflight:
-    def __init__(self, engine: Engine, buffers: Buffers, timeout_s: float) -> None:
+    def __init__(
+        self, engine: Engine, buffers: Buffers, timeout_s: float, replica: Replica
+    ) -> None:
+        self._replica = replica
         self._engine, self._buffers, self._timeout_s = engine, buffers, timeout_s
         self._serving: Pin | None = None  # the engine's own, from `begin` to `end`
         self._checked_version = 0
@@ -83,43 +79,12 @@ class Preflight:
         metrics.ENGINE_FAILURES.inc()
 
     async def _ask(self, pin: Pin) -> str | None:
-        """Why the version won't load, if the engine can tell."""
-        try:
-            check_takes(self._engine, pin.buffer.layout)
-            if not isinstance(self._engine, CheckingEngine):
-                return None
-            async with asyncio.timeout(self._timeout_s):
-                await in_thread(None, (load := load_of(pin)).undo_writes)
-                await self._engine.check(load)
-        except WeightRelayError as error:
-            return " ".join(str(error).split())[:500]
-        except Exception:  # An engine's bug must not end the worker, which feeds others.
-            if pin.buffer.look_for_files():
-                logger.exception("the engine could not check version %d", pin.version)
-        return None
+        """Why the version won't load, if the engine can tell on any host."""
+        own = await objection_of(self._engine, pin, self._timeout_s)
+        return own or await objection_of_others(self._replica, pin)
 
     def _pin_active(self) -> Pin:
         pin = self._buffers.pin()
         # If this could be revoked, an engine that is slower than the trainer would finish no load.
         pin.is_firm = True
         return pin
-
-
-def load_of(pin: Pin) -> Load:
-    buffer, token = pin.buffer, secrets.token_hex(16)
-    layout, file = buffer.layout.weights, buffer.map_privately()
-    data = file.view[len(buffer.header) :]
-    folder, names = buffer.folder, tuple(buffer.layout.files)
-    return Load(
-        *(token, pin.version, pin.hash, buffer.path, layout, data, folder, names, file.drop_pages),
-        chunk_hashes=pin.manifest.chunk_hashes,
-        step=step_of(pin.manifest),
-        run=pin.manifest.attempt.fence,
-        files_hash=_hash_files(pin.manifest),
-    )
-
-
-def _hash_files(manifest: Manifest) -> str:
-    """The files' chunks follow those of the weights."""
-    hashes = manifest.chunk_hashes[manifest.layout.weights.chunk_count * HASH_BYTES :]
-    return blake3("\n".join(manifest.layout.files).encode() + hashes).hexdigest(16)

@@ -1,0 +1,265 @@
+"""How the hosts of a replica agree on the version that they serve.
+
+A rollout reads every host, so all must hold its version for as long as it runs. Each has room for
+only two versions, and hosts that swapped by themselves would seldom hold the same. So the first
+host names the version to build, the others *stage* it, which is to hold it verified in the standby
+buffer, and the first host swaps once they all have. The others swap when it says that it has.
+
+Each end of a connection sends its whole state whenever that changes, so there is no history that a
+restart could lose. The state may be out of date, and safety doesn't rest on it: a rollout pins its
+version by hash on each host, and a host that lacks it refuses. A worker that holds the whole model
+is a first host with no others.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+from weightrelay.errors import BadConfig, Corrupt, Unavailable
+from weightrelay.protocol.address import Address
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Entry, Natural
+from weightrelay.protocol.reports import MAX_TEXT, HostNames, PartName, Text, Word
+from weightrelay.weights.layout import Layout
+from weightrelay.weights.parts import MAX_PARTS, Part, left_out
+
+_HEADS_KEPT = 16
+_MEND_HOLE = "add a host, or widen a part"
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True):
+    pass
+
+
+class Host(_Record, frozen=True):
+    name: Word
+    address: Address
+    part: PartName  # as `str` gives it
+
+    def __post_init__(self) -> None:
+        try:
+            Part.parse(self.part)
+        except BadConfig as error:  # It has come from another node, and must not end this one.
+            raise Corrupt(str(error)) from None
+
+
+class HostList(_Record, frozen=True):
+    """The hosts of one replica that a relay has heard from."""
+
+    hosts: Annotated[list[Host], msgspec.Meta(max_length=MAX_PARTS)]
+
+
+class Wait(_Record, frozen=True):
+    """What a replica waits for."""
+
+    hosts: HostNames
+    reason: Text
+
+    @classmethod
+    def on(cls, hosts: Sequence[str], why: str) -> "Wait":
+        more = f" and {len(hosts) - 3} more" if hosts[3:] else ""
+        return cls(tuple(hosts[:16]), f"waiting for {', '.join(hosts[:3])}{more}: {why}"[:MAX_TEXT])
+
+
+class Holding(_Record, frozen=True):
+    """What another host tells the first."""
+
+    replica: Word
+    host: Host
+    holds: Annotated[tuple[Entry, ...], msgspec.Meta(max_length=2)]  # active or staged, and sound
+    declined: Natural  # a target that it will never build, so that a later one must be named
+    refusal: Text | None  # why it would refuse a rollout, whatever the other hosts hold
+    rot_count: Natural = 0  # how often it has found damage in a buffer that had been served
+
+
+class Order(_Record, frozen=True):
+    """What the first host tells the others."""
+
+    serving: Entry | None  # its active version
+    target: Entry | None  # the version to stage
+    kept: Entry | None  # the replaced version, while the first host has pins on it
+    lack: Wait | None  # why the replica refuses
+    delay: Wait | None  # why it has not swapped to the target
+    is_whole: bool = True  # Every part has a host that is connected.
+
+
+class Held(NamedTuple):
+    """What this host's buffers hold."""
+
+    active: Entry | None
+    staged: Entry | None = None
+    is_damaged: bool = False  # the active buffer
+
+    @property
+    def sound(self) -> tuple[Entry, ...]:
+        return tuple(filter(None, (None if self.is_damaged else self.active, self.staged)))
+
+    @property
+    def newest(self) -> int:
+        entry = self.staged or self.active
+        return entry.version if entry else 0
+
+
+class Agreement:
+    """One host's decisions. `others` is used while it is the first host, and `order` otherwise."""
+
+    def __init__(self, *, is_first: bool) -> None:
+        self.is_first = is_first
+        self.others: dict[Host, Holding] = {}  # those that are connected
+        self.order: Order | None = None  # while it is connected to the first host
+        self._target: Entry | None = None  # the last that it has named
+        self._state: LogState | None = None
+        # Another host's word doesn't show that a version was committed, nor that it is new enough
+        # for a host that has just started. So only heads that this host has read are built.
+        self._heads: list[Entry] = []
+
+    def note_log(self, state: LogState | None) -> None:
+        if state is None or state is self._state:
+            return
+        if self._state and state.epoch != self._state.epoch:
+            self._heads = []
+        if state.head and state.head not in self._heads:
+            self._heads.append(state.head)
+        self._heads = [it for it in self._heads[-_HEADS_KEPT:] if it.version >= state.floor]
+        self._state = state
+
+    def note_bootstrap(self) -> None:
+        """A bootstrap follows the head, and no delta leads back from there to an older target."""
+        self._heads = self._heads[-1:]
+
+    def to_build(self, held: Held) -> Entry | None:
+        """The first host keeps to a staged version until a host declines it. Otherwise hosts that
+        are slower than the trainer would never hold the same one."""
+        head = self._state.head if self._state else None
+        if not self.is_first:
+            target = self.order.target if self.order else None
+            if self._can_build(target, held):
+                return None if target in held.sound else target
+            # An empty host has nothing to overwrite, and its bootstrap may be long.
+            return None if held.newest else head
+        if head is None or head.version <= held.newest:
+            return head if not held.sound else None
+        is_declined = any(it.declined == held.newest for it in self._behind(held))
+        return head if held.staged is None or is_declined else None
+
+    def choose(self, held: Held, preferred: Entry) -> Entry | None:
+        """The version to build now. The first host takes the one that it prefers, and names it."""
+        if not self.is_first:
+            return self.to_build(held)
+        self._target = preferred
+        return preferred
+
+    def may_swap(self, held: Held) -> bool:
+        if held.staged is None:
+            return False
+        if self.is_first:
+            return not self._behind(held)
+        serving = self.order.serving if self.order else None
+        return serving is not None and held.staged.version <= serving.version
+
+    def make_order(self, held: Held, kept: Entry | None, lack: Wait | None) -> Order:
+        target = self._target
+        if not target or target.version < held.newest:  # It has only just become the first host.
+            target = held.staged or held.active
+        return Order(held.active, target, kept, lack, self.delay(held))
+
+    def declined(self, held: Held) -> int:
+        target = self.order.target if self.order else None
+        if not target or not self._state or self._state.version < target.version:
+            return 0
+        return 0 if target in held.sound or self._can_build(target, held) else target.version
+
+    def delay(self, held: Held) -> Wait | None:
+        """What keeps a staged version from being served."""
+        if not self.is_first:
+            return self.order.delay if self.order and held.staged else None
+        if held.staged and (behind := self._behind(held)):
+            return Wait.on([it.host.name for it in behind], f"building version {held.newest}")
+        return None
+
+    def lack(self, held: Held) -> Wait | None:
+        """Why the hosts that are connected can't serve a rollout."""
+        if not self.is_first:
+            return self.order.lack if self.order else None
+        for holding in self.others.values():
+            if holding.refusal:
+                return Wait.on([holding.host.name], holding.refusal)
+        lacking = [it.host.name for it in self.others.values() if held.active not in it.holds]
+        if held.active and lacking:
+            return Wait.on(lacking, f"version {held.active.version} is not there yet")
+        return None
+
+    def _can_build(self, target: Entry | None, held: Held) -> bool:
+        return target is not None and target in self._heads and target.version >= held.newest
+
+    def _behind(self, held: Held) -> list[Holding]:
+        """A host that is absent or empty is not waited for. The replica refuses anyway, and by
+        following the head the others are ready when it returns."""
+        return [it for it in self.others.values() if it.holds and held.staged not in it.holds]
+
+
+def first_listed(listed: Sequence[Host]) -> Host | None:
+    """Of the replica's hosts in the configuration: that of part 1, or the first with a pattern."""
+    return next((host for host in listed if Part.parse(host.part).number == 1), None)
+
+
+def first_unlisted(own: Host, heard: Iterable[Host], layout: Layout | None) -> list[Host]:
+    """The hosts of part 1, among this one and those that a relay has heard from.
+
+    Of patterns, part 1 is the one that sorts first. That shows only once they are all there, so
+    this raises Unavailable while they leave a tensor out. No host takes over from a lost part 1.
+    """
+    others = (host for host in heard if host.name != own.name and _go_together(host, own))
+    hosts = [own, *sorted(others, key=lambda host: host.name)]
+    parts = {Part.parse(host.part) for host in hosts}
+    if (ours := Part.parse(own.part)).pattern is None:
+        first_part = str(Part(1, ours.count))
+    elif layout is None:
+        return []
+    else:
+        if hole := left_out(parts, layout):
+            raise Unavailable(f"{hole}: {_MEND_HOLE}")
+        first_part = min(map(str, parts))
+    return [host for host in hosts if host.part == first_part]
+
+
+def objection(host: Host, present: Sequence[Host], listed: Sequence[Host]) -> str | None:
+    """Why a host may not join those that are present, of which the first host comes first.
+
+    A part has only one host, and one that is listed has the better claim.
+    """
+    first = present[0]
+    if host.name == first.name:
+        return f"the first host is also called {host.name}: rename one"
+    if not _go_together(host, first):
+        return f"its part does not go with that of {first.name}, which is {first.part}"[:MAX_TEXT]
+    for hosts in (listed, present):
+        if names := [it.name for it in hosts if it.part == host.part]:
+            why = f"standing by: {names[0]} has part {host.part}"[:MAX_TEXT]
+            return None if host.name in names else why
+    return None
+
+
+def absent(
+    present: Sequence[Host], listed: Sequence[Host], former: Sequence[Host], layout: Layout
+) -> Wait | None:
+    """What the connected hosts lack of a whole replica. The first host comes first in `present`.
+    `former` are hosts that have been connected, and they only lend their names."""
+    names, parts = {host.name for host in present}, {Part.parse(host.part) for host in present}
+    gone = {part: it.name for it in former if (part := Part.parse(it.part)) not in parts}
+    own, hole = Part.parse(present[0].part), left_out(parts, layout)
+    missing = (
+        [host.name for host in listed if host.name not in names]
+        or [gone.get(stage, f"part {stage}") for stage in own.pipeline if stage not in parts]
+        or list(gone.values() if hole else ())
+    )
+    if missing:
+        return Wait.on(missing, f"not connected, so {hole}" if hole else "not connected")
+    return Wait((), f"{hole}: {_MEND_HOLE}"[:MAX_TEXT]) if hole else None
+
+
+def _go_together(one: Host, other: Host) -> bool:
+    """A replica's parts are all of one kind: stages of one pipeline, or patterns."""
+    ours, theirs = Part.parse(one.part), Part.parse(other.part)
+    return (ours.count, ours.pattern is None) == (theirs.count, theirs.pattern is None)

@@ -1,0 +1,59 @@
+"""Hands a pinned version to this host's engine, to check or to load."""
+
+import asyncio
+import secrets
+
+from blake3 import blake3
+
+from weightrelay.errors import WeightRelayError
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.worker.buffers import Pin
+from weightrelay.worker.engine import CheckingEngine, Engine, Load, check_takes
+from weightrelay.worker.serving.rollouts import step_of
+
+
+async def give(engine: Engine, load: Load) -> None:
+    await in_thread(None, load.undo_writes)  # Or they would hide this version's bits.
+    check_takes(engine, load.layout)
+    await engine.load(load)
+
+
+async def objection_of(engine: Engine, pin: Pin, timeout_s: float) -> str | None:
+    """Why the version won't load, if the engine can tell."""
+    try:
+        check_takes(engine, pin.buffer.layout)
+        if not isinstance(engine, CheckingEngine):
+            return None
+        async with asyncio.timeout(timeout_s):
+            await in_thread(None, (load := load_of(pin)).undo_writes)
+            await engine.check(load)
+    except WeightRelayError as error:
+        return " ".join(str(error).split())[:500]
+    except Exception:  # An engine's bug must not end the worker, which feeds others.
+        if pin.buffer.look_for_files():
+            logger.exception("the engine could not check version %d", pin.version)
+    return None
+
+
+def load_of(pin: Pin) -> Load:
+    buffer, token = pin.buffer, secrets.token_hex(16)
+    layout, file = buffer.layout.weights, buffer.map_privately()
+    data = file.view[len(buffer.header) :]
+    folder, names = buffer.folder, tuple(buffer.layout.files)
+    return Load(
+        *(token, pin.version, pin.hash, buffer.path, layout, data, folder, names, file.drop_pages),
+        chunk_hashes=pin.manifest.chunk_hashes,
+        step=step_of(pin.manifest),
+        run=pin.manifest.attempt.fence,
+        files_hash=_hash_files(pin.manifest),
+        whole_layout=pin.manifest.layout.weights,
+    )
+
+
+def _hash_files(manifest: Manifest) -> str:
+    """The files' chunks follow those of the weights."""
+    hashes = manifest.chunk_hashes[manifest.layout.weights.chunk_count * HASH_BYTES :]
+    return blake3("\n".join(manifest.layout.files).encode() + hashes).hexdigest(16)

@@ -1,0 +1,182 @@
+"""An engine whose stages are on the hosts of a replica, each with its own part of the model."""
+
+import json
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import reduce
+from itertools import islice
+from operator import xor
+
+import pytest
+
+import weightrelay
+from tests.cluster.kit import Reply, Trainer, assert_one_clear_line, cli, flip_byte, http
+from tests.conftest import Launch
+from tests.faults.engine import FRAIL
+from tests.waiting import wait_until
+from weightrelay.config import EngineSettings, Settings
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.weights.parts import Part
+from weightrelay.worker.standin import generate
+
+FIRST, MIDDLE, LAST = HOSTS = ("us-worker-1", "us-worker-2", "us-worker-3")
+SETTINGS = Settings(cutoff_s=3.0, drain_s=1.0, scrub_pause_s=0.5)
+
+
+class Lab:
+    def __init__(self, launch: Launch, kind: str) -> None:
+        engine = EngineSettings(kind)
+        self.local: LocalCluster = launch(settings=SETTINGS, engine=engine, hosts_per_replica=3)
+        self.trainer = Trainer(self.local, size_bytes=1_000_000)
+
+    def advance(self) -> None:
+        self.assert_serves(self.trainer.publish().number)
+
+    def ask(self, host: str = FIRST, **options: float) -> Reply:
+        body = {"prompt": "hi", "return_token_ids": True, **options}
+        return http(self.local, host, "/v1/completions", json.dumps(body).encode())
+
+    def assert_serves(self, version: int) -> None:
+        self.local.wait_for_version(version)
+        assert self.assert_sound(self.ask()) == version
+
+    def assert_sound(self, reply: Reply) -> int:
+        """Every stage's tokens must be those of the version that the tag names."""
+        assert reply.status == 200, reply.body
+        version, ids = reply.json["weights_version"], reply.json["choices"][0]["token_ids"]
+        layout, data = self.trainer.synth.layout, self.trainer.history[version].data
+        stages = []
+        for number in (1, 2, 3):
+            tensors = Part(number, 3).tensors(layout)
+            part = b"".join(data[layout.starts_bytes[t.name] :][: t.size_bytes] for t in tensors)
+            assert len(part) < len(data)
+            stages.append(islice(generate(memoryview(part), "hi"), len(ids)))
+        assert ids == [reduce(xor, tokens) for tokens in zip(*stages, strict=True)]
+        return int(version)
+
+    def wait_for_refusal(self, *words: str) -> None:
+        def is_refused() -> bool:
+            reason = self.local.status(FIRST)["reason"] or ""
+            return all(word in reason for word in words)
+
+        wait_until(is_refused, f"a refusal that says {words}")
+        assert (reply := self.ask()).status == 503
+        assert words[0] in reply.json["error"]["message"]
+
+    @contextmanager
+    def fault(self, host: str, name: str) -> Iterator[None]:
+        (path := self.local.data_dir(host) / name).touch()
+        yield
+        path.unlink()
+
+    def wait_for_engine(self, host: str, what: str, value: int) -> None:
+        path = self.local.data_dir(host) / what
+        wait_until(lambda: path.read_text() == str(value), f"{what}: {value} on {host}")
+
+
+@pytest.mark.parametrize("kind", ["standin", FRAIL])
+def test_every_stage_swaps_and_the_first_host_serves(launch: Launch, kind: str) -> None:
+    lab = Lab(launch, kind)
+    with lab.trainer.publisher, ThreadPoolExecutor() as pool:
+        lab.advance()
+        for _ in range(3):
+            running = pool.submit(lab.ask, max_tokens=200, token_interval_s=0.02)
+            lab.advance()
+            lab.assert_sound(running.result())
+        assert (reply := lab.ask(LAST)).status == 503
+        assert lab.local.url(FIRST) in reply.json["error"]["message"]
+
+        lab.local.kill(LAST)
+        lab.wait_for_refusal(LAST)
+        version = lab.trainer.publish(2).number
+        lab.local.start(LAST)
+        lab.assert_serves(version)
+
+        lab.local.kill(FIRST)
+        wait_until(lambda: FIRST in (lab.local.status(LAST)["reason"] or ""), "it to be named")
+        lab.local.start(FIRST)
+        lab.advance()
+
+
+def test_a_load_counts_only_if_every_stage_confirms_it(launch: Launch) -> None:
+    lab = Lab(launch, FRAIL)
+    with lab.trainer.publisher:
+        lab.advance()
+        with lab.fault(MIDDLE, "fail-load"):
+            lab.trainer.publish()
+            lab.wait_for_refusal(MIDDLE, "out of memory")
+            assert [lab.local.status(host)["version"] for host in (FIRST, MIDDLE)] == [1, 1]
+        lab.assert_serves(2)
+
+        # A stage forgets what it has loaded, while the first host's is still at work.
+        with lab.fault(FIRST, "hang-load"):
+            lab.trainer.publish()
+            lab.wait_for_engine(FIRST, "loading", 3)
+            (lab.local.data_dir(LAST) / "restart").touch()
+        failure = f"could not load version 3, and will try again: waiting for {LAST}"
+        wait_until(lambda: failure in lab.local.log_path(FIRST).read_text(), "the load to fail")
+        lab.assert_serves(3)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_host_that_is_lost_in_a_load_is_named(launch: Launch, fault: str) -> None:
+    lab = Lab(launch, FRAIL)
+    with lab.trainer.publisher:
+        lab.advance()
+        with lab.fault(FIRST, "hang-load"):
+            lab.trainer.publish()
+            lab.wait_for_engine(FIRST, "loading", 2)
+            getattr(lab.local, fault)(MIDDLE)
+            failure = f"could not load version 2, and will try again: waiting for {MIDDLE}"
+            wait_until(lambda: failure in lab.local.log_path(FIRST).read_text(), "the load to end")
+        lab.wait_for_refusal(MIDDLE)
+        version = lab.trainer.publish(2).number
+        (lab.local.start if fault == "kill" else lab.local.resume)(MIDDLE)
+        lab.assert_serves(version)
+
+
+def test_a_later_host_that_is_stopped_waits_for_the_rollouts(launch: Launch) -> None:
+    lab = Lab(launch, FRAIL)
+    with lab.trainer.publisher, ThreadPoolExecutor() as pool:
+        lab.advance()
+        running = pool.submit(lab.ask, max_tokens=150, token_interval_s=0.02)
+        lab.wait_for_engine(FIRST, "running", 1)
+        lab.local.stop(LAST)
+        lab.assert_sound(reply := running.result())
+        assert reply.json["choices"][0]["finish_reason"] == "length"
+
+
+def test_damage_on_a_later_host_has_every_stage_loaded_again(launch: Launch) -> None:
+    lab = Lab(launch, "standin")
+    with lab.trainer.publisher:
+        lab.advance()
+        with weightrelay.attach(lab.local.config_path, LAST).pin() as weights:
+            path = weights.path
+        flip_byte(path, path.stat().st_size - 9)
+        log = lab.local.log_path(FIRST)
+        wait_until(lambda: log.read_text().count("the engine has version 1") > 1, "a second load")
+        lab.assert_serves(1)
+
+
+class WholeModelEngine:
+    def __init__(self, _: object) -> None:
+        pass
+
+
+@pytest.mark.parametrize(
+    ("kind", "part", "words"),
+    [
+        (f"{__name__}:WholeModelEngine", "--part=1/2", "needs the whole model on one host"),
+        ("vllm", "--tensors=mlp", "splits a model by layer"),
+    ],
+)
+def test_an_engine_refuses_a_part_that_it_cannot_run(
+    launch: Launch, kind: str, part: str, words: str
+) -> None:
+    local = launch()
+    local.stop(FIRST)
+    config = local.dir / "with-engine.toml"
+    config.write_text(f'{local.config_path.read_text()}\n[engine]\nkind = "{kind}"\n')
+    result = cli("worker", "--config", config, "--name", FIRST, "--replica=r", part)
+    assert_one_clear_line(result, words)

@@ -1,0 +1,292 @@
+"""The hosts' decisions, under every order of messages, builds, commits and faults."""
+
+import random
+from collections import deque
+from collections.abc import Callable
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from weightrelay.codec.piece import Attempt
+from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.replica import (
+    Agreement,
+    Held,
+    Holding,
+    Host,
+    Order,
+    absent,
+    may_be_first,
+    objection,
+    ranked,
+)
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Layout, Tensor
+
+
+class Process:
+    """A worker's two buffers and its builder, which takes one step at a time."""
+
+    def __init__(self, number: int, count: int, log: LogState) -> None:
+        self.host = Host(f"host-{number}", f"host:{number}", f"{number}/{count}")
+        self.agreement = Agreement(is_first=number == 1)
+        self.held = Held(None)
+        self.replaced: Entry | None = None  # in the standby buffer
+        self.building: Entry | None = None
+        self.pins: list[Entry] = []  # On the others, the one that they keep for the first host.
+        self.started_at = log.version
+        self.log = LogState("test")
+        self.up, self.down = deque[Holding](), deque[Order]()
+
+    def hear(self, log: LogState) -> None:
+        self.log = log
+        self.agreement.note_log(log)
+
+    def work(self) -> None:
+        held, agreement = self.held, self.agreement
+        if self.building:
+            assert self.building.version >= max(self.started_at, held.newest)
+            self.held, self.building = held._replace(staged=self.building), None
+        elif agreement.may_swap(held):
+            self.held, self.replaced = Held(held.staged), held.active
+        elif agreement.to_build(held) and held.staged:
+            self.held = held._replace(staged=None)
+        elif agreement.to_build(held):
+            assert self.log.head
+            agreement.choose(held, self.log.head)
+            if self.replaced in self.pins and self.replaced != held.active:
+                return
+            self.replaced = None
+            if held.newest < self.log.floor:
+                agreement.note_bootstrap()
+            self.building = agreement.choose(held, self.log.head)
+
+
+class World:
+    def __init__(self, count: int) -> None:
+        self.log = LogState("test")
+        self.processes = [Process(number + 1, count, self.log) for number in range(count)]
+        self.admitted = 0
+
+    @property
+    def first(self) -> Process:
+        return self.processes[0]
+
+    def commit(self, *, is_keyframe: bool = False) -> None:
+        version = self.log.version + 1
+        head = Entry(Attempt(version, 1, version), f"{version:x}", b"", 0)
+        keyframes = (Keyframe(head, 0, False),) if is_keyframe or version == 1 else None
+        self.log = LogState(
+            "test", 0, version, head=head, keyframes=keyframes or self.log.keyframes
+        )
+
+    def send_up(self, it: Process) -> None:
+        it.up.append(Holding("r", it.host, it.held.sound, it.agreement.declined(it.held), None))
+
+    def send_down(self, it: Process) -> None:
+        first = self.first
+        if it.host in first.agreement.others:
+            kept = first.replaced if first.replaced in first.pins else None
+            it.down.append(first.agreement.make_order(first.held, kept, None))
+
+    def deliver_up(self, it: Process) -> None:
+        if it.up:
+            self.first.agreement.others[it.host] = it.up.popleft()
+
+    def deliver_down(self, it: Process) -> None:
+        if it.down:
+            it.agreement.order = order = it.down.popleft()
+            it.pins = [order.kept] if order.kept and not it.held.is_damaged else []
+
+    def disconnect(self, it: Process) -> None:
+        self.first.agreement.others.pop(it.host, None)
+        it.agreement.order, it.pins = None, []
+        it.up.clear()
+        it.down.clear()
+
+    def restart(self, it: Process) -> None:
+        index = self.processes.index(it)
+        for other in self.processes[1:] if it is self.first else [it]:
+            self.disconnect(other)
+        self.processes[index] = Process(index + 1, len(self.processes), self.log)
+
+    def rot(self, it: Process) -> None:
+        it.held = Held(it.held.active, None, it.held.active is not None)
+
+    def would_admit(self) -> Entry | None:
+        first = self.first
+        is_whole = len(first.agreement.others) == len(self.processes) - 1
+        is_ready = is_whole and not first.held.is_damaged and not first.agreement.lack(first.held)
+        return first.held.active if is_ready else None
+
+    def admit(self) -> None:
+        if entry := self.would_admit():
+            assert entry.version >= self.admitted
+            self.admitted = entry.version
+            self.first.pins.append(entry)
+
+    def step(self, rng: random.Random) -> None:
+        """Anything but a fault."""
+        it, other = rng.choice(self.processes), rng.choice(self.processes[1:] or [None])
+        draw = rng.random()
+        if draw < 0.03:
+            self.commit(is_keyframe=rng.random() < 0.2)
+        elif draw < 0.15:
+            it.hear(self.log)
+        elif draw < 0.4:
+            it.work()
+        elif draw < 0.43:
+            self.admit()
+        elif draw < 0.46:
+            self.first.pins.clear()
+        elif other:
+            deliveries = self.deliver_up, self.deliver_down
+            rng.choice((self.send_up, self.send_down, *deliveries * 2))(other)
+
+    def exchange(self, send: Callable[[Process], None], deliver: Callable[[Process], None]) -> None:
+        """One message's time, with no time spent on anything else."""
+        for it in self.processes[1:]:
+            send(it)
+            for _ in range(len(it.up) + len(it.down)):
+                deliver(it)
+        self.work()
+
+    def work(self) -> None:
+        for it in self.processes * 6:
+            it.hear(self.log)
+            it.work()
+
+    def settle(self) -> None:
+        self.first.pins.clear()
+        for _ in range(6):
+            self.exchange(self.send_up, self.deliver_up)
+            self.exchange(self.send_down, self.deliver_down)
+
+    def assert_at_head(self) -> None:
+        assert [it.held for it in self.processes] == [Held(self.log.head)] * len(self.processes)
+        assert self.would_admit() == self.log.head
+
+
+def serving(count: int) -> World:
+    world = World(count)
+    world.commit()
+    world.settle()
+    world.assert_at_head()
+    return world
+
+
+SEEDS, COUNTS = st.integers(0, 1 << 32), st.integers(1, 4)
+
+
+@settings(max_examples=200)
+@given(SEEDS, COUNTS)
+def test_with_no_fault_it_always_admits_and_every_host_holds_what_is_pinned(
+    seed: int, count: int
+) -> None:
+    rng, world = random.Random(seed), serving(count)
+    for _ in range(1500):
+        world.step(rng)
+        assert (active := world.would_admit())
+        for it in world.processes:
+            assert {active, *world.first.pins} <= {*it.held.sound, it.replaced}
+            assert it.held.active and it.held.active.version <= active.version
+    world.settle()
+    world.assert_at_head()
+
+
+@settings(max_examples=300)
+@given(SEEDS, COUNTS)
+def test_it_moves_forward_through_any_faults_and_then_reaches_the_head(
+    seed: int, count: int
+) -> None:
+    rng, world = random.Random(seed), serving(count)
+    for _ in range(rng.randrange(1500)):
+        world.step(rng)
+        if rng.random() < 0.01:
+            victim = rng.choice(world.processes)
+            faults = [world.restart, world.rot] + [world.disconnect] * (victim is not world.first)
+            rng.choice(faults)(victim)
+    world.settle()
+    world.assert_at_head()
+
+
+@pytest.mark.parametrize("count", [2, 12])
+def test_a_swap_takes_one_round_trip(count: int) -> None:
+    world = serving(count)
+    world.commit()
+    world.work()
+    world.exchange(world.send_down, world.deliver_down)
+    assert world.would_admit() != world.log.head
+    world.exchange(world.send_up, world.deliver_up)
+    assert world.would_admit() == world.log.head
+
+
+def test_hosts_that_are_slower_than_the_trainer_still_swap() -> None:
+    world = serving(3)
+    for _ in range(20):
+        for exchange in (world.send_down, world.deliver_down), (world.send_up, world.deliver_up):
+            world.commit()
+            world.exchange(*exchange)
+    assert (active := world.would_admit()) and active.version >= world.log.version - 4
+
+
+def test_a_host_builds_only_what_it_has_itself_read_from_the_log() -> None:
+    world = serving(2)
+    other, invented = world.processes[1], Entry(Attempt(2, 1, 99), "bad", b"", 0)
+    other.agreement.order = Order(invented, invented, None, None, None)
+    assert other.agreement.to_build(other.held) is None
+    world.commit()
+    other.hear(world.log)
+    assert other.agreement.to_build(other.held) is None
+
+
+def test_the_others_follow_the_head_and_refuse_while_a_host_bootstraps() -> None:
+    world = serving(3)
+    world.restart(world.processes[2])
+    world.send_up(empty := world.processes.pop())
+    world.deliver_up(empty)
+    world.commit()
+    world.settle()
+    assert [it.held.active for it in world.processes] == [world.log.head] * 2
+    assert (wait := world.first.agreement.lack(world.first.held)) and wait.hosts == ("host-3",)
+
+
+def hosts(*parts: str) -> list[Host]:
+    return [Host("zyxw"[index], "host:1", part) for index, part in enumerate(parts)]
+
+
+def test_which_host_is_first() -> None:
+    stages, named = hosts("2/2", "1/2"), hosts("~a", "~b")
+    assert [may_be_first(host, stages) for host in stages] == [False, True]
+    assert [may_be_first(host, named) for host in named] == [True, False]
+    assert ranked(named, by_name=True) == named[::-1]
+    first, *others = hosts("1/2", "2/2", "2/3", "~a")
+    assert [not objection(host, [first], []) for host in others] == [True, False, False]
+
+
+def test_a_stage_has_one_host_and_the_listed_one_has_the_better_claim() -> None:
+    first, second, spare = hosts("1/2", "2/2", "2/2")
+    assert objection(spare, [first, second], []) and objection(spare, [first], [first, second])
+    assert not objection(second, [first, spare], [first, second])
+    assert not objection(second, [first, second], [])  # It has restarted.
+    first, second, twin = hosts("~a", "~b", "~b")
+    assert not objection(twin, [first, second], [])
+
+
+def test_what_is_absent_is_named() -> None:
+    layout = Layout([Tensor(f"layers.{n}.w", DTYPES["U8"], (1,)) for n in range(3)])
+    stages, named = hosts("1/3", "2/3", "3/3"), hosts("~0", "~1", "~[12]")
+
+    def lack(present: list[Host], listed: list[Host], former: list[Host]) -> tuple[object, str]:
+        wait = absent(present, listed, former, layout)
+        return (wait.hosts, wait.reason) if wait else ((), "")
+
+    hole = "not connected, so no part holds tensor 'layers.1.w'"
+    assert lack(stages, stages, []) == lack(named[::2], [], named) == ((), "")
+    assert lack(stages[::2], [], []) == (("part 2/3",), f"waiting for part 2/3: {hole}")
+    assert lack(stages[::2], stages, []) == lack(stages[::2], [], stages)
+    assert lack(stages[::2], stages, [])[0] == ("y",)
+    assert lack(named[:2], [], named)[0] == ("x",)
+    assert lack(named[:2], named[:2], [])[1].startswith("no part holds tensor 'layers.2.w'")
