@@ -300,13 +300,13 @@ def test_parts_that_leave_a_tensor_out_are_refused_with_its_name(
     trainer.publish()
     with unlisted(local, "b", "--tensors=^model") as body:
         wait_until(lambda: "'lm_head.weight'" in ask(local, body).get("error", ""), "a refusal")
-        with unlisted(local, "a", "--tensors=lm_head") as head:  # It takes over as the first host.
-            wait_until(lambda: ask(local, body).get("worker") == "a", "a rollout")
+        with unlisted(local, "a", "--tensors=lm_head") as head:
+            wait_until(lambda: ask(local, head).get("worker") == "b", "a rollout")
             assert_of_one_version(trainer, ask(local, head))
             added = {**trainer.synth.tensors, "value.weight": np.ones(8, np.float32)}
             trainer.publisher.publish(added, new_layout=True)
             wait_until(lambda: "'value.weight'" in ask(local, body).get("error", ""), "a refusal")
-            with unlisted(local, "c", "--tensors=value"):
+            with unlisted(local, "c", "--tensors=(value)"):  # It becomes part 1.
                 wait_until(lambda: ask(local, body).get("version") == 2, "a rollout")
 
 
@@ -330,18 +330,6 @@ def test_a_second_host_of_a_stage_stands_by_and_one_that_does_not_fit_is_told_wh
             assert_of_one_version(trainer, ask(local, first))
 
 
-def test_a_host_that_takes_over_as_the_first_names_the_one_that_it_has_lost(
-    launch: Launch, train: Train
-) -> None:
-    local = launch(workers=0)
-    train(local).publish()
-    with unlisted(local, "b", "--tensors=^model") as body:
-        with unlisted(local, "a", "--tensors=lm_head"):
-            wait_until(lambda: ask(local, body).get("worker") == "a", "a rollout")
-        wait_until(lambda: status(local, body)["first_host"] == "b", "it to take over")
-        assert "waiting for a: " in ask(local, body)["error"]
-
-
 def test_the_first_host_follows_the_order_in_the_file(launch: Launch, train: Train) -> None:
     local = launch(workers=0)
     train(local).publish()
@@ -349,10 +337,10 @@ def test_the_first_host_follows_the_order_in_the_file(launch: Launch, train: Tra
         unlisted(local, "a", "--tensors=lm_head") as head,
         unlisted(local, "b", "--tensors=^model") as body,
     ):
-        wait_until(lambda: ask(local, body).get("worker") == "a", "a rollout")
+        wait_until(lambda: ask(local, head).get("worker") == "b", "a rollout")
         workers = [
             WorkerNode(name=name, region="us", address=it.address, replica="pair", tensors=pattern)
-            for name, it, pattern in (("b", body, "^model"), ("a", head, "lm_head"))
+            for name, it, pattern in (("a", head, "lm_head"), ("b", body, "^model"))
         ]
         local.config_path.write_text(replace(local.cluster, workers=workers).to_toml())
-        wait_until(lambda: ask(local, head).get("worker") == "b", "the listed order")
+        wait_until(lambda: ask(local, body).get("worker") == "a", "the listed order")

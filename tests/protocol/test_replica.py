@@ -9,6 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from weightrelay.codec.piece import Attempt
+from weightrelay.errors import Unavailable
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.replica import (
@@ -18,9 +19,9 @@ from weightrelay.protocol.replica import (
     Host,
     Order,
     absent,
-    may_be_first,
+    first_listed,
+    first_unlisted,
     objection,
-    ranked,
 )
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
@@ -259,20 +260,23 @@ def hosts(*parts: str) -> list[Host]:
 
 def test_which_host_is_first() -> None:
     stages, named = hosts("2/2", "1/2"), hosts("~a", "~b")
-    assert [may_be_first(host, stages) for host in stages] == [False, True]
-    assert [may_be_first(host, named) for host in named] == [True, False]
-    assert ranked(named, by_name=True) == named[::-1]
+    assert (first_listed(stages), first_listed(named[::-1])) == (stages[1], named[1])
+    layout = Layout([Tensor(name, DTYPES["U8"], (1,)) for name in "ab"])
+    assert [first_unlisted(own, stages, None) for own in stages] == [stages[1:]] * 2
+    assert [first_unlisted(own, named, layout) for own in named] == [named[:1]] * 2
+    with pytest.raises(Unavailable, match="no part holds tensor 'a'"):
+        first_unlisted(named[1], [], layout)
     first, *others = hosts("1/2", "2/2", "2/3", "~a")
     assert [not objection(host, [first], []) for host in others] == [True, False, False]
 
 
-def test_a_stage_has_one_host_and_the_listed_one_has_the_better_claim() -> None:
+def test_a_part_has_one_host_and_the_listed_one_has_the_better_claim() -> None:
     first, second, spare = hosts("1/2", "2/2", "2/2")
     assert objection(spare, [first, second], []) and objection(spare, [first], [first, second])
     assert not objection(second, [first, spare], [first, second])
     assert not objection(second, [first, second], [])  # It has restarted.
     first, second, twin = hosts("~a", "~b", "~b")
-    assert not objection(twin, [first, second], [])
+    assert objection(twin, [first, second], [])
 
 
 def test_what_is_absent_is_named() -> None:

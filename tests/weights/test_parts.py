@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from weightrelay.errors import BadConfig
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, FILE_PREFIX, Layout, Tensor
-from weightrelay.weights.parts import WHOLE, Part, Selection, check_cover
+from weightrelay.weights.parts import WHOLE, Part, Selection, left_out
 
 EMBEDDING, NORM, HEAD = "model.embed_tokens.weight", "model.norm.weight", "lm_head.weight"
 CONFIG = f"{FILE_PREFIX}config.json"
@@ -77,12 +77,11 @@ def test_a_pattern_matches_anywhere_in_a_name() -> None:
 
 def test_parts_that_leave_a_tensor_out_are_refused_with_its_name() -> None:
     layout = model(3, HEAD)
-    check_cover([Part(n, 5) for n in range(1, 6)], layout)
-    check_cover([Part.by_name("^model"), Part(2, 2)], layout)
-    with pytest.raises(BadConfig, match=f"'{HEAD}':"):
-        check_cover([Part.by_name("^model")], layout)
-    with pytest.raises(BadConfig, match=layer(1)):
-        check_cover([Part(1, 3), Part(3, 3)], layout)
+    assert left_out({Part(n, 5) for n in range(1, 6)}, layout) is None
+    assert left_out({Part.by_name("^model"), Part.by_name("head")}, layout) is None
+    assert left_out({Part.by_name("^model")}, layout) == f"no part holds tensor {HEAD!r}"
+    assert left_out({Part(1, 3), Part(3, 3)}, layout) == f"no part holds tensor {layer(1)!r}"
+    assert left_out({Part(2, 3), Part(3, 3)}, model(3)) == f"no part holds tensor {layer(0)!r}"
 
 
 @pytest.mark.parametrize("part", [WHOLE, Part(2, 12), Part.by_name("1/2"), Part.by_name("")])

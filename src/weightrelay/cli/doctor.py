@@ -5,7 +5,16 @@ from typing import Annotated
 import typer
 import uvloop
 
-from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
+from weightrelay.cli.options import (
+    Config,
+    DataRoot,
+    LayerPart,
+    OwnAddress,
+    OwnName,
+    Region,
+    Replica,
+    TensorPattern,
+)
 from weightrelay.cli.worker import find_engine
 from weightrelay.config import Node, find_node, load_cluster
 from weightrelay.doctor.checks import Doctor
@@ -30,6 +39,9 @@ def run(
     region: Region = None,
     address: OwnAddress = None,
     data_root: DataRoot = None,
+    replica: Replica = None,
+    part: LayerPart = None,
+    tensors: TensorPattern = None,
     size: Annotated[
         str | None, typer.Option(help="The model's, like 140GB.", show_default="the head's")
     ] = None,
@@ -39,7 +51,9 @@ def run(
     node: Node | None = None
     match role:
         case HostRole.WORKER:
-            node = find_worker(cluster, name, region, address)
+            node = find_worker(
+                cluster, name, region, address, replica=replica, part=part, tensors=tensors
+            )
         case HostRole.RELAY:
             node = find_node(cluster.relays, name or default_name())
         case HostRole.STORE:

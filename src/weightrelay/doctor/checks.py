@@ -58,7 +58,7 @@ class Doctor:
             yield finding
         if self._node:
             yield start.check_start(self._cluster, self._node)
-        if self._node and self._role is Role.WORKER and self._cluster.engine:
+        if isinstance(self._node, WorkerNode) and self._cluster.engine:
             yield await start.check_engine(self._cluster, self._node, self._find_engine)
 
     async def _examine_network(self, client: Client) -> AsyncIterator[Finding]:

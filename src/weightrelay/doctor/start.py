@@ -2,13 +2,13 @@
 
 from collections.abc import Callable
 
-from weightrelay.config import Cluster, Node
+from weightrelay.config import Cluster, Node, WorkerNode
 from weightrelay.doctor.findings import Finding
 from weightrelay.errors import BadConfig
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.runtime.logging import log_level
 from weightrelay.worker.engine import MakeEngine
-from weightrelay.worker.engine_node import setup_for
+from weightrelay.worker.engine_node import engine_for
 
 FindEngine = Callable[[str], MakeEngine]
 
@@ -22,11 +22,11 @@ def check_start(cluster: Cluster, node: Node) -> Finding:
     return Finding("start", "ok", "its variables and its folder suit this cluster")
 
 
-async def check_engine(cluster: Cluster, node: Node, find: FindEngine) -> Finding:
+async def check_engine(cluster: Cluster, node: WorkerNode, find: FindEngine) -> Finding:
     """An engine checks its options as it is made, and starts nothing until its first load."""
     assert cluster.engine is not None
     try:
-        await find(cluster.engine.kind)(setup_for(cluster, node)).close()
+        await engine_for(cluster, node, find(cluster.engine.kind)).close()
     except Exception as error:  # The engine may be the user's own, and any error ends a worker.
         advice = str(error) if isinstance(error, BadConfig) else f"fix the engine: {error!r}"
         return Finding("engine", "fail", "the worker would exit at once", advice)
