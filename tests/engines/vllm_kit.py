@@ -25,6 +25,7 @@ ENVIRONMENT = {
     "VLLM_CPU_OMP_THREADS_BIND": "nobind",
     "OMP_NUM_THREADS": "1",
     "VLLM_NO_USAGE_STATS": "1",
+    "GLOO_SOCKET_IFNAME": "lo",  # or stages would meet at whatever this machine's name resolves to
     "PYTHONPATH": str(Path(__file__).parents[2]),
 }
 
@@ -90,8 +91,9 @@ def _is_server(process: Any) -> bool:
 
 
 def is_gone(process: Any) -> bool:
+    """Only `is_running` notices that another process has since been given its number."""
     with contextlib.suppress(psutil.NoSuchProcess):
-        return bool(process.status() == psutil.STATUS_ZOMBIE)
+        return not process.is_running() or bool(process.status() == psutil.STATUS_ZOMBIE)
     return True
 
 

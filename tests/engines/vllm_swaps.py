@@ -11,13 +11,14 @@ import contextlib
 import functools
 import itertools
 import json
+import operator
 import random
 import re
 import sys
 import tempfile
 import threading
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import median
@@ -39,6 +40,7 @@ from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.runtime.logging import LEVEL_VARIABLE
+from weightrelay.worker.engine import Json
 
 WORKER = "us-worker-1"
 CLIENTS = 8
@@ -118,50 +120,50 @@ class Campaign:
         trainer: Trainer,
         recorder: Recorder,
     ) -> None:
-        self._local = local
-        self._publish = functools.partial(trainer.publish, publisher)
-        self._recorder = recorder
+        self.local = local
+        self.publish = functools.partial(trainer.publish, publisher)
+        self.recorder = recorder
         self.pauses_s: dict[int, float] = {}  # by version
 
     def swap(self) -> None:
-        self.await_version(version := self._publish())
-        self.pauses_s[version] = self._local.status(WORKER)["swap_pause_s"]
+        self.await_version(version := self.publish())
+        self.pauses_s[version] = self.local.status(WORKER)["swap_pause_s"]
 
     def await_version(self, version: int) -> None:
         def is_served() -> bool:
-            start, status = now(), self._local.status(WORKER)
+            start, status = now(), self.local.status(WORKER)
             serving = status["state"] == "serving"
-            self._recorder.write(history.Status(start, WORKER, serving, status["version"]))
+            self.recorder.write(history.Status(start, WORKER, serving, status["version"]))
             return bool(serving and status["version"] >= version)
 
         wait_until(is_served, f"version {version}", kit.START_TIMEOUT_S)
 
     def kill(self, part: str, in_load: bool) -> None:
-        processes = kit.processes_under(self._local.pid(WORKER))
+        processes = kit.processes_under(self.local.pid(WORKER))
         if in_load:
-            self._freeze_in_load(processes["rank"])
+            self.freeze_in_load(processes["rank"])
         excuse = {"restarted" if part == "worker" else "unconnected": [WORKER]}
-        fault = self._recorder.fault(f"kill_{part}" + "_in_load" * in_load, [WORKER], **excuse)
+        fault = self.recorder.fault(f"kill_{part}" + "_in_load" * in_load, [WORKER], **excuse)
         if part == "worker":
-            self._local.kill(WORKER)
+            self.local.kill(WORKER)
         else:
             processes[part].kill()
-        self._recorder.step(fault, "struck")
+        self.recorder.step(fault, "struck")
         wait_until(lambda: all(map(kit.is_gone, processes.values())), "all of the server to die")
-        self._recorder.step(fault, "healing")
+        self.recorder.step(fault, "healing")
         if part == "worker":
-            self._local.start(WORKER)
-        self._recorder.step(fault, "healed")
-        self.await_version([self._publish() for _ in range(VERSIONS_WHILE_DOWN)][-1])
+            self.local.start(WORKER)
+        self.recorder.step(fault, "healed")
+        self.await_version([self.publish() for _ in range(VERSIONS_WHILE_DOWN)][-1])
 
-    def _freeze_in_load(self, rank: Any) -> None:
+    def freeze_in_load(self, rank: Any) -> None:
         """It is stopped while it has the worker's buffer mapped."""
 
         def is_loading() -> bool:
             return b".safetensors" in Path(f"/proc/{rank.pid}/maps").read_bytes()
 
         for _ in range(20):
-            self._publish()
+            self.publish()
             deadline = now() + 3
             while now() < deadline:
                 if is_loading():
@@ -197,13 +199,28 @@ def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = Fals
         (folder / "keep_cache").touch()
     sabotage = folder if keep_cache else None
     options = kit.options("--dtype", "float32", "--enforce-eager", sabotage=sabotage)
+    faults = (operator.methodcaller("kill", *kill) for kill in itertools.cycle(KILLS))
+    plan = dict(zip(random.Random(seed).sample(range(1, swaps), kills), faults, strict=False))
+    return run_plan(folder, options, swaps, plan, seed)
+
+
+def run_plan(
+    folder: Path,
+    options: Json,
+    swaps: int,
+    plan: Mapping[int, Callable[[Campaign], None]],
+    seed: int,
+    hosts: int = 1,
+) -> Outcome:
+    """`plan` has the fault that comes before a swap. The replica's first host is WORKER."""
     engine = EngineSettings("vllm", MODEL, options=options)
-    plan = dict(zip(random.Random(seed).sample(range(1, swaps), kills), itertools.cycle(KILLS)))
     with Recorder(path := folder / "history.jsonl") as recorder:
         trainer = Trainer(folder / "model", seed, recorder)
         with (
             patch.dict("os.environ", {LEVEL_VARIABLE: "debug"}),
-            LocalCluster(folder / "cluster", 1, 1, SETTINGS, engine=engine) as local,
+            LocalCluster(
+                folder / "cluster", 1, 1, SETTINGS, engine=engine, hosts_per_replica=hosts
+            ) as local,
             weightrelay.Publisher(local.config_path) as publisher,
         ):
             recorder.write(_describe(local))
@@ -212,7 +229,7 @@ def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = Fals
                 campaign.await_version(trainer.publish(publisher))
                 for index in range(swaps):
                     if index in plan:
-                        campaign.kill(*plan[index])
+                        plan[index](campaign)
                     campaign.swap()
                 audit.audit(local.config_path, recorder)
             log = local.log_path(WORKER).read_text()

@@ -25,7 +25,7 @@ from weightrelay.worker.serving import gateway
 
 def vllm(**connectors: object) -> Any:
     config = Mock(**{"kv_transfer_config": None, "ec_transfer_config": None, **connectors})
-    call = AsyncMock(side_effect=lambda name, **_: [] if name == "weightrelay_pid" else [""])
+    call = AsyncMock(side_effect=lambda name, **_: [] if name == "weightrelay_begin" else [""])
     return AsyncMock(errored=False, vllm_config=config, collective_rpc=call)
 
 
@@ -67,7 +67,7 @@ def test_a_swap_does_not_start_the_count_of_a_hung_cores_silence_again(
 def test_a_ranks_death_is_told_before_vllm_knows_of_it(monkeypatch: pytest.MonkeyPatch) -> None:
     async def run() -> None:
         (engine := vllm()).collective_rpc.side_effect = lambda name, **_: (
-            [rank.pid, 1 << 30] if name == "weightrelay_pid" else [""]  # One is on another host.
+            [rank.pid, 1 << 30] if name == "weightrelay_begin" else [""]  # One is on another host.
         )
         await (server := gate.Gate(Mock()))._load(engine, "", "a")
         assert server._health(engine) == 200

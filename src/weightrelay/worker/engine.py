@@ -60,6 +60,11 @@ class Load:
     whole_layout: Layout | None = None  # of all the weights, whose chunks `chunk_hashes` are of
     ask_others: AskOthers = _ask_nobody  # It reaches their `answer`, in the order of their parts.
 
+    @property
+    def model_layout(self) -> Layout:
+        """Of the weights on all hosts."""
+        return self.whole_layout or self.layout
+
     def read_files(self) -> dict[str, bytes]:
         """The version's small files, by name. It blocks, so call it on a thread."""
         try:

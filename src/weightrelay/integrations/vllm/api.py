@@ -5,6 +5,7 @@ The ranks need that, since OpenMP reads its settings only as it is loaded. The c
 """
 
 import os
+import sys
 from argparse import Namespace
 from typing import Any
 
@@ -19,6 +20,7 @@ from vllm.platforms import current_platform
 from vllm.utils.argparse_utils import FlexibleArgumentParser
 from vllm.utils.system_utils import decorate_logs
 
+_CPU_WORKER = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
 _METHOD = "VLLM_WORKER_MULTIPROC_METHOD"
 _IS_CHOSEN = _METHOD in os.environ  # by the operator
 
@@ -28,7 +30,7 @@ class _ForCpu(AsyncEngineArgs):  # type: ignore[misc]
         config = super().create_engine_config(*args, **options)
         parallel = config.parallel_config
         if parallel.worker_cls == "vllm.v1.worker.cpu_worker.CPUWorker":
-            parallel.worker_cls = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
+            parallel.worker_cls = _CPU_WORKER
         if parallel.distributed_executor_backend == "mp" and not _IS_CHOSEN:  # The ranks are apart.
             os.environ[_METHOD] = "fork"
             os.register_at_fork(after_in_child=lambda: os.environ.update({_METHOD: "spawn"}))
@@ -36,6 +38,9 @@ class _ForCpu(AsyncEngineArgs):  # type: ignore[misc]
 
 
 def main() -> None:
+    if "--headless" in sys.argv:
+        _run_later_stage()
+        return
     if not current_platform.is_cpu():
         entry.main()
         return
@@ -45,6 +50,19 @@ def main() -> None:
     validate_parsed_serve_args(arguments)
     decorate_logs("APIServer")
     uvloop.run(_serve(arguments))
+
+
+def _run_later_stage() -> None:
+    """`vllm serve`, whose own parser fails in the CPU build: it wants a package called `vllm`."""
+    from vllm.entrypoints.cli.serve import ServeSubcommand
+
+    cli_env_setup()
+    serve = ServeSubcommand()
+    arguments = serve.subparser_init(FlexibleArgumentParser().add_subparsers()).parse_args()
+    if current_platform.is_cpu() and arguments.worker_cls == "auto":
+        arguments.worker_cls = _CPU_WORKER
+    serve.validate(arguments)
+    serve.cmd(arguments)
 
 
 async def _serve(arguments: Namespace) -> None:

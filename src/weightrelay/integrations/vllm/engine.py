@@ -22,6 +22,14 @@ from weightrelay.integrations.vllm.answers import Exchange, check_options
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, UNFIT
+from weightrelay.integrations.vllm.pipeline import (
+    LaterStage,
+    check_can_span,
+    stages_fault,
+    start_stages,
+    tell_conditions,
+    watching_stages,
+)
 from weightrelay.integrations.vllm.self_check import (
     USUAL_PROMPT,
     Answer,
@@ -30,6 +38,7 @@ from weightrelay.integrations.vllm.self_check import (
     probe,
 )
 from weightrelay.integrations.vllm.server import Options, Server
+from weightrelay.integrations.vllm.share import write_share
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
@@ -41,7 +50,15 @@ _LOOK_S = 1.0  # for a load's progress
 _LEAST_LOAD_STEP_S = 60.0  # Whoever lowers `step_timeout_s` has short steps of generation in mind.
 
 
+def make_engine(setup: Setup) -> "VllmEngine | LaterStage":
+    if setup.part.pattern is not None:
+        raise BadConfig("vLLM splits a model by layer: give this worker a `part`, not `tensors`")
+    return VllmEngine(setup) if setup.part.number == 1 else LaterStage(setup)
+
+
 class VllmEngine:
+    """On the first host of a replica, or the only one."""
+
     maps_buffer = False
     takes_adapters = True
 
@@ -50,9 +67,11 @@ class VllmEngine:
         self._options = setup.options_as(Options)
         self._server: Server | None = None
         self._loaded: Model | None = None  # the last that fitted
-        self._conditions = "{}"  # of its load, in JSON
+        self._conditions = Conditions()  # of its load
         self._fits: tuple[object, list[Fit]] = None, []  # the last: of what, and theirs
-        self._self_check = SelfCheck(self._options, setup.data_dir / "vllm" / "checked")
+        self._self_check = SelfCheck(
+            self._options, setup.data_dir / "vllm" / "checked", setup.part.count
+        )
         self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
         self._obstacle: tuple[object, str | None] = None, None  # to LoRA, likewise
         self._placeless: object = None  # the last configuration and layers that it refused
@@ -69,8 +88,8 @@ class VllmEngine:
             fit, loaded_fit = self._fits[1]
             await in_thread(None, model.check_fit, fit, loaded, loaded_fit)
         if (model.config, model.dtype) == (loaded.config, loaded.dtype):
-            conditions = msgspec.json.decode(self._conditions, type=Conditions)
-            await in_thread(None, conditions.check, load, model.dtype, loaded.layout.starts_bytes)
+            known = loaded.layout.starts_bytes
+            await in_thread(None, self._conditions.check, load, model.dtype, known)
         new, old = ((it.files, it.dtype) for it in (model, loaded))
         if new != old:  # The server would be stopped for it.
             if self._trial[0] != (new, old):
@@ -81,10 +100,12 @@ class VllmEngine:
 
     async def load(self, load: Load) -> None:
         model, adapter = await self._model_of(load)
+        if self._setup.part.count > 1:
+            await in_thread(None, write_share, load, self._setup.data_dir)
         if await self._self_check.is_due(model, load):
             # It compares the base alone, so it must not go by a token that a request may name.
             await self._compare_with_fresh(model, replace(load, token=secrets.token_hex(16)))
-        server = await self._server_for(model)
+        server = await self._server_for(model, load)
         if adapter is None:
             await self._fill(server, load)
         else:
@@ -98,6 +119,7 @@ class VllmEngine:
                 await self.load(load)
                 return
         self._loaded = model
+        await tell_conditions(server, load, self._conditions)
         if not server.is_warm:
             await self._warm_up(load.token)
             server.is_warm = True
@@ -113,6 +135,9 @@ class VllmEngine:
     async def holds(self, token: str) -> bool:
         return self._server is not None and await self._server.held() == token
 
+    async def answer(self, token: str, question: Json) -> Json:
+        raise Unavailable("this host has the first stage")
+
     def worked_s(self) -> float:
         return self._server.worked_s() if self._server else 0.0
 
@@ -124,6 +149,8 @@ class VllmEngine:
             await self._server.close()
 
     async def _model_of(self, load: Load) -> tuple[Model, Adapter | None]:
+        if self._setup.part.count > 1:
+            check_can_span(load)
         model = await in_thread(None, Model.of, load, self._options)
         if (adapter := await in_thread(None, Adapter.of, load.layout, load.data)) is None:
             return model, None
@@ -153,10 +180,11 @@ class VllmEngine:
     ) -> None:
         server.base_hash = None
         order: Json = {"token": load.token, "path": str(load.path.absolute())}
-        order |= {"adapter": adapter, "keeps_base": keeps_base}
+        order |= {"adapter": adapter, "keeps_base": keeps_base, "hash": load.hash}
         try:
             frozen = self._fail_if_frozen(load.path.parent)
-            self._conditions = await first_of(_order(server, order, load.version), frozen)
+            loading = watching_stages(server, load, _order(server, order, load.version))
+            self._conditions = msgspec.json.decode(await first_of(loading, frozen), type=Conditions)
         except BadWeights:
             raise
         except BaseException:
@@ -171,7 +199,7 @@ class VllmEngine:
         if not (server and server.running and server.is_for(*self._needs_of(model))):
             with contextlib.suppress(WeightRelayError):
                 fresh = await self._ask_fresh(model, load)
-        await self._fill(server := await self._server_for(model), decoy := decoy_for(load))
+        await self._fill(server := await self._server_for(model, load), decoy := decoy_for(load))
         await probe(server, decoy.token)
         await self._fill(server, load)
         try:
@@ -187,7 +215,8 @@ class VllmEngine:
         await self.close()
         server = Server(self._setup, *self._needs_of(model), load.path)
         try:
-            await server.started()
+            await start_stages(server, load)
+            await watching_stages(server, load, server.started())
             await self._fill(server, load)
             return await probe(server, load.token)
         finally:
@@ -224,13 +253,19 @@ class VllmEngine:
                 async for _ in self.generate(Request(token, "completions", body | {"n": count})):
                     pass
 
-    async def _server_for(self, model: Model) -> Server:
+    async def _server_for(self, model: Model, load: Load) -> Server:
         """vLLM takes its configuration, tokenizer and dtype once: new ones need a new server."""
         server, wanted = self._server, self._needs_of(model)
-        if server is None or not server.is_for(*wanted) or await server.has_failed():
+        if (
+            server is None
+            or not server.is_for(*wanted)
+            or await stages_fault(server, load)
+            or await server.has_failed()
+        ):
             await self.close()
             server = self._server = Server(self._setup, *wanted)
-        await server.started()
+            await start_stages(server, load)
+        await watching_stages(server, load, server.started())
         return server
 
     def _needs_of(self, model: Model) -> tuple[Options, dict[str, bytes], str]:

@@ -59,10 +59,10 @@ class Model:
             it.startswith(own_tokenizer) for it in options.arguments
         ):
             check_has_tokenizer(files, files.__getitem__)
-        if all("lora_" in tensor.name for tensor in load.layout.tensors):
+        if all("lora_" in tensor.name for tensor in load.model_layout.tensors):
             raise BadWeights("it is only a LoRA adapter: publish it with its base")
-        dtype = dtype_for(load.layout, given := _given_dtype(options))
-        return cls(files, config, base_of(load.layout), dtype, given not in (None, "auto"))
+        dtype = dtype_for(load.model_layout, given := _given_dtype(options))
+        return cls(files, config, base_of(load.model_layout), dtype, given not in (None, "auto"))
 
     def server_options(self, options: Options) -> Options:
         return msgspec.structs.replace(options, arguments=[*self.arguments, *options.arguments])

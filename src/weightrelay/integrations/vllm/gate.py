@@ -171,7 +171,7 @@ class Gate:
             await engine.pause_generation(mode="abort", clear_cache=True)
             self._is_pausing = False
             if not self._ranks:
-                pids = await engine.collective_rpc("weightrelay_pid")
+                pids = await engine.collective_rpc("weightrelay_begin")
                 self._ranks = list(filter(_lives_in_our_group, pids))
             faults = await engine.collective_rpc("weightrelay_load", args=(path,), kwargs=more)
             if fault := next(filter(None, faults), None):

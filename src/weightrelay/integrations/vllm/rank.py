@@ -17,7 +17,7 @@ import torch
 from safetensors import safe_open
 from torch.overrides import TorchFunctionMode
 from vllm.config import set_current_vllm_config
-from vllm.distributed import get_world_group
+from vllm.distributed import get_pp_group, get_world_group
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
 from vllm.model_executor.layers.fused_moe import UnquantizedFusedMoEMethod
 from vllm.model_executor.layers.vocab_parallel_embedding import (
@@ -39,6 +39,7 @@ from vllm.utils.torch_utils import set_default_torch_dtype
 
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, fit_of
+from weightrelay.integrations.vllm import heartbeat
 from weightrelay.integrations.vllm.adapter import NO_PLACE
 from weightrelay.integrations.vllm.adapter_rank import (
     Unfit,
@@ -53,6 +54,7 @@ from weightrelay.integrations.vllm.leftovers import Leftovers
 from weightrelay.integrations.vllm.reads import Reads, Watch
 from weightrelay.integrations.vllm.server import HALVED, START_ON
 from weightrelay.integrations.vllm.settings import unsound_setting
+from weightrelay.integrations.vllm.share import Share
 from weightrelay.weights.adapter import is_adapter
 from weightrelay.weights.difference import some_of
 from weightrelay.worker.engine import Json
@@ -67,16 +69,24 @@ class Rank:
 
     weightrelay_reloader: "_Reloader | None" = None
 
-    def weightrelay_pid(self) -> int:
+    def weightrelay_begin(self: Any) -> int:
+        """Before its first load. Returns its process's number."""
+        if heartbeat.FOLDER in os.environ:
+            heartbeat.start()
+        # A later stage makes the buffers for its inputs as it warms up. An eager server on a CPU
+        # skips that, and would die at its first request.
+        if current_platform.is_cpu() and not get_pp_group().is_first_rank:
+            self.execute_dummy_batch()
         return os.getpid()
 
     def weightrelay_conditions(self) -> str:
         """Of the last load, in JSON."""
         conditions = self.weightrelay_reloader and self.weightrelay_reloader.conditions
-        return msgspec.json.encode(conditions or Conditions()).decode()
+        every = _of_all_ranks(conditions or Conditions())
+        return msgspec.json.encode(Conditions.together(every)).decode()
 
     def weightrelay_load(
-        self: Any, path: str, adapter: Json | None = None, keeps_base: bool = False
+        self: Any, path: str, adapter: Json | None = None, keeps_base: bool = False, hash: str = ""
     ) -> str:
         """Says what is wrong with the weights, if anything. If it raises, the model is broken."""
         if why := unsound_setting(self.vllm_config):
@@ -87,8 +97,11 @@ class Rank:
         added = adapter["folder"] if adapter and not apart else None
         faults, unplaced = ["another rank has failed"], set[str]()
         try:
+            share = Share.read()
             with set_current_vllm_config(self.vllm_config):
-                found = [] if keeps_base else self.weightrelay_load_base(path, added)
+                found = [] if keeps_base else self.weightrelay_load_base(path, added, share)
+                if share and share.hash != hash:
+                    found = ["a host has given its stage another version"]
                 if apart and not found:
                     unplaced = replace_adapter(self, apart)
             self.synchronize_device()
@@ -101,15 +114,18 @@ class Rank:
             return f"{NO_PLACE} {some_of(nowhere)}: use the transformers engine"
         return some_of(faults) or next(filter(None, every), "")
 
-    def weightrelay_load_base(self: Any, path: str, added: str | None) -> list[str]:
-        tensors = tensors_in(path.removesuffix(HALVED))
+    def weightrelay_load_base(
+        self: Any, path: str, added: str | None, share: Share | None
+    ) -> list[str]:
+        own_path = share.path if share else path.removesuffix(HALVED)
+        tensors = _with_twins(tensors_in(own_path), share)
         if added:
             tensors = with_adapter(tensors, added, described(self.model_config))
         with without_lora(model := self.get_model()):
             if self.weightrelay_reloader is None:
                 self.weightrelay_reloader = _Reloader(model, self.model_config)
             reloader: _Reloader = self.weightrelay_reloader
-            return reloader.load(tensors, Path(path).parent, path.endswith(HALVED))
+            return reloader.load(tensors, Path(own_path).parent, path.endswith(HALVED), share)
 
 
 def tensors_in(path: str) -> dict[str, Any]:
@@ -118,12 +134,39 @@ def tensors_in(path: str) -> dict[str, Any]:
         return {it: file.get_tensor(it) for it in file.keys() if not is_adapter(it)}  # noqa: SIM118
 
 
+def _with_twins(tensors: dict[str, Any], share: Share | None) -> dict[str, Any]:
+    """Adds those of other hosts that equal one of these. vLLM fills a tied head from the embedding,
+    and a last stage may hold only the head."""
+    if share is None:
+        return tensors
+    keys = {name: (digest, share.tensors[name]) for name, digest in share.digests.items()}
+    own = {key: name for name, key in keys.items() if name in tensors}
+    twins = {name: own[key] for name, key in keys.items() if key in own and name not in tensors}
+    # `Watch` knows a tensor by its address, so each is another mapping of the same pages.
+    return tensors | {name: tensors_in(share.path)[it] for name, it in twins.items()}
+
+
+def _stand_ins(tensors: dict[str, Any], share: Share | None) -> dict[str, Any]:
+    """Some models make the embedding, the final norm and the head on every stage, and use each on
+    one. Those that this host lacks are NaNs, so that a use of one can't pass for an answer."""
+    elsewhere = (
+        {it: share.tensors[it] for it in share.digests if it not in tensors} if share else {}
+    )
+    return {
+        name: torch.full((), math.nan, dtype=dtype, device="cpu").expand(shape)
+        for name, (shape, dtype_name) in elsewhere.items()
+        if (dtype := getattr(torch, dtype_name, torch.uint8)).is_floating_point
+    }
+
+
 @register_model_loader(START_ON)
 class _FreshLoader(DefaultModelLoader):  # type: ignore[misc]
     """vLLM's usual load, from a file that is not in the model's folder."""
 
     def get_all_weights(self, *_: Any) -> Iterator[tuple[str, Any]]:
-        yield from tensors_in(os.environ[START_ON]).items()
+        share = Share.read()
+        tensors = _with_twins(tensors_in(share.path if share else os.environ[START_ON]), share)
+        yield from (_stand_ins(tensors, share) | tensors).items()
 
 
 class _Reloader:
@@ -134,6 +177,7 @@ class _Reloader:
         # Parameters that the model writes itself. vLLM's reload sees only those that have a loader,
         # and gives the others no memory to be written to. A first try shows which they are.
         self._direct: set[str] = set()
+        self._stand_ins: dict[str, Any] = {}  # in this load
         self._halves = False  # in this load
         self._refused: str | None = None  # why the model's loader gave up in this load
         # These follow from the tensors' names, shapes and dtypes, so they are kept while those are.
@@ -143,12 +187,17 @@ class _Reloader:
         self._withheld: set[str] = set()  # spare tensors, if the model's loader fails on them
         self.conditions: Conditions | None = None
 
-    def load(self, tensors: dict[str, Any], folder: Path, halves: bool) -> list[str]:
+    def load(
+        self, tensors: dict[str, Any], folder: Path, halves: bool, share: Share | None = None
+    ) -> list[str]:
         """Returns what is wrong, if anything."""
         if self._foreign:
             return [self._foreign]
-        if (layout := {n: (it.shape, it.dtype) for n, it in tensors.items()}) != self._layout:
-            shapes = {name: it.shape for name, it in tensors.items()}
+        # The whole model's, so that all ranks agree on when to watch.
+        layout = share.tensors if share else {n: (it.shape, it.dtype) for n, it in tensors.items()}
+        self._stand_ins = _stand_ins(tensors, share)
+        if layout != self._layout:
+            shapes = {name: shape for name, (shape, _) in layout.items()}
             self._fit = fit_of(described(self._config), shapes)
             self._layout, self._reads, self._withheld, self.conditions = layout, None, set(), None
         if self._fit.misshapen:  # vLLM would cut off what is too much, or fail halfway.
@@ -177,10 +226,12 @@ class _Reloader:
         lacking = () if self._fit.is_respelled else set(self._fit.missing) - set(self._fit.towers)
         faults = Fit(missing=sorted(lacking)).faults()
         faults += [f"{name} is missing, or a part of it" for name in missing if name not in lacking]
+        given = self._stand_ins | tensors
         faults += [
             f"{name} differs from {first}, to which the configuration ties it"
             for name, first in ties.items()
-            if name in tensors and first in tensors and not tensors[name].equal(tensors[first])
+            if {name, first} <= given.keys() and {name, first} & tensors.keys()
+            if not given[name].equal(given[first])
         ]
         faults += self._reads.faults(tensors, self._fit) if self._reads else []
         if self._reads and not (faults or self.conditions):
@@ -210,7 +261,7 @@ class _Reloader:
 
         def one_by_one() -> Iterator[tuple[str, Any]]:
             nonlocal name
-            for name, tensor in tensors.items():
+            for name, tensor in (self._stand_ins | tensors).items():
                 with contextlib.suppress(OSError):
                     os.utime(folder)
                 if name in self._withheld:

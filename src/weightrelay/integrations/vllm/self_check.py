@@ -32,8 +32,8 @@ Answer = tuple[list[float], list[float]]  # the logprobs of the prompt's tokens,
 
 
 class SelfCheck:
-    def __init__(self, options: Options, folder: Path) -> None:
-        self._options, self._folder = options, folder
+    def __init__(self, options: Options, folder: Path, hosts: int = 1) -> None:
+        self._options, self._folder, self._hosts = options, folder, hosts
         self._software = b""
         self._mark = folder  # of the configuration that was last asked about
         self._failure: tuple[object, str] = None, ""  # the last: of what, and why
@@ -47,7 +47,7 @@ class SelfCheck:
             command = ["-c", _PACKAGES]
             self._software = await ask_python(options.python, command, None, options.environment)
         arguments = model.server_options(options).arguments
-        setup = json.dumps([model.config, model.dtype, arguments, options.environment])
+        setup = json.dumps([model.config, model.dtype, arguments, options.environment, self._hosts])
         self._mark = self._folder / hash_chunk(self._software + setup.encode()).hex()
         if self._failure[0] == (self._mark, load.hash):
             raise BadConfig(self._failure[1])

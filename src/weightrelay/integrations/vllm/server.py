@@ -2,6 +2,9 @@
 
 It listens on a Unix socket in a folder that only the worker's user may enter, and on no port. It
 starts on random weights and reads no buffer until it is told to, so a start can take its time.
+
+On a replica of several hosts each has such a group, which is one stage of a pipeline. Only the
+first has the API, and the stages reach each other on ports of vLLM's own.
 """
 
 import asyncio
@@ -9,21 +12,25 @@ import contextlib
 import fcntl
 import os
 import re
+import secrets
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 from collections.abc import Iterator
 from itertools import takewhile
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, Self
 
 import aiohttp
 import msgspec
 
 from weightrelay.config import Seconds
 from weightrelay.errors import Unavailable
+from weightrelay.integrations.vllm import heartbeat
 from weightrelay.integrations.vllm.gate import HELD, STALLED, STEP_TIMEOUT, stall_s
+from weightrelay.integrations.vllm.share import SHARE, share_path
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
@@ -61,6 +68,21 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     self_check: bool = True
 
 
+class Rendezvous(msgspec.Struct, frozen=True):
+    """Where the stages of one server find each other. No other server has the same."""
+
+    host: str
+    port: int
+    server_id: str
+
+    @classmethod
+    def on(cls, host: str) -> Self:
+        """If another process takes the port first, the start fails, and the next has another."""
+        with socket.socket() as unused:
+            unused.bind(("127.0.0.1", 0))
+            return cls(host, unused.getsockname()[1], secrets.token_hex(8))
+
+
 class Server:
     def __init__(
         self,
@@ -69,9 +91,12 @@ class Server:
         files: dict[str, bytes],
         dtype: str,
         start_on: Path | None = None,
+        rendezvous: Rendezvous | None = None,
     ) -> None:
-        """With `start_on` it reads those weights as it starts, and takes no others."""
-        self._files, self._dtype, self._start_on = files, dtype, start_on
+        """With `start_on` it reads those weights as it starts, and takes no others. A later stage
+        is given the first one's `rendezvous`."""
+        self._files, self._dtype, self.start_on = files, dtype, start_on
+        self.rendezvous = rendezvous or Rendezvous.on(setup.host)
         self.is_warm = self.is_stalled = False
         self._setup = setup
         self._options = options
@@ -79,6 +104,7 @@ class Server:
         self._folder = setup.data_dir / "vllm"
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._log_path = self._folder / "server.log"
+        self._heartbeats = self._folder / "ranks"
         self._logged_bytes = 0  # by earlier servers
         # A socket's name may have only 107 bytes. The server inherits this descriptor.
         self._folder_fd = os.open(self._folder, os.O_PATH)
@@ -119,6 +145,23 @@ class Server:
 
     def _cause(self) -> str:
         return f"{first_error(self._log_path, self._logged_bytes)} (see {self._log_path})"
+
+    def fault(self) -> str | None:
+        """Why it is of no more use. One that is still starting has no fault."""
+        has_tried = self._starting.done() and not self._starting.cancelled()
+        if has_tried and (error := self._starting.exception()):
+            return str(error)
+        if self._killed:
+            return "vLLM has been stopped"
+        if self._process is None:
+            return None
+        if not self.running:
+            return f"vLLM has died: {self._cause()}"
+        return self.silent_rank()
+
+    def silent_rank(self) -> str | None:
+        timeout_s = self._options.step_timeout_s
+        return heartbeat.fault(self._heartbeats, timeout_s) if self.running else None
 
     async def has_failed(self) -> bool:
         """It waits for a busy server's own answer: a load would wait far longer on a hung one."""
@@ -194,7 +237,7 @@ class Server:
                     await _lock(log)
                     self._logged_bytes = log.seek(0, os.SEEK_END)
                     self._spawn(log)
-                while await self.held() is None:
+                while self._setup.part.number == 1 and await self.held() is None:
                     if not self.running:
                         raise Unavailable(f"vLLM died at its start: {self._cause()}")
                     await asyncio.sleep(_POLL_S)
@@ -218,9 +261,15 @@ class Server:
             *("--worker-extension-cls", "weightrelay.integrations.vllm.rank.Rank"),
         ]
         ours = _ENVIRONMENT | {STEP_TIMEOUT: str(self._options.step_timeout_s)}
-        if self._start_on:
+        shutil.rmtree(self._heartbeats, ignore_errors=True)
+        if self._setup.part.count > 1:
+            self._heartbeats.mkdir()
+            command += self._pipeline_arguments()
+            ours[heartbeat.FOLDER] = str(self._heartbeats.absolute())
+            ours |= {SHARE: str(share_path(self._setup.data_dir)), "VLLM_HOST_IP": self._setup.host}
+        if self.start_on:
             command += ("--load-format", START_ON)
-            ours[START_ON] = str(self._start_on.absolute())
+            ours[START_ON] = str(self.start_on.absolute())
         self._process = subprocess.Popen(
             command,
             stdin=subprocess.PIPE,
@@ -229,6 +278,15 @@ class Server:
             env=os.environ | ours | self._options.environment,
             pass_fds=[self._folder_fd],
         )
+
+    def _pipeline_arguments(self) -> list[str]:
+        part, rendezvous = self._setup.part, self.rendezvous
+        return [
+            *("--pipeline-parallel-size", str(part.count), "--distributed-executor-backend", "mp"),
+            *("--nnodes", str(part.count), "--node-rank", str(part.number - 1)),
+            *("--master-addr", rendezvous.host, "--master-port", str(rendezvous.port)),
+            *["--headless"] * (part.number > 1),
+        ]
 
 
 def model_arguments(

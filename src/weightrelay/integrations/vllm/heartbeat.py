@@ -1,0 +1,41 @@
+"""Tells a worker whether vLLM's ranks on its host are alive.
+
+When one stage of a pipeline stops, all of them wait, and vLLM doesn't say for which. So each rank
+keeps a file locked, and sets its time once a second. The times are the host's monotonic clock's.
+"""
+
+import contextlib
+import fcntl
+import os
+import threading
+import time
+from pathlib import Path
+
+FOLDER = "WEIGHTRELAY_HEARTBEATS"  # in the environment
+
+_BEAT_S = 1.0
+
+
+def start() -> None:
+    """In a rank, once it is up: a start may keep Python's other threads waiting for long."""
+    path = Path(os.environ[FOLDER], str(os.getpid()))
+    fd = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+    fcntl.lockf(fd, fcntl.LOCK_EX)
+    path.rename(path.with_suffix(".rank"))  # Only now, or it would be taken for dead.
+    threading.Thread(target=_beat, args=(fd,), name="weightrelay-heartbeat", daemon=True).start()
+
+
+def _beat(fd: int) -> None:
+    while True:
+        os.utime(fd, (0, time.monotonic()))
+        time.sleep(_BEAT_S)
+
+
+def fault(folder: Path, timeout_s: float) -> str | None:
+    for path in folder.glob("*.rank"):
+        with path.open("rb") as file, contextlib.suppress(BlockingIOError, PermissionError):
+            fcntl.lockf(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            return f"a rank of vLLM has died (process {path.stem})"
+        if time.monotonic() - path.stat().st_mtime > timeout_s:
+            return f"a rank of vLLM has been silent for step_timeout_s (process {path.stem})"
+    return None

@@ -1,0 +1,100 @@
+"""Real vLLM as two pipeline stages, on two workers that each hold only their part of the model."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import httpx
+from safetensors.torch import load_file
+
+import weightrelay
+from tests.conftest import Launch
+from tests.engines import models, vllm_stages, vllm_swaps
+from tests.engines import vllm_kit as kit
+from tests.engines.contract import MODEL
+from tests.engines.test_vllm import EMBEDDING, LONG_PROMPT, QUESTION
+from tests.engines.vllm_stages import FIRST, SECOND
+from tests.faults.checker import check
+from tests.faults.history import Rollout
+from tests.waiting import wait_until
+from weightrelay.config import EngineSettings
+from weightrelay.weights.layout import layer_of
+
+ARGUMENTS = ("--enforce-eager",)
+
+
+def answer(client: httpx.Client) -> tuple[int | None, Any]:
+    reply = client.post("/v1/completions", json=QUESTION | {"prompt": LONG_PROMPT})
+    [choice] = (body := reply.raise_for_status().json())["choices"]
+    logprobs = choice["logprobs"]
+    made = choice["token_ids"], logprobs["token_logprobs"], logprobs["top_logprobs"]
+    return body.get("weights_version"), made
+
+
+def fresh_answer(folder: Path) -> Any:
+    with kit.fresh_server(folder, ARGUMENTS) as client:
+        return answer(client)[1]
+
+
+class TestLikeAFreshServer:
+    def test_after_every_swap_to_the_last_digit(self, launch: Launch, tmp_path: Path) -> None:
+        """In 16 bits. The layers don't divide evenly, and the head is tied across the hosts."""
+        shape: dict[str, Any] = {"num_hidden_layers": 3, "tie_word_embeddings": True}
+        one, two = (
+            models.save(models.tiny_model(seed, **shape), tmp_path / str(seed)) for seed in (1, 2)
+        )
+        tensors = {folder: load_file(folder / "model.safetensors") for folder in (one, two)}
+        # It differs from the first only on the second host.
+        last_layer = {name: t for name, t in tensors[two].items() if layer_of(name) == 2}
+        three = models.edited(one, tmp_path / "3", lambda it: it.update(last_layer))
+        tensors[three] = tensors[one] | last_layer
+
+        engine = EngineSettings("vllm", MODEL, options=kit.options(*ARGUMENTS))
+        local = launch(engine=engine, hosts_per_replica=2)
+        with (
+            weightrelay.Publisher(local.config_path) as publisher,
+            kit.gateway_client(local, FIRST) as gateway,
+            ThreadPoolExecutor() as pool,
+        ):
+            publisher.publish(tensors[two], files=one)
+            fresh = dict(zip(tensors, pool.map(fresh_answer, tensors), strict=True))
+            assert fresh[one] != fresh[two] != fresh[three] != fresh[one]
+
+            def assert_swaps(weights: dict[str, Any], like: Path) -> None:
+                version = publisher.publish(weights, files=one, new_layout=True).number
+                local.wait_for_version(version, timeout_s=kit.START_TIMEOUT_S)
+                assert answer(gateway) == (version, fresh[like])
+
+            for folder in (one, two, one, three, three, two, three, one):
+                assert_swaps(tensors[folder], folder)
+            ranks = [vllm_stages.rank_of(local, host) for host in (FIRST, SECOND)]
+            for host, layers in (FIRST, {None, 0, 1}), (SECOND, {None, 2}):
+                with weightrelay.attach(local.config_path, host).pin() as weights:
+                    assert set(map(layer_of, weights.tensors)) == layers
+
+            # With a head of its own in the version, the second host has no embedding.
+            assert_swaps(tensors[two] | {"lm_head.weight": tensors[two][EMBEDDING].clone()}, two)
+
+            lacking = {name: t for name, t in tensors[one].items() if "2.mlp.up_proj" not in name}
+            publisher.publish(lacking, files=one, new_layout=True)
+            wait_until(lambda: "2.mlp.up_proj" in str(local.status(FIRST)["delay"]), "a skip")
+            assert_swaps(tensors[three], three)
+            assert ranks == [vllm_stages.rank_of(local, host) for host in (FIRST, SECOND)]
+
+        local.stop(SECOND)
+        wait_until(lambda: kit.is_gone(ranks[1]), "the stage to end with its worker")
+
+
+class TestFaultsInSwaps:
+    def test_the_replica_names_the_host_and_recovers_and_no_sample_is_mixed(
+        self, tmp_path: Path
+    ) -> None:
+        """`python -m tests.engines.vllm_stages` has every fault. Most cost a start of vLLM."""
+        faults = ("freeze-second-worker", "kill-second-worker", "freeze-second-rank")
+        outcome = vllm_stages.run(tmp_path, swaps=12, faults=faults, seed=1)
+        report = check(outcome.history)
+        print(vllm_swaps.describe(outcome, report))
+        assert (report.violations, report.vacuous) == ([], [])
+        samples = [rollout for rollout in outcome.history.of(Rollout) if rollout.tokens]
+        assert len({sample.version for sample in samples}) >= 12
+        assert report.counts["samples_told_from_neighbours"] > 0.99 * len(samples)

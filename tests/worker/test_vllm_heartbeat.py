@@ -1,0 +1,28 @@
+"""The heartbeat of vLLM's ranks, which needs no vLLM."""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from tests.waiting import wait_until
+from weightrelay.integrations.vllm import heartbeat
+
+RANK = f"import sys, {heartbeat.__name__} as it; it.start(); sys.stdin.read()"
+
+
+def test_a_frozen_rank_is_told_from_a_dead_one_and_a_live_one(tmp_path: Path) -> None:
+    environment = os.environ | {heartbeat.FOLDER: str(tmp_path)}
+    command = [sys.executable, "-c", RANK]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, env=environment) as rank:
+        try:
+            wait_until(lambda: list(tmp_path.glob("*.rank")), "it to start")
+            assert heartbeat.fault(tmp_path, timeout_s=600) is None
+            rank.send_signal(signal.SIGSTOP)
+            wait_until(lambda: "silent" in str(heartbeat.fault(tmp_path, 1.5)), "its silence")
+            rank.send_signal(signal.SIGCONT)
+            wait_until(lambda: heartbeat.fault(tmp_path, 1.5) is None, "it to be heard again")
+        finally:
+            rank.kill()
+    assert "died" in str(heartbeat.fault(tmp_path, timeout_s=600))
