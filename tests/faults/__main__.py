@@ -16,11 +16,18 @@ from typing import Any
 
 import msgspec
 
+from tests.faults import replica_kinds
 from tests.faults.campaign import Order, Outcome
 from tests.faults.history import now
-from tests.faults.kinds import KINDS
-from tests.faults.machines import BUCKET_VARIABLE, GATEWAY_VARIABLE, PRIVATE_MOUNTS, provided
+from tests.faults.machines import (
+    BUCKET_VARIABLE,
+    GATEWAY_VARIABLE,
+    PRIVATE_MOUNTS,
+    REPLICAS_VARIABLE,
+    provided,
+)
 from tests.faults.rig import CROWD_VARIABLE
+from tests.faults.schedule import KINDS
 from weightrelay.local import s3
 from weightrelay.runtime.logging import LEVEL_VARIABLE
 
@@ -32,19 +39,32 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--seed", type=int, default=1)
     add("--faults", type=int, help="by default, one of each kind")
-    add("--kinds", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND")
+    add("--kinds", nargs="+", choices=KINDS, metavar="KIND")
     add("--without", nargs="+", choices=KINDS, default=[], metavar="KIND")
     jobs = min(8, max(1, len(os.sched_getaffinity(0)) // _CORES_PER_CLUSTER))
     add("--jobs", type=int, default=jobs, help="how many clusters share the faults, side by side")
     add("--crowds", action="store_true", help="give every cluster one region of 14 workers")
     add("--gateway", action="store_true", help="give every worker an engine, and fail that too")
     add("--bucket", action="store_true", help="keep versions in an S3 server, and fail that too")
+    add(
+        "--replicas",
+        action="store_true",
+        help="serve from replicas of several hosts, and fail those",
+    )
     add("--only", type=int, metavar="N", help="run just the cluster of this number")
     add("--minutes", type=float, help="strike no more faults after this long")
     add("--size", default="50MB", help="of the model")
     add("--output", type=Path, default=Path("results/faults.json"))
     add("--keep", action="store_true", help="keep logs and histories even without a violation")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.replicas:
+        if options.crowds or options.gateway:
+            parser.error("--replicas goes with neither --crowds nor --gateway")
+        options.kinds = options.kinds or [*replica_kinds.KINDS, *replica_kinds.USUAL_KINDS]
+    elif replica_kinds.KINDS.keys() & set(options.kinds or ()):
+        parser.error("the faults of a replica's hosts need --replicas")
+    options.kinds = options.kinds or [it for it in KINDS if it not in replica_kinds.KINDS]
+    return options
 
 
 def run_cluster(order: Order, keep: bool) -> Outcome:
@@ -124,6 +144,8 @@ def main() -> int:
         os.environ[GATEWAY_VARIABLE] = "yes"
     if options.bucket:
         os.environ.update({BUCKET_VARIABLE: "yes", **s3.CREDENTIALS})
+    if options.replicas:
+        os.environ[REPLICAS_VARIABLE] = "yes"
     skipped = {
         k: need for k in options.kinds if (need := KINDS[k].needs) not in (None, *provided())
     }
@@ -139,6 +161,7 @@ def main() -> int:
         + " --crowds" * options.crowds
         + " --gateway" * options.gateway
         + " --bucket" * options.bucket
+        + " --replicas" * options.replicas
     )
     print(f"{command}\nEach cluster takes about 10 s a fault. Follow them in {folder}", flush=True)
     outcomes: list[Outcome] = []

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import pytest
 
 import weightrelay
-from tests.faults import promises, stage
+from tests.faults import promises, replica_promises, stage
 from tests.faults.checker import Report, check, summary
 from tests.faults.engine import FRAIL
 from tests.faults.history import read
@@ -116,6 +116,29 @@ BROKEN = {
     ),
     "mixes two versions": Broken(
         stage.calm, promises.exact, "http rollout was not of version", [REVOKES_IN_SILENCE]
+    ),
+    # Its second host is late, runs rollouts on what it has, and tags them as it was asked to.
+    "mixes two versions across hosts": Broken(
+        stage.replica_swaps,
+        replica_promises.together,
+        "read other bits at us-worker-2",
+        [
+            before_swap(pause(f"0.5 * (not {IS_FIRST_WORKER})")),
+            Patch("protocol/replica.py", "return not self._behind(held)", "return True"),
+            Patch("protocol/replica.py", "if held.active and lacking:", "if False:"),
+            Patch("worker/replica.py", "buffers.pin_exactly(version, hash)", "buffers.pin()"),
+            before(
+                "worker/serving/rollouts.py",
+                "        count = min(",
+                "parts = [replace(it, version=pin.version, hash=pin.hash) for it in parts]",
+            ),
+        ],
+    ),
+    "serves without a lost host": Broken(
+        stage.host_lost,
+        replica_promises.waits,
+        "after losing us-worker-2, us-worker-1 said: answered",
+        [Patch("worker/replica.py", " or self._absent_hosts() or ", " or ")],
     ),
     "activates one wrong bit": Broken(
         stage.calm,
@@ -298,6 +321,8 @@ EVIDENCE: dict[Story, list[str]] = {
     stage.base_rots: ["faults"],
     stage.gateway_swaps: ["cuts", "minimum_versions"],
     stage.engine_fails: ["faults", "cuts", "minimum_versions"],
+    stage.replica_swaps: ["pins_on_parts", "revocations"],
+    stage.host_lost: ["asked_without_a_host", "refusals_that_name_a_host", "restarts"],
 }
 STAGING: dict[Story, dict[str, Any]] = {
     # A burst needs time to get four versions out within the lease, even on a busy machine.
@@ -306,6 +331,8 @@ STAGING: dict[Story, dict[str, Any]] = {
     stage.base_rots: {"scrub_pause_s": 60.0},
     stage.gateway_swaps: {"engine": EngineSettings("standin")},
     stage.engine_fails: {"engine": EngineSettings(FRAIL, load_timeout_s=2.0)},
+    stage.replica_swaps: {"workers": 1, "hosts_per_replica": 2},
+    stage.host_lost: {"workers": 1, "hosts_per_replica": 2},
 }
 
 

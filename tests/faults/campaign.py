@@ -23,6 +23,7 @@ from tests.faults.kinds import DISKS
 from tests.faults.rig import (
     FLEET,
     IS_CROWD,
+    IS_SPLIT,
     LONG_ROLLOUT_S,
     SETTINGS,
     Broken,
@@ -38,7 +39,7 @@ _ROT = re.compile(r"has rotted in memory|changed in memory before the swap")
 _MOMENT_TIMEOUT_S = 4.0
 _TRIES = 3  # A fault may miss: a partition may part two nodes that have nothing to say.
 _AUDIT_EVERY_S = 15
-_ROLLOUTS_PER_WORKER_PER_S = 1 if IS_CROWD else 4
+_ROLLOUTS_PER_WORKER_PER_S = 1 if IS_CROWD else 2 if IS_SPLIT else 4
 _READERS = 4
 _CALM_VERSIONS = 5  # in which a crowd shows how many copies its relays send
 
@@ -114,6 +115,8 @@ class Campaign:
     def _start_load(self) -> list[str]:
         options = ("--seed", self._seed, "--long-s", LONG_ROLLOUT_S)
         workers = [f"--worker={name}" for name in FLEET.having("worker")[:_READERS]]
+        for hosts in FLEET.replicas:
+            workers += ["--replica", *hosts]
         rate = ("--rate", _ROLLOUTS_PER_WORKER_PER_S)
         load = self._rig.start_client("load", *options, *rate, lasting=True)
         return [load, self._rig.start_client("reader", *options, *workers, lasting=True)]

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from tests.faults import replica_promises
 from tests.faults.history import History, Rollout, read
 from tests.faults.promises import OF_PINS_TOO, PROMISES
 from tests.faults.timeline import Outage, Timeline
@@ -25,6 +26,7 @@ ESSENTIAL = (
     "asked_while_connected",
     "workers_at_end",
 )
+OF_REPLICAS = ("http_rollouts_across_hosts", "pin_rollouts_across_hosts")
 # These need a certain fault or client, so they are only reported, as zeros too.
 OPTIONAL = ("pins", "restarts", "asked_past_cutoff", "fenced_calls", "revocations", "link_versions")
 SHOWN = 5
@@ -64,7 +66,7 @@ def check(history: History) -> Report:
         torn_lines=history.torn_lines,
     )
     violations = []
-    for promise in PROMISES:
+    for promise in (*PROMISES, *replica_promises.PROMISES):
         for kind, at, wrong in promise(with_pins if promise in OF_PINS_TOO else timeline):
             counts[kind] += 1
             if wrong:
@@ -75,7 +77,10 @@ def check(history: History) -> Report:
     for outage in timeline.outages:
         if (recovered := _recovered(timeline, outage)) < math.inf:
             recovery_s.setdefault(outage.fault.kind, []).append(round(recovered - outage.healed, 3))
-    vacuous = [kind for kind in ESSENTIAL if not counts[kind]]
+    essential = [*ESSENTIAL, *OF_REPLICAS] if timeline.run.replicas else [*ESSENTIAL]
+    if timeline.run.parts.keys() == timeline.run.workers.keys():
+        essential.remove("answers")  # Those come from workers that hold the whole model.
+    vacuous = [kind for kind in essential if not counts[kind]]
     return Report(violations, dict(sorted(counts.items())), vacuous, recovery_s)
 
 

@@ -4,7 +4,7 @@ No injector names its own excuses. It says what is down, full or unreachable, an
 from the definitions in the guarantees, for one fault or for the sum of two.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, fields
 from itertools import combinations
 from typing import TypedDict
@@ -16,7 +16,11 @@ Names = frozenset[str]
 
 
 class Fleet:
-    def __init__(self, hosts: Iterable[Host]) -> None:
+    def __init__(self, hosts: Iterable[Host], replicas: Iterable[Mapping[str, str]] = ()) -> None:
+        """A replica gives its hosts' parts, the first host's first."""
+        replicas = list(replicas)
+        self.replicas = [list(replica) for replica in replicas]
+        self.parts = {host: part for replica in replicas for host, part in replica.items()}
         self.hosts = {host.name: host for host in hosts}
         self.regions = list(dict.fromkeys(h.region for h in self.hosts.values() if h.region))
 
@@ -27,6 +31,12 @@ class Fleet:
         """Of every role, if none is given. None is the trainer's region."""
         names = self.having(*roles) if roles else self.hosts
         return [name for name in names if self.hosts[name].region == region]
+
+    def with_replicas(self, workers: Iterable[str]) -> list[str]:
+        """These, and the other hosts of their replicas."""
+        named = set(workers)
+        named.update(*(hosts for hosts in self.replicas if not named.isdisjoint(hosts)))
+        return [worker for worker in self.having("worker") if worker in named]
 
 
 @dataclass(frozen=True)
@@ -56,6 +66,7 @@ class Excuses(TypedDict):
     cut_off: list[str]
     restarted: list[str]
     rotted: list[str]
+    lost_hosts: list[str]
     publishing_may_fail: bool
     publishing_must_fail: bool
     exports_may_fail: bool
@@ -82,12 +93,19 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
         and any(damage.joins(*pair) for pair in combinations(writable, 2))
         and len(set(at_hand) - damage.skewed) > 1
     )
+    lost_hosts = [
+        host
+        for first, *others in fleet.replicas
+        for host in (first, *others)
+        if host in damage.down or Names((first, host)) in damage.severed
+    ]
     spares_down = (damage.down.intersection(fleet.having(role)) for role in ("store", "etcd"))
     return Excuses(
-        unconnected=[w for w in workers if w not in connected or w in damage.starved],
+        unconnected=fleet.with_replicas({*workers} - connected | damage.starved | {*lost_hosts}),
         cut_off=[w for w in workers if w not in connected and w not in damage.down],
         restarted=[w for w in workers if w in own.dead],
-        rotted=sorted(own.rotted),
+        rotted=sorted(fleet.with_replicas(own.rotted)),
+        lost_hosts=lost_hosts,
         publishing_may_fail=not can_publish or BUCKET in damage.down,
         publishing_must_fail=BUCKET in damage.down or max(map(len, spares_down)) > 1,
         exports_may_fail=len(sound) < 2,

@@ -16,6 +16,7 @@ A run, in order:
            If they have an engine it asks their gateways.
        python -m tests.faults.reader --worker W... [--seed N] [--long-s S] [--hold]
            Pins, on the workers' host. With --hold it prints "pinned" and keeps that pin for ever.
+           With --replica H..., it also pins the first of these hosts, then that version on each.
        python -m tests.faults.audit [--version N] [--kept N] [--every-s S]
            Exports a version, by default the head, and hashes it. Exits 1 if it could not.
            With --kept, also the last N versions: all, or with --every-s one of them each time.
@@ -88,6 +89,25 @@ class Run(Record, frozen=True):
     send_keyframe_every: int = 200
     stop_timeout_s: float = 30.0
     keyframe_every: int = 2  # So many of the last versions must be kept.
+    replicas: list[list[str]] = []  # the hosts of each that has several, the first host first
+    parts: dict[str, str] = {}  # of each such host: "I/N", or a regular expression
+
+
+class Part(msgspec.Struct, frozen=True):
+    """The hash and the answers of some of a version's tensors, as if they were all of it."""
+
+    hash: str
+    answers: dict[str, list[int]]
+
+
+class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One host's share of a rollout, with the tag of that host's own pin."""
+
+    worker: str
+    version: int
+    hash: str
+    tokens: tuple[int, ...] = ()
+    seen: tuple[str, ...] = ()
 
 
 class Opened(Record, frozen=True):
@@ -106,6 +126,7 @@ class Publishing(Record, frozen=True):
     hash: str  # worked out from docs/format.md
     weights_bytes: int
     answers: dict[str, list[int]]  # each prompt's tokens, worked out from docs/rollouts.md
+    parts: dict[str, Part] = {}  # each that some host holds
 
 
 class Published(Record, frozen=True):
@@ -138,6 +159,7 @@ class Rollout(Record, frozen=True):
     # From a real engine, which samples: a name for it, and the logprob of each token.
     sample: str = ""
     logprobs: tuple[float, ...] = ()
+    stages: tuple[Stage, ...] = ()  # from a replica of several hosts
 
 
 class Scored(Record, frozen=True):
@@ -205,6 +227,8 @@ class Fault(Record, frozen=True):
     # Workers whose memory was damaged by `struck`. Until their scrub is due they may answer
     # wrongly from a version that was already there, and then refuse while they repair.
     rotted: Sequence[str] = ()
+    # Hosts that are down, or can't reach their replica's first host, from `struck` to `healing`.
+    lost_hosts: Sequence[str] = ()
     # The trainer is dead or frozen, or lacks two stores or a majority of etcd. Being fenced off by
     # another recorded trainer needs no excuse.
     publishing_may_fail: bool = False

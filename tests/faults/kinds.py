@@ -57,29 +57,29 @@ def _one(rng: Random, *roles: str) -> str:
     return rng.choice(FLEET.having(*roles))
 
 
-def _killed(names: Sequence[str]) -> Fault:
+def all_killed(names: Sequence[str]) -> Fault:
     damage = Damage(down=Names(names), dead=Names(names))
     return Fault(names, damage, lambda rig: processes.killed(rig, names))
 
 
-def _frozen(names: Sequence[str]) -> Fault:
+def all_frozen(names: Sequence[str]) -> Fault:
     return Fault(names, Damage(down=Names(names)), lambda rig: processes.frozen(rig, names))
 
 
 def kill(role: str, rng: Random) -> Fault:
-    return _killed([_one(rng, role)])
+    return all_killed([_one(rng, role)])
 
 
 def freeze(role: str, rng: Random) -> Fault:
-    return _frozen([_one(rng, role)])
+    return all_frozen([_one(rng, role)])
 
 
 def both_relays_down(rng: Random) -> Fault:
-    return rng.choice([_killed, _frozen])(FLEET.within(rng.choice(FLEET.regions), "relay"))
+    return rng.choice([all_killed, all_frozen])(FLEET.within(rng.choice(FLEET.regions), "relay"))
 
 
 def two_down(role: str, rng: Random) -> Fault:
-    return rng.choice([_killed, _frozen])(rng.sample(FLEET.having(role), 2))
+    return rng.choice([all_killed, all_frozen])(rng.sample(FLEET.having(role), 2))
 
 
 def of_trainer(inject: Callable[[Rig], AbstractContextManager[None]], down: bool) -> Fault:
@@ -120,7 +120,7 @@ def machine_lost(rng: Random) -> Fault:
 
 
 def empty_disk(role: str, rng: Random) -> Fault:
-    return _emptied([_one(rng, role)])
+    return all_emptied([_one(rng, role)])
 
 
 def old_disk(role: str, rng: Random) -> Fault:
@@ -178,7 +178,7 @@ def wire_rot(rng: Random) -> Fault:
     return Fault([victim], Damage(), lambda rig: network.bits_flipped(rig, victim))
 
 
-def _pairs(ones: Iterable[str], others: Sequence[str]) -> frozenset[Names]:
+def pairs(ones: Iterable[str], others: Sequence[str]) -> frozenset[Names]:
     return frozenset(Names((one, other)) for one in ones for other in others)
 
 
@@ -202,14 +202,14 @@ def partition(one_way: bool, rng: Random) -> Fault:
     everyone = [name for group in groups for name in group]
     others = rng.choice([everyone, everyone, rng.choice(groups), [rng.choice(everyone)]])
     ways = _ways(one_way, rng)
-    damage = Damage(severed=_pairs([victim], others))
+    damage = Damage(severed=pairs([victim], others))
     return Fault([victim], damage, lambda rig: network.severed(rig, victim, others, ways))
 
 
 def region_cut(one_way: bool, rng: Random) -> Fault:
     region, ways = rng.choice(FLEET.regions), _ways(one_way, rng)
     relays = FLEET.within(region, "relay")
-    damage = Damage(severed=_pairs(relays, FLEET.within(None)))
+    damage = Damage(severed=pairs(relays, FLEET.within(None)))
     return Fault(relays, damage, lambda rig: network.region_cut(rig, region, ways))
 
 
@@ -249,7 +249,7 @@ def pre_applied_memory_rot(rng: Random) -> Fault:
     return Fault([worker, "trainer"], damage, inject)
 
 
-def _emptied(names: Sequence[str]) -> Fault:
+def all_emptied(names: Sequence[str]) -> Fault:
     return Fault(names, _lost(names), lambda rig: disks.emptied(rig, names))
 
 
@@ -257,12 +257,12 @@ def both_relays_lose_disks(rng: Random) -> Fault:
     """And in half of the cases, so do half of the region's workers."""
     region = rng.choice(FLEET.regions)
     workers = FLEET.within(region, "worker")
-    return _emptied(FLEET.within(region, "relay") + rng.choice([[], workers[::2]]))
+    return all_emptied(FLEET.within(region, "relay") + rng.choice([[], workers[::2]]))
 
 
 def many_new_workers(rng: Random) -> Fault:
     workers = FLEET.having("worker")
-    return _emptied(rng.sample(workers, len(workers) * 2 // 3))
+    return all_emptied(rng.sample(workers, len(workers) * 2 // 3))
 
 
 def slow_join(loses_peer: bool, rng: Random) -> Fault:
@@ -293,7 +293,7 @@ def _partitioned_from_peers(worker: str) -> Fault:
     """It still reaches its relays, which go on listing it, and nobody is excused."""
     others = [name for name in FLEET.having("worker") if name != worker]
     inject = partial(network.severed, victim=worker, peers=others, ways=["in", "out"])
-    return Fault([worker], Damage(severed=_pairs([worker], others)), inject)
+    return Fault([worker], Damage(severed=pairs([worker], others)), inject)
 
 
 def _on_a_peer(
@@ -323,7 +323,7 @@ def objects_then_stores_lost(rng: Random) -> Fault:
 def stop(role: str, rng: Random) -> Fault:
     name = _one(rng, role)
     inject = operators.worker_stopped if role == "worker" else operators.spare_stopped
-    return Fault([name], _killed([name]).damage, lambda rig: inject(rig, name))
+    return Fault([name], all_killed([name]).damage, lambda rig: inject(rig, name))
 
 
 def move(role: str, rng: Random) -> Fault:
@@ -388,8 +388,8 @@ KINDS: dict[str, Kind] = {
     "operator_rolls_back": Kind(
         lambda _: of_trainer(operators.rolled_back, down=False), alone=True
     ),
-    "kill_feeder": _on_a_peer(lambda worker: _killed([worker])),
-    "freeze_feeder": _on_a_peer(lambda worker: _frozen([worker])),
+    "kill_feeder": _on_a_peer(lambda worker: all_killed([worker])),
+    "freeze_feeder": _on_a_peer(lambda worker: all_frozen([worker])),
     "throttle_feeder": _on_a_peer(_throttled, "root"),
     "feeder_parted_from_peers": _on_a_peer(_partitioned_from_peers, "root"),
     **{f"feeder_{lie}": _on_a_peer(partial(_lying, lie), alone=True) for lie in liar.LIES},
@@ -400,8 +400,8 @@ KINDS: dict[str, Kind] = {
         f"engine_{how.replace('-', '_')}": Kind(partial(engine_fault, how), "gateway")
         for how in ("restart", "freeze", "fail-load", "hang-load")
     },
-    "kill_bucket": Kind(lambda _: _killed([BUCKET]), "bucket"),
-    "freeze_bucket": Kind(lambda _: _frozen([BUCKET]), "bucket"),
+    "kill_bucket": Kind(lambda _: all_killed([BUCKET]), "bucket"),
+    "freeze_bucket": Kind(lambda _: all_frozen([BUCKET]), "bucket"),
     "bucket_rot": Kind(partial(bucket_rot, False), "bucket", alone=True),
     "bucket_loses_objects": Kind(partial(bucket_rot, True), "bucket", alone=True),
     "all_stores_lost": Kind(partial(all_stores_lost, False), "bucket", "after_publish", alone=True),

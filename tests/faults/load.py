@@ -14,9 +14,10 @@ from typing import Any, NamedTuple
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from tests.faults import client
-from tests.faults.history import MAX_TOKENS, PROMPTS, Recorder, Rollout, Status, now
+from tests.faults.history import MAX_TOKENS, PROMPTS, Recorder, Rollout, Stage, Status, now
 
 # Longer than any wait that the documents allow a connected worker.
 PATIENCE_S = 35.0
@@ -42,6 +43,7 @@ class Answer(msgspec.Struct):
     hash: str
     tokens: tuple[int, ...]
     finished: bool
+    parts: tuple[Stage, ...] = ()
 
 
 class Refusal(msgspec.Struct):
@@ -124,8 +126,10 @@ class Caller:
             if reply.status == 200:
                 answer = msgspec.json.decode(body, type=Answer)
                 tag = reply.headers.get("X-Weights-Version"), reply.headers.get("X-Weights-Hash")
-                if tag == (str(answer.version), answer.hash) and answer.worker == self._worker:
-                    return _answered(start, ask, answer)
+                # Any host of a replica may be asked, and its first host answers.
+                hosts = {answer.worker, *(part.worker for part in answer.parts)}
+                if tag == (str(answer.version), answer.hash) and self._worker in hosts:
+                    return _answered(start, ask, replace(answer, worker=self._worker))
             if reply.status == 503 and "Retry-After" in reply.headers:
                 reason = msgspec.json.decode(body, type=Refusal).error
                 return Rollout(start, self._worker, "http", "refused", reason=reason)
@@ -165,9 +169,7 @@ class GatewayCaller(Caller):
         else:
             record = self._judge_form(start, ask, reply, body)
         GatewayCaller.newest = max(self.newest, record.version)
-        self._recorder.write(
-            msgspec.structs.replace(record, via="gateway", min_version=min_version)
-        )
+        self._recorder.write(replace(record, via="gateway", min_version=min_version))
 
     def _judge_form(
         self, start: float, ask: Ask, reply: aiohttp.ClientResponse, body: bytes
@@ -212,6 +214,7 @@ def _answered(start: float, ask: Ask, answer: Answer) -> Rollout:
         prompt=ask.prompt,
         max_tokens=ask.max_tokens,
         tokens=answer.tokens,
+        stages=answer.parts,
     )
 
 

@@ -16,6 +16,7 @@ Need = Literal["root", "libfaketime", "gateway", "bucket"]
 
 GATEWAY_VARIABLE = "FAULTS_GATEWAY"
 BUCKET_VARIABLE = "FAULTS_BUCKET"
+REPLICAS_VARIABLE = "FAULTS_REPLICAS"
 DISK_BYTES = 512 << 20
 PRIVATE_MOUNTS = ("unshare", "--mount", "--propagation=private")
 

@@ -40,7 +40,7 @@ class Verdict(NamedTuple):
 Verdicts = Iterator[Verdict]
 
 
-def _hold(kind: str, at: float, holds: object, otherwise: str) -> Verdict:
+def hold(kind: str, at: float, holds: object, otherwise: str) -> Verdict:
     return Verdict(kind, at, "" if holds else otherwise)
 
 
@@ -51,12 +51,12 @@ def safe(t: Timeline) -> Verdicts:
         before = highest.at(call.start - t.slack_s)
         alone = t.by_version[call.version] is call
         wrong = f"version {call.version} was given out twice, or after {before}"
-        yield _hold("publishes", call.end, alone and call.version > before, wrong)
+        yield hold("publishes", call.end, alone and call.version > before, wrong)
     for outage in (o for o in t.outages if o.fault.publishing_must_fail):
         start, end = outage.struck + t.slack_s, outage.healing - t.slack_s
         for call in (call for call in t.calls if start < call.start < end):
             wrong = f"version {call.version} was returned while it could not be made safe"
-            yield _hold("calls_that_must_wait", call.end, not call.version or call.end > end, wrong)
+            yield hold("calls_that_must_wait", call.end, not call.version or call.end > end, wrong)
     for audit in t.history.of(Audit):
         yield _audited(t, audit)
 
@@ -77,7 +77,7 @@ def _audited(t: Timeline, audit: Audit) -> Verdict:
         holds = any(call.in_doubt for call in calls)
     wrong = f"with the head at {head}, an export of {asked} gave other weights: {audit.hash[:12]}"
     is_older = audit.version is not None and audit.version < head
-    return _hold("older_exports" if is_older else "exports", audit.at, holds, wrong)
+    return hold("older_exports" if is_older else "exports", audit.at, holds, wrong)
 
 
 def _highest_number(t: Timeline, call: Call) -> int:
@@ -114,10 +114,10 @@ def numbered(t: Timeline) -> Verdicts:
     for version, call in sorted(t.by_version.items()):
         assert call.result
         wrong = f"version {version} was returned with a hash that is not its weights'"
-        yield _hold("hashes", call.end, call.result.hash == call.sent.hash, wrong)
+        yield hold("hashes", call.end, call.result.hash == call.sent.hash, wrong)
         unseen = sum(t.overlap(start, start, previous_start, call.end) for start in doubts)
         wrong = f"version {version} follows {previous}, with {unseen} calls in doubt between"
-        yield _hold("numbers", call.end, version - previous - 1 <= unseen, wrong)
+        yield hold("numbers", call.end, version - previous - 1 <= unseen, wrong)
         previous, previous_start = version, call.start
 
     opened = {record.publisher: record for record in t.history.of(Opened) if not record.error}
@@ -126,7 +126,7 @@ def numbered(t: Timeline) -> Verdicts:
         later = [o for o in opened.values() if own and o.start > own.at + t.slack_s]
         if any(other.at + t.slack_s < call.start for other in later):
             wrong = f"a publisher that had been fenced off published version {call.version}"
-            yield _hold("fenced_calls", call.end, not call.version, wrong)
+            yield hold("fenced_calls", call.end, not call.version, wrong)
 
 
 def publishable(t: Timeline) -> Verdicts:
@@ -152,11 +152,11 @@ def publishable(t: Timeline) -> Verdicts:
             yield Verdict("calls", end, f"publish hung for {end - call.start:.0f} s")
         elif call.result:
             holds = call.version or faulty(call.start, end) or ousted(call.sent.publisher, end)
-            yield _hold("calls", end, holds, f"publish failed: {call.result.error}")
+            yield hold("calls", end, holds, f"publish failed: {call.result.error}")
     for o in openings:
         if o.error not in ("", "not yet"):
             holds = faulty(o.start, o.at) or ousted(o.publisher, o.at)
-            yield _hold("failed_openings", o.at, holds, f"opening a publisher failed: {o.error}")
+            yield hold("failed_openings", o.at, holds, f"opening a publisher failed: {o.error}")
 
 
 def tagged(t: Timeline) -> Verdicts:
@@ -169,10 +169,10 @@ def tagged(t: Timeline) -> Verdicts:
             f"{answer.worker} served {answer.hash[:12]} as version {answer.version},"
             " and no such thing was committed"
         )
-        yield _hold("tags", answer.at, holds, wrong)
+        yield hold("tags", answer.at, holds, wrong)
         if answer.min_version:
             wrong = f"{answer.worker} served {answer.version} when asked for {answer.min_version}"
-            yield _hold("minimum_versions", answer.at, answer.version >= answer.min_version, wrong)
+            yield hold("minimum_versions", answer.at, answer.version >= answer.min_version, wrong)
     for rollout in t.history.of(Rollout):
         if rollout.outcome == "broken":
             yield Verdict("tags", rollout.at, f"{rollout.worker} replied {rollout.reason}")
@@ -190,14 +190,14 @@ def exact(t: Timeline) -> Verdicts:
             right = calls[0].sent.answers[answer.prompt][: answer.max_tokens]
             owed = right if answer.finished else right[: len(answer.tokens)]
             kind, holds = "answers", list(answer.tokens) == owed
-        if not holds and _unscrubbed(t, answer):
+        if not holds and unscrubbed(t, answer):
             yield Verdict("wrong_before_scrub")
         else:
             wrong = f"{answer.worker}'s {answer.via} rollout was not of version {answer.version}"
-            yield _hold(kind, answer.at, holds, wrong)
+            yield hold(kind, answer.at, holds, wrong)
 
 
-def _unscrubbed(t: Timeline, answer: Rollout) -> bool:
+def unscrubbed(t: Timeline, answer: Rollout) -> bool:
     return any(
         answer.worker in outage.fault.rotted
         and answer.version <= t.head_at_most(outage.struck)
@@ -216,7 +216,7 @@ def _sampled(t: Timeline) -> Verdicts:
         rivals = dict(scores[answer.sample])
         wrong = _sample_fault(answer, rivals.pop(answer.hash, None))
         what = f"{answer.worker}'s sample {answer.sample} of version {answer.version}"
-        yield _hold("answers", answer.at, not wrong, f"{what} {wrong}")
+        yield hold("answers", answer.at, not wrong, f"{what} {wrong}")
         # The check means something only where another version would have failed it.
         if rivals and answer.tokens:
             apart = all(_sample_fault(answer, logprobs) for logprobs in rivals.values())
@@ -250,12 +250,12 @@ def forward(t: Timeline) -> Verdicts:
             start = math.nextafter(answer.start, -math.inf)
             before = max(own[answer.clock].at(start), t.served[worker].at(start - t.slack_s))
             wrong = f"{worker} went back from version {before} to {answer.version}"
-            yield _hold("admissions_in_order", answer.at, answer.version >= before, wrong)
+            yield hold("admissions_in_order", answer.at, answer.version >= before, wrong)
         for outage in (o for o in t.outages if worker in o.fault.restarted):
             if first := next((a for a in answers if a.start > outage.struck + t.slack_s), None):
                 head = t.head_at_least(outage.healing)
                 wrong = f"{worker} restarted with the head at {head}, and served {first.version}"
-                yield _hold("restarts", first.at, first.version >= head, wrong)
+                yield hold("restarts", first.at, first.version >= head, wrong)
 
 
 def fresh(t: Timeline) -> Verdicts:
@@ -263,7 +263,7 @@ def fresh(t: Timeline) -> Verdicts:
     for kind, record, _ in _claims_to_serve(t):
         head = t.head_at_least(record.start)
         wrong = f"{record.worker}'s {kind} had version {record.version} with the head at {head}"
-        yield _hold(f"{kind}_fresh", record.at, head - record.version <= MAX_BEHIND, wrong)
+        yield hold(f"{kind}_fresh", record.at, head - record.version <= MAX_BEHIND, wrong)
 
 
 def _claims_to_serve(t: Timeline) -> Iterator[tuple[str, Rollout | Status, float]]:
@@ -360,11 +360,11 @@ def _given_its_time(t: Timeline, answer: Rollout) -> Verdicts:
         if replaced < answer.at:
             limit = replaced + run.pin_limit_s * CLOCK_RATE + REPLY_S + t.slack_s
             wrong = f"{what} lasted {answer.at - replaced:.0f} s after it was replaced"
-            yield _hold("pins_outliving_version", answer.at, answer.at <= limit, wrong)
+            yield hold("pins_outliving_version", answer.at, answer.at <= limit, wrong)
     else:
         expired = t.head_at_most(answer.at - run.pin_limit_s / CLOCK_RATE) > answer.version
         drained = t.head_at_most(answer.at - run.drain_s / CLOCK_RATE) > answer.version + 1
-        yield _hold("revocations", answer.at, expired or drained, f"{what} was revoked early")
+        yield hold("revocations", answer.at, expired or drained, f"{what} was revoked early")
 
 
 def _drained(t: Timeline, answer: Rollout) -> Verdicts:
@@ -372,10 +372,10 @@ def _drained(t: Timeline, answer: Rollout) -> Verdicts:
     what = f"{answer.worker}'s rollout on version {answer.version}"
     if not answer.finished:
         drained = t.head_at_most(answer.at - t.run.drain_s / CLOCK_RATE) > answer.version
-        yield _hold("cuts", answer.at, drained, f"{what} was cut early")
+        yield hold("cuts", answer.at, drained, f"{what} was cut early")
     if (replaced := t.served[answer.worker].reaches(answer.version + 1)) < answer.at:
         wrong = f"{what} went on {answer.at - replaced:.0f} s into the next"
-        yield _hold("ends_at_swap", answer.at, answer.at <= replaced + REPLY_S + t.slack_s, wrong)
+        yield hold("ends_at_swap", answer.at, answer.at <= replaced + REPLY_S + t.slack_s, wrong)
 
 
 def graceful(t: Timeline) -> Verdicts:
@@ -384,18 +384,18 @@ def graceful(t: Timeline) -> Verdicts:
         took_s = stop.at - stop.start
         holds = not stop.exit_status and took_s <= t.run.stop_timeout_s * CLOCK_RATE + REPLY_S
         wrong = f"{stop.node} exited with {stop.exit_status}, {took_s:.1f} s after SIGTERM"
-        yield _hold("stops", stop.at, holds, wrong)
+        yield hold("stops", stop.at, holds, wrong)
         for rollout in t.rollouts.get(stop.node, ()):
             if stop.start + NOTICE_S + t.slack_s < rollout.start < stop.at - t.slack_s:
                 wrong = f"{stop.node} admitted a rollout while it was draining"
-                yield _hold("asked_while_draining", rollout.at, not rollout.version, wrong)
+                yield hold("asked_while_draining", rollout.at, not rollout.version, wrong)
             elif rollout.start + NOTICE_S + t.slack_s < stop.start < rollout.at:
                 yield from _seen_through(t, rollout, stop)
 
 
 def _seen_through(t: Timeline, rollout: Rollout, stop: Stopped) -> Verdicts:
     wrong = f"{stop.node} hung up on a rollout as it stopped: {rollout.reason}"
-    yield _hold("running_at_stop", rollout.at, rollout.outcome != "silent", wrong)
+    yield hold("running_at_stop", rollout.at, rollout.outcome != "silent", wrong)
     is_in_time = rollout.at < stop.start + t.run.stop_timeout_s / CLOCK_RATE
     if rollout.outcome == "answered" and is_in_time:
         yield from _given_its_time(t, rollout)
@@ -418,7 +418,7 @@ def once(t: Timeline) -> Verdicts:
                 f" for {len(calls)} versions of {payload} bytes"
             )
             kind = "link_stretches_with_keyframe" if carried > limit else "link_stretches"
-            yield _hold(kind, last.at, unexplained <= 0, wrong)
+            yield hold(kind, last.at, unexplained <= 0, wrong)
             if carried <= limit:
                 yield from (Verdict("link_versions") for _ in calls)
 
@@ -507,7 +507,7 @@ def forwarded(t: Timeline) -> Verdicts:
             for relay in first.relay_bytes.keys() & last.relay_bytes.keys():
                 copies = (last.relay_bytes[relay] - first.relay_bytes[relay]) / payload
                 wrong = f"{relay} sent {copies:.1f} copies of {len(calls)} versions"
-                yield _hold("relay_stretches", last.at, copies <= RELAY_COPIES, wrong)
+                yield hold("relay_stretches", last.at, copies <= RELAY_COPIES, wrong)
 
 
 def converged(t: Timeline) -> Verdicts:
@@ -519,7 +519,7 @@ def converged(t: Timeline) -> Verdicts:
         last = rollouts[-1] if rollouts else None
         said = f"{last.outcome} {last.version or last.reason}" if last else "nothing"
         wrong = f"with the head at {head}, the last from {worker} was: {said}"
-        yield _hold("workers_at_end", t.end, last and last.version == head > 0, wrong)
+        yield hold("workers_at_end", t.end, last and last.version == head > 0, wrong)
 
 
 PROMISES: tuple[Callable[[Timeline], Verdicts], ...] = (

@@ -6,12 +6,12 @@ import random
 import threading
 import traceback
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import weightrelay
 from tests.faults import client, reference
-from tests.faults.history import Recorder, Rollout, now
+from tests.faults.history import Recorder, Rollout, Stage, now
 
 LOOK_EVERY_S = 1.0
 MEAN_REST_S = 0.7
@@ -68,6 +68,51 @@ class Reader:
         return tuple(seen)
 
 
+class Pipeline(Reader):
+    """Pins a replica's first host, and some time later that very version on each other host."""
+
+    def __init__(
+        self,
+        options: argparse.Namespace,
+        hosts: list[str],
+        recorder: Recorder,
+        stop: threading.Event,
+    ) -> None:
+        super().__init__(options, hosts[0], recorder, stop)
+        self._others = {host: weightrelay.attach(options.config, host) for host in hosts[1:]}
+
+    def _pin(self, hold_s: float) -> Rollout:
+        record = partial(Rollout, now(), self._worker, "pin")
+        stages: list[Stage] = []
+
+        def run_stage(host: str, weights: weightrelay.Weights) -> None:
+            seen = self._look(weights, hold_s / (1 + len(self._others)))
+            stages.append(Stage(host, weights.version, weights.hash, seen=seen))
+
+        try:
+            with self._attachment.pin() as first, ExitStack() as stack:
+                answered = partial(record, "answered", now(), first.version, first.hash)
+                run_stage(self._worker, first)
+                for host, attachment in self._others.items():
+                    try:
+                        pin = attachment.pin(version=first.version, hash=first.hash)
+                        weights = stack.enter_context(pin)
+                    except weightrelay.Stale:
+                        if not first.revoked:
+                            raise
+                        break
+                    run_stage(host, weights)
+        except weightrelay.PinRevoked:
+            return answered(finished=False, stages=tuple(stages))
+        except weightrelay.Stale as error:
+            return record("refused", reason=str(error))
+        except weightrelay.WeightRelayError as error:
+            return record("silent", reason=client.describe(error))
+        if len(stages) <= len(self._others) or not all(stage.seen for stage in stages):
+            return record("broken", reason="leaving a revoked pin did not raise")
+        return answered(stages=tuple(stages))
+
+
 def _start(work: Callable[[], None]) -> threading.Thread:
     def run_or_die() -> None:
         try:
@@ -85,13 +130,16 @@ def main() -> None:
     stop = client.stop_flag()
     parser = client.parser(__doc__)
     parser.add_argument("--worker", action="extend", nargs="+", required=True)
+    parser.add_argument("--replica", action="append", nargs="+", default=[], help="its hosts")
     parser.add_argument("--long-s", type=float, default=20.0, help="the longest pin")
     parser.add_argument("--hold", action="store_true", help='print "pinned", and never let go')
     options = parser.parse_args()
     with Recorder(options.history) as recorder:
         works: list[Callable[[], None]] = []
-        for worker in options.worker:
-            reader = Reader(options, worker, recorder, stop)
+        readers = {name: Reader(options, name, recorder, stop) for name in options.worker}
+        for hosts in options.replica:
+            readers[" ".join(hosts)] = Pipeline(options, hosts, recorder, stop)
+        for worker, reader in readers.items():
             if options.hold:
                 works.append(reader.hold)
                 continue

@@ -17,6 +17,7 @@ CHUNK_BYTES = 1_048_576
 HASH_CONTEXT = "weightrelay 2027-01-04 weights"
 WINDOWS = 128
 WINDOW_BYTES = 128
+_DECODER = "model.layers."
 DTYPES = {
     "bfloat16": "BF16",
     "float16": "F16",
@@ -59,6 +60,25 @@ def hash_of(tensors: list[Tensor]) -> str:
         for offset in range(0, len(tensor.data), CHUNK_BYTES):
             whole.update(blake3(tensor.data[offset : offset + CHUNK_BYTES].data).digest())
     return whole.hexdigest()
+
+
+def part_of(tensors: list[Tensor], part: str) -> list[Tensor]:
+    """As docs/replicas.md says, for a model whose decoder is `model.layers`, with its own head."""
+    if not (fraction := re.fullmatch(r"(\d+)/(\d+)", part)):
+        return [tensor for tensor in tensors if re.search(part, tensor.name)]
+    number, count = map(int, fraction.groups())
+    layers = {t.name: int(t.name.split(".")[2]) for t in tensors if t.name.startswith(_DECODER)}
+    each, left_over = divmod(1 + max(layers.values()), count)
+    longer = range(count - left_over, count)
+    stages = [n for n in range(1, count + 1) for _ in range(each + (n in longer))]
+
+    def stage_of(name: str) -> int:
+        if name in layers:
+            return stages[layers[name]]
+        ends = {"model.embed_tokens.weight": 1, "model.norm.weight": count, "lm_head.weight": count}
+        return ends.get(name, number)
+
+    return [tensor for tensor in tensors if stage_of(tensor.name) == number]
 
 
 def data_of(tensors: list[Tensor]) -> Bytes:

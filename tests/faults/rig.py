@@ -12,12 +12,12 @@ from functools import partial
 from itertools import count
 from pathlib import Path
 
-from tests.faults import history
-from tests.faults.damage import Fleet
+from tests.faults import history, split
+from tests.faults.damage import Damage, Fleet, excuses
 from tests.faults.engine import FRAIL
 from tests.faults.history import Opened, Published, Publishing, now
-from tests.faults.machines import OwnClocks, own_disks, provided
-from tests.faults.members import EditedCluster
+from tests.faults.machines import REPLICAS_VARIABLE, OwnClocks, own_disks, provided
+from tests.faults.members import EditedCluster, SplitCluster
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
@@ -30,8 +30,9 @@ from weightrelay.local.topology import BUCKET, plan_hosts
 # its own, which is told by this variable.
 CROWD_VARIABLE = "FAULTS_CROWD"
 IS_CROWD = bool(os.environ.get(CROWD_VARIABLE))
-REGIONS, WORKERS_PER_REGION = (1, 14) if IS_CROWD else (2, 2)
-FLEET = Fleet(plan_hosts(REGIONS, WORKERS_PER_REGION))
+IS_SPLIT = bool(os.environ.get(REPLICAS_VARIABLE))
+REGIONS, WORKERS_PER_REGION = (1, split.WORKERS) if IS_SPLIT else (1, 14) if IS_CROWD else (2, 2)
+FLEET = split.SPLIT if IS_SPLIT else Fleet(plan_hosts(REGIONS, WORKERS_PER_REGION))
 LINK_BITS_PER_S = 600e6
 ROUND_TRIPS_S = (0.040, 0.090)
 # The lease can't shrink much further: it must outlast an election in etcd, which takes up to 2 s.
@@ -120,7 +121,7 @@ class Rig:
         self.network = Namespaces(LINK_BITS_PER_S, ROUND_TRIPS_S) if "root" in provided() else None
         self.clocks = OwnClocks(self.network or Loopback(), folder / "clocks")
         engine = ENGINE if "gateway" in provided() else None
-        self.local = EditedCluster(
+        self.local = (SplitCluster if IS_SPLIT else EditedCluster)(
             folder,
             REGIONS,
             WORKERS_PER_REGION,
@@ -152,6 +153,20 @@ class Rig:
                 stack.enter_context(self._sampling_links())
             yield
 
+    @contextmanager
+    def within_a_fault(
+        self, kind: str, damage: Damage, injection: AbstractContextManager[None]
+    ) -> Iterator[None]:
+        """A second fault, for which the first has found the victim or the moment."""
+        name = self.recorder.fault(kind, sorted(damage.down), **excuses(FLEET, damage, Damage()))
+        try:
+            with injection:
+                self.recorder.step(name, "struck")
+                yield
+                self.recorder.step(name, "healing")
+        finally:
+            self.recorder.step(name, "healed")
+
     # Processes.
 
     def start_client(
@@ -169,8 +184,9 @@ class Rig:
 
     def start_trainer(self, ranks: int = 1) -> None:
         options = ("--size", self._size, "--seed", self._seed, "--pause-s", TRAINER_PAUSE_S)
+        parts = (f"--part={part}" for part in sorted(set(FLEET.parts.values())))
         self.trainer = self.start_client(
-            "trainer", *options, "--ranks", ranks, lasting=True, host="trainer"
+            "trainer", *options, *parts, "--ranks", ranks, lasting=True, host="trainer"
         )
 
     def start(self, names: Iterable[str]) -> None:
@@ -318,4 +334,6 @@ def _describe_run() -> history.Run:
         stop_timeout_s=SETTINGS.stop_timeout_s,
         send_keyframe_every=SETTINGS.send_keyframe_every,
         keyframe_every=SETTINGS.keyframe_every,
+        replicas=FLEET.replicas,
+        parts=FLEET.parts,
     )

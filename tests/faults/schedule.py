@@ -4,9 +4,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from random import Random
 
-from tests.faults.kinds import KINDS, Fault, Moment
+from tests.faults import replica_kinds
+from tests.faults.kinds import KINDS as USUAL_KINDS
+from tests.faults.kinds import Fault, Moment
 from tests.faults.rig import FLEET, SETTINGS
 
+KINDS = USUAL_KINDS | replica_kinds.KINDS
 OVERLAP_SHARE = 0.45
 # Longer than the 30 s in which a version is due, so that healing can't be what saves a worker.
 LONG_HOLD_S, LONG_HOLD_SHARE = 35.0, 0.03

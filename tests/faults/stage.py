@@ -52,6 +52,7 @@ class Stage:
         stack: ExitStack,
         workers: int = len(WORKERS),
         engine: EngineSettings | None = None,
+        hosts_per_replica: int = 1,
         **own_times: Any,
     ) -> None:
         times = TIMES | own_times
@@ -59,17 +60,26 @@ class Stage:
         self.history = folder / "history.jsonl"
         self.network = ShapedProxy(200e6)
         local = LocalCluster(
-            folder / "cluster", 1, workers, Settings(**times), self.network, engine=engine
+            folder / "cluster",
+            1,
+            workers,
+            Settings(**times),
+            self.network,
+            engine=engine,
+            hosts_per_replica=hosts_per_replica,
         )
         self.local = stack.enter_context(local)
         self.recorder = stack.enter_context(Recorder(self.history))
         relays = {relay.name: relay.region for relay in local.cluster.relays}
         everyone = {worker.name: worker.region for worker in local.cluster.workers}
-        self.recorder.write(Run(everyone, relays, **times))
+        self._parts = {host.name: host.part for host in local.cluster.workers if host.part}
+        replicas = [list(self._parts)] if self._parts else []
+        self.recorder.write(Run(everyone, relays, **times, replicas=replicas, parts=self._parts))
         self.watched_relays: list[str] = []
-        self._load = [self._start("load", f"--rate={50 / workers}", "--long-s=8")]
+        self._load = [self._start("load", f"--rate={50 / len(everyone)}", "--long-s=8")]
         if engine is None:
-            self._load.append(self._start("reader", "--long-s=5", "--worker", *WORKERS))
+            pipeline = ["--replica", *self._parts] if self._parts else []
+            self._load.append(self._start("reader", "--long-s=5", "--worker", *WORKERS, *pipeline))
         ways = len(self._load)
         wait_until(lambda: len({r.via for r in read([self.history]).of(Rollout)}) == ways, "load")
 
@@ -89,7 +99,8 @@ class Stage:
         wait_until(lambda: self.outcomes >= enough, "the trainer")
 
     def trainer(self, *options: str) -> Process:
-        return self._start("trainer", "--size=5MB", "--pause-s=0.05", *options)
+        parts = (f"--part={part}" for part in self._parts.values())
+        return self._start("trainer", "--size=5MB", "--pause-s=0.05", *parts, *options)
 
     def publish(self, count: int) -> None:
         trainer = self.trainer(f"--count={count}")
@@ -297,6 +308,18 @@ def memory_rots(stage: Stage) -> None:
     stage.publish(3)
     _rot(stage)
     stage.run_for(8)
+    stage.converge()
+
+
+def replica_swaps(stage: Stage) -> None:
+    stage.publish(12)
+
+
+def host_lost(stage: Stage) -> None:
+    stage.publish(3)
+    host = WORKERS[1:]
+    with stage.lost(*host, unconnected=WORKERS, restarted=host, lost_hosts=host):
+        stage.run_for(10)
     stage.converge()
 
 

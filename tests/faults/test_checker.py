@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import pytest
 
-from tests.faults import broken_systems, promises, reference
+from tests.faults import broken_systems, promises, reference, replica_promises
 from tests.faults.checker import check
 from tests.faults.history import (
     Audit,
@@ -449,7 +449,10 @@ def test_the_checker_imports_nothing_from_the_system() -> None:
 
 
 def test_every_promise_has_a_broken_system() -> None:
-    assert {broken.promise for broken in broken_systems.BROKEN.values()} == set(promises.PROMISES)
+    assert {broken.promise for broken in broken_systems.BROKEN.values()} == {
+        *promises.PROMISES,
+        *replica_promises.PROMISES,
+    }
 
 
 @pytest.mark.parametrize(("cut_at", "broken"), [(209.0, {"pinned"}), (210.0, set())])

@@ -7,6 +7,7 @@ from tests.faults.elections import split_votes
 from tests.faults.kinds import KINDS
 from tests.faults.rig import FLEET
 from tests.faults.schedule import plan
+from tests.faults.split import SPLIT
 
 
 def described(seed: int, faults: int) -> list[tuple[object, ...]]:
@@ -101,3 +102,16 @@ def test_a_term_that_is_used_again_is_judged_apart() -> None:
         for at, member, role, term in said
     )
     assert split_votes("\n".join(lines)) == [20.0]
+
+
+def excused_when_split(damage: Damage) -> dict[str, object]:
+    return {name: value for name, value in excuses(SPLIT, damage, Damage()).items() if value}
+
+
+def test_a_lost_host_excuses_its_own_replica_alone() -> None:
+    parted = Damage(severed=frozenset([Names(["us-worker-7", "us-worker-8"])]))
+    assert excused_when_split(down("us-worker-8")) == excused_when_split(parted)
+    assert excused_when_split(parted) == {
+        "unconnected": ["us-worker-7", "us-worker-8"],
+        "lost_hosts": ["us-worker-8"],
+    }

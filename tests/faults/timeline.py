@@ -140,6 +140,9 @@ class Timeline:
             for worker, excuses in self.excuses.items()
         }
 
+    def hosts_with(self, host: str) -> list[str]:
+        return next(hosts for hosts in self.run.replicas if host in hosts)
+
     def head_at_least(self, time: float) -> int:
         return self.known_head.at(time - self.slack_s)
 

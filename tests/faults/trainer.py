@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 from collections import deque
+from collections.abc import Iterable
 from contextlib import ExitStack
 from functools import partial
 from typing import Any, Literal, NamedTuple
@@ -20,6 +21,7 @@ from tests.faults.history import (
     MAX_TOKENS,
     PROMPTS,
     Opened,
+    Part,
     Published,
     Publishing,
     Recorder,
@@ -48,6 +50,7 @@ class Truth(NamedTuple):
     hash: str
     weights_bytes: int
     answers: dict[str, list[int]]
+    parts: dict[str, Part]
 
 
 class Model:
@@ -82,18 +85,24 @@ class Model:
         return self._checkpoints[0] if self._checkpoints else self.step()
 
 
-def truth_of(arrays: Arrays) -> Truth:
+def truth_of(arrays: Arrays, parts: Iterable[str] = ()) -> Truth:
     tensors = reference.from_arrays(arrays)
+    whole, size_bytes = _as_part(tensors), sum(len(tensor.data) for tensor in tensors)
+    by_part = {part: _as_part(reference.part_of(tensors, part)) for part in parts}
+    return Truth(whole.hash, size_bytes, whole.answers, by_part)
+
+
+def _as_part(tensors: list[reference.Tensor]) -> Part:
     data = reference.data_of(tensors)
     answers = {prompt: reference.answer(data, prompt, MAX_TOKENS) for prompt in PROMPTS}
-    return Truth(reference.hash_of(tensors), len(data), answers)
+    return Part(reference.hash_of(tensors), answers)
 
 
 def publish(
-    publisher: Publisher, name: str, arrays: Arrays, recorder: Recorder
+    publisher: Publisher, name: str, arrays: Arrays, recorder: Recorder, parts: Iterable[str] = ()
 ) -> weightrelay.Version | weightrelay.WeightRelayError:
     attempt = new_id()
-    recorder.write(Publishing(attempt, name, *truth_of(arrays)))
+    recorder.write(Publishing(attempt, name, *truth_of(arrays, parts)))
     try:
         version = publisher.publish(arrays)
     except Exception as error:
@@ -147,7 +156,7 @@ class Trainer:
         returned = fenced = 0
         while not self._stop.is_set() and fenced < FENCED_TRIES:
             arrays = self._model.roll_back() if _take(self._roll_back) else self._model.step()
-            result = publish(publisher, self._name, arrays, self._recorder)
+            result = publish(publisher, self._name, arrays, self._recorder, self._options.part)
             fenced += isinstance(result, weightrelay.Fenced)
             if isinstance(result, Exception):
                 self._stop.wait(RETRY_S)
@@ -181,6 +190,7 @@ def main() -> int:
     parser.add_argument("--pause-s", type=float, default=1.0, help="between calls, bursts apart")
     parser.add_argument("--count", type=int, help="end once this many calls have returned")
     parser.add_argument("--ranks", type=int, default=1)
+    parser.add_argument("--part", action="append", default=[], help="one that some host holds")
     options = parser.parse_args()
     holds.install()
     with Recorder(options.history, durable=True) as recorder:

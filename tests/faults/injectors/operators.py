@@ -68,7 +68,7 @@ def moved(rig: Rig, name: str) -> Iterator[None]:
 @contextmanager
 def joined_unlisted(rig: Rig, worker: str) -> Iterator[None]:
     with emptied(rig, [worker]):
-        rig.local.list_workers(but=worker)
+        rig.local.list_workers(but=[worker])
         yield
     rig.settle()
     rig.local.list_workers()
