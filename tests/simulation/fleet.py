@@ -32,6 +32,7 @@ class Shape:
     second_lease_s: float  # the second trainer's, whose configuration may differ
     keyframe_every: int
     step_s: float  # the most that a trainer takes between versions: with 0 it never rests
+    hosts: int = 1  # of each replica: `workers` counts them all
 
     @classmethod
     def draw(cls, rng: random.Random, workers: int | None) -> "Shape":

@@ -253,9 +253,12 @@ class Ledger:
     def check_bits(self, worker: str, version: int, bits: object) -> None:
         entry = self._committed.get(version)
         self._require(
-            entry and bits == self.bits[self._draw(entry)],
+            entry and bits == self._due_bits(worker, entry),
             f"2: {worker} has bits that are not those of version {version}",
         )
+
+    def _due_bits(self, worker: str, entry: Entry) -> object:
+        return self.bits[self._draw(entry)]
 
     def admitted(self, worker: str, version: int, head_at_arrival: int, lease_s: float) -> None:
         self.counts["admissions"] += 1

@@ -16,6 +16,7 @@ from functools import partial
 
 from tests.simulation.crowd import FALSE_ADVICE, PEER_LIES, SYBIL, Crowd, CrowdSchedule, worst_lag_s
 from tests.simulation.fleet import STORES, Shape
+from tests.simulation.replicas import Replicas, ReplicasSchedule
 from tests.simulation.resumes import Resumes
 from tests.simulation.roles import RealFleet
 from tests.simulation.schedule import Schedule
@@ -163,6 +164,43 @@ def hostile(world: World, shape: Shape, how: str = "") -> Counter[str]:
     return fleet.ledger.counts
 
 
+def _in_replicas(world: World, shape: Shape) -> Shape:
+    hosts, replicas = world.rng.choice((2, 2, 3)), world.rng.choice((shape.regions, 2))
+    if shape.workers > 4:  # Enough of each part for a mesh.
+        shape, replicas = replace(shape, regions=1), shape.workers // hosts
+    return replace(shape, hosts=hosts, workers=hosts * replicas)
+
+
+def _replicas(world: World, shape: Shape) -> Counter[str]:
+    with Replicas.running(world, _in_replicas(world, shape)) as fleet:
+        ReplicasSchedule(fleet).storm()
+    return fleet.ledger.counts
+
+
+def _stages(world: World, shape: Shape) -> Counter[str]:
+    """As `service`, for replicas: with no trouble, or with one that is to be ridden out.
+    A replica that has lost a host refuses, and names it."""
+    with Replicas.running(world, replace(_in_replicas(world, shape), lease_s=15.0)) as fleet:
+        schedule = ReplicasSchedule(fleet)
+        schedule.settle()
+        fleet.refusals.clear()
+        fleet.lapses.clear()
+        trouble = schedule.fail_one() if world.rng.random() < 0.7 else ""
+        lamed = fleet.hosts.get(fleet.replica_of.get(trouble, ""), [])
+        schedule.expect_service([worker for worker in fleet.workers if worker not in lamed])
+    for worker, refusal in fleet.refusals.items():
+        world.require(worker in lamed, f"5: with trouble {trouble!r}, {worker} refused {refusal}")
+    for worker in (it for it in lamed if it != trouble):
+        refusal = fleet.refusals.get(worker, "nothing")
+        is_named = f"waiting for {trouble}" in refusal
+        world.require(is_named, f"11: without {trouble}, {worker} refused {refusal}")
+    for worker, lapse in fleet.lapses.items():
+        world.require(worker in lamed, f"11: the first host had a pin, but {worker} failed {lapse}")
+    for (region, path), count in fleet.crossings.items():
+        world.require(trouble or count == 1, f"7: {path} crossed to {region} {count} times")
+    return fleet.ledger.counts
+
+
 TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "protocol": _protocol,
     "roles": _roles,
@@ -173,6 +211,8 @@ TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "crowd": _crowd,
     "peer": one_bad_peer,
     "hostile": hostile,
+    "replicas": _replicas,
+    "stages": _stages,
 }
 
 

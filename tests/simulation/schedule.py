@@ -179,8 +179,9 @@ class Schedule:
     def _isolate(self) -> Undo:
         return self._cut(frozenset([self._anyone()]))
 
-    def _cut(self, side: frozenset[str]) -> Undo:
-        out, back = Trouble(side, self._everyone - side), Trouble(self._everyone - side, side)
+    def _cut(self, side: frozenset[str], others: frozenset[str] | None = None) -> Undo:
+        others = others or self._everyone - side
+        out, back = Trouble(side, others), Trouble(others, side)
         return self._trouble(self._rng.choice(([out], [back], [out, back], [out, back])))
 
     def _noise(self) -> Undo:

@@ -14,6 +14,7 @@ from tests.simulation.runs import run
     [
         *(("protocol", 500, None), ("protocol", 1, 900), ("roles", 10, None), ("service", 6, None)),
         *(("amnesia", 6, None), ("crowd", 2, 10), ("resumes", 6, None)),
+        *(("replicas", 6, None), ("stages", 3, None)),
     ],
 )
 def test_no_schedule_breaks_a_rule(tier: str, schedules: int, workers: int | None) -> None:
@@ -53,3 +54,8 @@ def test_every_planted_bug_still_fits_the_code() -> None:
 def test_a_planted_bug_is_caught(name: str) -> None:
     caught = hunt(next(mutation for mutation in MUTATIONS if mutation.name == name), jobs=2)
     assert caught and str(caught["violation"]).startswith("5: ")
+
+
+def test_a_replica_that_mixes_versions_is_caught() -> None:
+    caught = hunt(next(it for it in MUTATIONS if "ignores the requested" in it.name), jobs=2)
+    assert caught and "read another version" in str(caught["violation"])
