@@ -11,6 +11,8 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import numpy as np
+
 from tests.audit import weights
 from tests.audit.history import HEADERS, NEVER, History
 
@@ -24,9 +26,10 @@ relay_crash quick small keyframes -"""
 _DOCUMENTS = """unserved numbered fenced publishable no_hang submit resumes export repaired rollback restore bad_log fresh_start
 available catch_up pins quiet_link copies bad_peer nothing_old disk two_buffers no_space memory_rot disk_rot layout masters files ranks - minimum gateway segments - engine_fails
 alive drain status doors - rotation - moved - bucket link_limit joining patch - -"""
+_REPLICAS = "together waits returns"
 PROMISES = {
     f"{letter}{n}": name.strip("-")
-    for letter, names in [("B", _BRIEF), ("D", _DOCUMENTS)]
+    for letter, names in [("B", _BRIEF), ("D", _DOCUMENTS), ("R", _REPLICAS)]
     for n, name in enumerate(names.split(), 1)
 }
 ID_OF = {name: promise for promise, name in PROMISES.items() if name}
@@ -1329,4 +1332,56 @@ class Checker(History):
                 e["t"],
                 "patch",
                 f"{e['case']}: exited with {e['code']}, and {'wrote a' if e['wrote'] else 'left no'} file: {e['why']}",
+            )
+
+    # What replicas.py exercises.
+
+    def check_together(self):
+        models = {(v["tag"], v["hash"]): v["model"] for v in self.versions}
+        by_model = defaultdict(list)
+        for e in (e for e in self.of["across"] if e["code"] == 200):
+            by_model[models.get((e["tag"], e["hash"]))].append(e)
+        for e in by_model.pop(None, ()):
+            self.expect("together", False, e["t0"], e["w"], f"served {e['tag']} with another hash")
+        for model in self.truth._models() if by_model else ():
+            joined = {}
+            for e in by_model[model.number]:
+                read, tokens = set(), [0] * len(e["tokens"])
+                for part in e["parts"]:
+                    read.update(names := tuple(n for n in part["tensors"] if n in model.tensors))
+                    if names not in joined:
+                        joined[names] = np.concatenate([model.tensors[n].data for n in names])
+                    due = weights.tokens(joined[names], e["prompt"], len(tokens))
+                    tokens = [one ^ other for one, other in zip(tokens, due, strict=True)]
+                self.expect(
+                    "together",
+                    tokens == e["tokens"]
+                    and read == set(model.tensors)
+                    and self.behind(e["tag"], e["t0"]) <= 3,
+                    e["t0"],
+                    e["w"],
+                    f"a rollout tagged {e['tag']} was stale, or not that version's on every host",
+                )
+
+    def check_lost_hosts(self):
+        """A host counts as lost after 5 s of silence."""
+        for out in self.of["host_out"]:
+            for e in self.of["across"]:
+                if e["w"] != out["host"] and out["t0"] + 6 < e["t0"] < e["t"] < out["t"]:
+                    self.expect(
+                        "waits",
+                        e["code"] == 503 and out["host"] in e["why"],
+                        e["t0"],
+                        e["w"],
+                        f"without {out['host']} it said {e['code']} {e.get('why')}",
+                        during=(out["t0"], e["t0"]),
+                        excused_by=1,
+                    )
+        for e in self.of["replica_back"]:
+            self.expect(
+                "returns",
+                not e["lacking"],
+                e["t0"],
+                "the replica",
+                f"did not serve again at {e['lacking']}",
             )

@@ -326,6 +326,21 @@ def _(h):
 assert set(LIES) == set(check.ID_OF), set(LIES) ^ set(check.ID_OF)
 
 
+@lie("together")
+def _(h):
+    return wrong_token(last(h.of["across"], lambda e: len(e.get("tokens", ())) > 1))
+
+
+@lie("waits")
+def _(h):
+    return lambda e: e | {"why": "no"} if e["e"] == "across" else e
+
+
+@lie("returns")
+def _(h):
+    return changed(h.of["replica_back"][-1], lacking=["stage-1"])
+
+
 def caught(path, verdict, promises):
     """Those of the promises whose lie, put into this record, makes more breaches than it had."""
     record, found = check.load(path), set()

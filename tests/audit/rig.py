@@ -515,7 +515,7 @@ class Rig:
             }
         if e == "roll" and event["code"] == 200:
             self.has[worker] = max(self.has.get(worker, 0), event["tag"] or 0)
-        self.log("guest" if worker in self.guests else e, **event)
+        self.log("guest" if worker in self.guests and e != "across" else e, **event)
 
     def rollout(self, worker, tokens=2, interval=0.01, minimum=None):
         prompt, limit = os.urandom(6).hex(), 50 + tokens * interval
