@@ -85,7 +85,7 @@ def test_every_stage_swaps_and_the_first_host_serves(launch: Launch, kind: str) 
             lab.advance()
             lab.assert_sound(running.result())
         assert (reply := lab.ask(LAST)).status == 503
-        assert lab.local.url(FIRST) in reply.json["error"]["message"]
+        assert lab.local.address(FIRST) in reply.json["error"]["message"]
 
         lab.local.kill(LAST)
         lab.wait_for_refusal(LAST)

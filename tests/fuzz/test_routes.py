@@ -127,6 +127,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
     calls += [("GET", "/report", b""), ("GET", "/history/9/9", b"")]
     if name == RELAY:
         query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", report=REPORT))
+        calls.append(("POST", "/replica", packed(fuzz, "replica")))
         calls.append(("POST", "/goodbye", packed(fuzz, REPORT.condition)))
         return fuzz.choose([*calls, *[("POST", "/head", query)] * 3])
     other = Manifest.make(

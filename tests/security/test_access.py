@@ -50,6 +50,7 @@ WRITES = [
     "GET /inventory",
     "PUT /pending",
 ]
+AMONG_HOSTS = ["GET /replica/follow", "POST /replica/read", "POST /replica/rollout"]
 REPORTS = ["GET /report", "GET /history/1/1"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 ROUTES = [
@@ -57,6 +58,7 @@ ROUTES = [
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
     *("POST /confirm", "GET /mark", "POST /forget"),
+    *(*AMONG_HOSTS, "POST /replica"),
 ]
 UPGRADE = {
     "Connection": "upgrade",
@@ -89,10 +91,10 @@ GRANTED = {
     | grant([SUBSCRIBE["relay"]], "relay")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
     | grant(["POST /forget"], "operator")
-    | grant([SUBSCRIBE["worker"], "POST /goodbye"], "worker"),
+    | grant([SUBSCRIBE["worker"], "POST /goodbye", "POST /replica"], "worker"),
     "us-worker-1": grant(HEALTH, *ROLES, "nobody", "api key", "wrong api key")
     | grant(WATCH, *ROLES, "api key")
-    | grant([SUBSCRIBE["worker"]], "worker")
+    | grant([SUBSCRIBE["worker"], *AMONG_HOSTS], "worker")
     | grant(["POST /rollout"], "api key"),
 }
 

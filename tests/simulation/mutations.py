@@ -15,6 +15,7 @@ from tests.simulation.runs import run
 _ROOT = Path(__file__).parents[2]
 _MOST_SCHEDULES = {"protocol": 20_000, "roles": 600, "service": 200, "ambush": 200}
 _MOST_SCHEDULES |= {"crowd": 200, "peer": 200, "hostile": 100, "amnesia": 100, "resumes": 100}
+_MOST_SCHEDULES |= {"replicas": 400, "stages": 200}
 
 
 class Mutation(NamedTuple):
@@ -152,6 +153,22 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "= begins_run or goes_back", "= begins_run"),
     ("begins_run is not heeded", "resumes", "publisher/resuming.py",
      "= begins_run or goes_back", "= goes_back"),
+    ("a host swaps on its own", "stages", "protocol/replica.py",
+     "return serving is not None and held.staged.version <= serving.version", "return True"),
+    ("the first host swaps on its own", "stages", "protocol/replica.py",
+     "return not self._behind(held)", "return True"),
+    ("a host overwrites what the first host has pinned", "stages", "worker/replica.py",
+     "buffers.keep(None if buffers.damaged else order.kept)", "pass"),
+    ("a host ignores the requested version", "replicas", "worker/buffers.py",
+     " and (held.version, held.hash) == (version, hash):", ":"),
+    ("a rollout's host reads whichever version is active", "replicas", "worker/serving/rollouts.py",
+     "await self._replica.pin_exactly(read.version, read.hash)", "await self._admission.admit()"),
+    ("a replica serves without one of its hosts", "replicas", "worker/replica.py",
+     "self._unconnected() or self._absent_hosts() or", "self._unconnected() or"),
+    ("a host builds whatever the first host names", "replicas", "protocol/replica.py",
+     " and target in self._heads and ", " and "),
+    ("a frozen host is noticed late", "stages", "worker/replica.py",
+     "_SILENCE_S = 5.0", "_SILENCE_S = 7.0"),
 ]]
 # fmt: on
 

@@ -303,11 +303,14 @@ class RealFleet(Fleet):
             await relay.run()
         else:
             cluster.shm_dir(name).mkdir(parents=True, exist_ok=True)
-            worker = Worker(cluster, find_node(cluster.workers, name), client)
+            worker = Worker(cluster, self._worker_node(name), client)
             servers[name] = self._starvable(self._forwarding(serve(worker)))
             if self.keeps_buffers:
                 await worker.take_up_leftovers()
             await self._work(name, worker)
+
+    def _worker_node(self, name: str) -> WorkerNode:
+        return find_node(self._cluster.workers, name)
 
     def _forwarding(self, worker: Server) -> Server:
         return worker

@@ -13,7 +13,7 @@ from functools import lru_cache
 from operator import attrgetter
 
 from weightrelay.errors import BadConfig
-from weightrelay.weights.layout import Chunk, Layout, Tensor
+from weightrelay.weights.layout import Chunk, Layout, Tensor, layer_of
 
 MAX_PARTS = 1024
 MAX_PATTERN_LENGTH = 1000
@@ -153,12 +153,6 @@ class Selection:
 @lru_cache(maxsize=4)
 def select(part: Part, whole: Layout) -> Selection:
     return Selection(part, whole)
-
-
-def layer_of(name: str) -> int | None:
-    """The first number among the dotted words of a tensor's name, as in `model.layers.7.mlp`."""
-    match = re.search(r"\.(0|[1-9][0-9]{0,8})\.", name)
-    return int(match[1]) if match else None
 
 
 def left_out(parts: Set[Part], layout: Layout) -> str | None:

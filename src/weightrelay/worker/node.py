@@ -1,8 +1,8 @@
 """Puts a worker together: its parts, loops, routes and planned stop.
 
 `head_watcher.py` learns of a version, `swarm/` fetches its pieces, `building/` makes it in one of
-the `buffers.py`, and `serving/` lets rollouts read it. `engine_node.py` adds an inference engine,
-and `process.py` runs either.
+the `buffers.py`, and `serving/` lets rollouts read it. `replica.py` keeps it in step with the other
+hosts that serve its model. `engine_node.py` adds an inference engine, and `process.py` runs either.
 """
 
 import zlib
@@ -26,9 +26,9 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.worker.buffers import Buffers
-from weightrelay.worker.building.alone import Alone
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.replica import Replica
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.rollouts import Rollouts
 from weightrelay.worker.swarm.supply import Swarm
@@ -46,19 +46,17 @@ class Worker:
             first=zlib.adler32(node.name.encode()),
         )
         high_water = HighWaterMark(cluster.cluster, cluster.data_dir(node))
-        self._buffers = Buffers(cluster.shm_dir(node.name), settings)
+        self._buffers = Buffers(cluster.shm_dir(node.name), settings, node.model_part)
         self._buffers.on_deleted = self._wake_builder_for_repair
         self._watcher = HeadWatcher(cluster, node.address, relays, high_water, self._condition)
         self._swarm = Swarm(node, settings, relays, self._watcher, self._buffers)
-        self._builder = Builder(
-            settings,
-            self._swarm,
-            self._watcher,
-            high_water,
-            self._buffers,
-            Alone(self._watcher, self._buffers),
+        self.replica: Replica = Replica(
+            node, relays, self._watcher, self._buffers, lambda: self.admission.check_host(now_s())
         )
-        self.admission = Admission(self._watcher, self._buffers, self._builder)
+        self._builder = Builder(
+            settings, self._swarm, self._watcher, high_water, self._buffers, self.replica
+        )
+        self.admission = Admission(self._watcher, self._buffers, self._builder, self.replica)
         self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.version)
         metrics.ACTIVE_VERSION.set_function(lambda: self._version)
@@ -74,6 +72,7 @@ class Worker:
             self._build_until_closed(),
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
+            self.replica.run(),
         )
 
     async def take_up_leftovers(self) -> None:
@@ -123,19 +122,27 @@ class Worker:
             "connected_s": 0 if watcher.is_cut_off else watcher.timeline.connected_s,
             "members_tag": self._client.cluster.members_tag,
             "has_outdated_keys": self._client.keys.is_outdated,
+            **self.replica.status(),
         }
 
     async def check_ready(self) -> None:
         await self.admission.check_ready()
 
     def routes(self) -> Routes:
-        rollouts = Rollouts(self._node.name, self.admission)
+        rollouts = Rollouts(self.admission)
         return {
             (API_KEY,): [
                 web.post("/rollout", self._open_requests.counted(rollouts.handle)),
                 web.route("*", "/v1/{rest:.*}", _lacks_engine),
             ],
-            (Role.WORKER,): self._swarm.routes(),
+            (Role.WORKER,): [
+                *self._swarm.routes(),
+                *self.replica.routes(),
+                web.post(
+                    "/replica/rollout", self._open_requests.counted(rollouts.handle_forwarded)
+                ),
+                web.post("/replica/read", self._open_requests.counted(rollouts.handle_read)),
+            ],
         }
 
     async def close(self) -> None:

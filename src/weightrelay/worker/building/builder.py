@@ -29,13 +29,13 @@ from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.rebuild import Held, Rebuilder
 from weightrelay.worker.buffers import Buffer, Buffers
-from weightrelay.worker.building.alone import Replica
 from weightrelay.worker.building.bootstrap import Bootstrap
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.pre_applier import PreApplier
 from weightrelay.worker.building.relayout import claim_with_chunks
 from weightrelay.worker.building.scrubber import Scrubber
 from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.replica import Replica
 from weightrelay.worker.swarm.supply import Swarm
 
 _SAVE_S = 1.0  # for which a swap waits for the disk

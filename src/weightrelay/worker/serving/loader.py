@@ -162,7 +162,7 @@ class Loader:
     def check(self, arrived_at_s: float) -> None:
         if not self._replica.is_first:
             first = self._replica.first_host
-            where = f", {first.name} at {self._client.url(first.address)}" if first else ""
+            where = f", {first.name} at {first.address}" if first else ""
             raise Stale(f"this host has a later stage: ask its replica's first host{where}")
         self._admission.check(arrived_at_s)  # Trouble with the buffers is the cause of any other.
         if self._trouble:

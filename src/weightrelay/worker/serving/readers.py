@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -10,7 +11,16 @@ import msgspec
 from weightrelay.errors import Stale
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.buffers import Pin
-from weightrelay.worker.grants import GREETING, REVOKED, SOCKET, SOUND, Grant, socket_path
+from weightrelay.worker.grants import (
+    EXACT_SOCKET,
+    GREETING,
+    REVOKED,
+    SOCKET,
+    SOUND,
+    Exactly,
+    Grant,
+    socket_path,
+)
 from weightrelay.worker.serving.admission import Admission
 
 
@@ -18,40 +28,53 @@ from weightrelay.worker.serving.admission import Admission
 async def serving_readers(
     folder: Path, admission: Admission
 ) -> AsyncIterator[Callable[[], Awaitable[None]]]:
-    """Gives a function that makes the socket again if it has been deleted. That ends no pin."""
+    """Gives a function that makes a socket again if it has been deleted. That ends no pin."""
     links: set[asyncio.StreamWriter] = set()
 
-    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def serve(
+        is_exact: bool, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
         links.add(writer)
         _tell(writer, GREETING + b"\n")
         # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
             try:
-                with await admission.admit() as pin:
+                with await (
+                    _pin_exactly(admission, reader) if is_exact else admission.admit()
+                ) as pin:
                     await _lend(pin, reader, writer)
             except Stale as refusal:
                 _tell(writer, msgspec.json.encode(Grant(refusal=str(refusal)[:1000])) + b"\n")
             finally:
                 links.remove(writer)
 
-    async def listen() -> asyncio.Server:
-        with socket_path(folder) as path:
-            return await asyncio.start_unix_server(serve, path, backlog=1024)
+    async def listen(is_exact: bool) -> asyncio.Server:
+        with socket_path(folder, is_exact=is_exact) as path:
+            return await asyncio.start_unix_server(partial(serve, is_exact), path, backlog=1024)
 
-    server = await listen()
+    servers = {name: await listen(name == EXACT_SOCKET) for name in (EXACT_SOCKET, SOCKET)}
 
     async def restore_socket() -> None:
-        nonlocal server
-        if not (folder / SOCKET).exists():
-            server.close()
-            server = await listen()
+        for name, server in servers.items():
+            if not (folder / name).exists():
+                server.close()
+                servers[name] = await listen(name == EXACT_SOCKET)
 
     try:
         yield restore_socket
     finally:
-        server.close()
+        for server in servers.values():
+            server.close()
         for writer in links:  # A reader unmaps a deleted buffer only once its pins have ended.
             writer.close()
+
+
+async def _pin_exactly(admission: Admission, reader: asyncio.StreamReader) -> Pin:
+    try:
+        asked = msgspec.json.decode(await reader.readline(), type=Exactly)
+    except (ValueError, OSError, RecursionError, msgspec.DecodeError):
+        raise Stale("the request for a pin is malformed: give a version and a hash") from None
+    return await admission.replica.pin_exactly(asked.version, asked.hash)
 
 
 async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
