@@ -170,7 +170,7 @@ def memory_rot(idle: bool, rng: Random) -> Fault:
 def left_buffers_spoiled(rng: Random) -> Fault:
     worker, seed = _one(rng, "worker"), rng.getrandbits(32)
     inject = partial(disks.left_buffers_spoiled, worker=worker, seed=seed)
-    return Fault([worker], _killed([worker]).damage, inject)
+    return Fault([worker], all_killed([worker]).damage, inject)
 
 
 def wire_rot(rng: Random) -> Fault:

@@ -131,7 +131,9 @@ class Replicas(RealFleet):
         body = msgspec.json.encode(rollouts.Rollout(prompt, 3, interval_s, name_tensors=True))
         arrival, rotted = self.ledger.arrived(replica), self._rotted.copy()
         rotten = {host for host in self.hosts[replica] if self._has_rot(host)}
-        answer = await self._wire.servers[name](Request(name, name, "POST", "/rollout", {}, body))
+        request = Request(name, name, "POST", "/rollout", {}, body)
+        vars(request).update(headers={})
+        answer = await self._wire.servers[name](request)
         if answer.status != 200:
             self.world.require(answer.status == 503, f"crash: a rollout ends with {answer}")
             return self._note_refusal(name, answer.body.decode())
@@ -251,7 +253,7 @@ class ReplicasSchedule(Schedule):
         fleet.kill(host)
         if self._rng.random() < 0.3:
             fleet.replace_disk(host, None)
-            self._ledger.forgot(host)
+            self._note_harm(host)
         if how == "restarts":
             fleet.start(host)
         return lambda: fleet.start(host)

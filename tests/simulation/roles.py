@@ -522,14 +522,17 @@ class RealFleet(Fleet):
         try:
             pin = await worker.admission.admit()
         except Stale as refusal:
-            self.ledger.counts["refusals"] += 1
-            self.refusals[name] = f"at {self.world.now_s:.3f} s: {refusal}"
+            self._note_refusal(name, str(refusal))
             return
         with pin:
             self.ledger.admitted(name, pin.version, head, self.shape.lease_s)
             for _ in range(self.rng.choice((1, 1, 1, 6))):
                 self._read_pinned(name, pin)
                 await asyncio.sleep(self.shape.lease_s * self.rng.random() ** 2)
+
+    def _note_refusal(self, name: str, reason: str) -> None:
+        self.ledger.counts["refusals"] += 1
+        self.refusals[name] = f"at {self.world.now_s:.3f} s: {reason}"
 
     def _read_pinned(self, name: str, pin: Pin) -> None:
         if not (pin.revoked.is_set() or pin.buffer in self._rotten):

@@ -210,8 +210,10 @@ def first_unlisted(own: Host, heard: Iterable[Host], layout: Layout | None) -> l
     Of patterns, part 1 is the one that sorts first. That shows only once they are all there, so
     this raises Unavailable while they leave a tensor out. No host takes over from a lost part 1.
     """
-    others = (host for host in heard if host.name != own.name and _go_together(host, own))
-    hosts = [own, *sorted(others, key=lambda host: host.name)]
+    others = sorted((host for host in heard if host.name != own.name), key=lambda it: it.name)
+    hosts = [own, *(host for host in others if _go_together(host, own))]
+    if others and not hosts[1:]:
+        raise Unavailable(objection(own, others, []))
     parts = {Part.parse(host.part) for host in hosts}
     if (ours := Part.parse(own.part)).pattern is None:
         first_part = str(Part(1, ours.count))

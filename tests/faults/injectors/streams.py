@@ -19,7 +19,7 @@ _PRE_APPLYING_S = 0.3
 
 
 @contextmanager
-def _held(rig: Rig, pid: int, point: signal.Signals) -> Iterator[None]:
+def held(rig: Rig, pid: int, point: signal.Signals) -> Iterator[None]:
     """Enters once a relay has a piece of a publish that can't commit."""
 
     def has_streamed() -> bool:
@@ -43,7 +43,7 @@ def _held(rig: Rig, pid: int, point: signal.Signals) -> Iterator[None]:
 @contextmanager
 def killed_in_mid_stream(rig: Rig, point: signal.Signals) -> Iterator[None]:
     """The call is recorded as failed, and not left in doubt. So serving it is a violation."""
-    with _held(rig, rig.pid("trainer"), point), killed(rig, ["trainer"]):
+    with held(rig, rig.pid("trainer"), point), killed(rig, ["trainer"]):
         call = rig.publishes.of(Publishing)[-1]
         rig.recorder.write(Published(call.attempt, "failed", error="killed before its commit"))
         yield
@@ -51,14 +51,14 @@ def killed_in_mid_stream(rig: Rig, point: signal.Signals) -> Iterator[None]:
 
 @contextmanager
 def frozen_in_mid_stream(rig: Rig, point: signal.Signals) -> Iterator[None]:
-    with _held(rig, rig.pid("trainer"), point), frozen(rig, ["trainer"]):
+    with held(rig, rig.pid("trainer"), point), frozen(rig, ["trainer"]):
         yield
 
 
 @contextmanager
 def pre_applied_memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None]:
     """The standby buffer alone, once the next version has been decoded into it and hashed."""
-    with _held(rig, rig.pid("trainer"), holds.BEFORE_COMMIT):
+    with held(rig, rig.pid("trainer"), holds.BEFORE_COMMIT):
         buffers = set(rig.local.cluster.shm_dir(worker).glob("*.safetensors"))
         with (
             suppress(weightrelay.Stale, weightrelay.PinRevoked),
@@ -76,7 +76,7 @@ def rank_lost(rig: Rig, for_good: bool) -> Iterator[None]:
     """One of three, half way through its pieces. A dead one is followed by two ranks."""
     try:
         pid, _ = _restart_with(rig, 3)
-        with _held(rig, pid, holds.HALF_WAY):
+        with held(rig, pid, holds.HALF_WAY):
             began_s = now()
             if for_good:
                 os.kill(pid, signal.SIGKILL)
