@@ -198,7 +198,7 @@ class ReplicasSchedule(Schedule):
         self._replicas, self._is_healed = fleet, False
 
     def _choose_kinds(self) -> list[Callable[[], Undo | None]]:
-        kinds = self._rng.sample(super()._choose_kinds(), 3)
+        kinds = super()._choose_kinds()[:3]
         return [*kinds, self._fail_host, self._fail_host_in_swap, self._fail_host_in_swap]
 
     def fail_one(self) -> str:
