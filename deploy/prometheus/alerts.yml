@@ -239,6 +239,16 @@ groups:
           summary: "{{ $labels.node }} has met a bug in weightrelay, and has carried on."
           action: Find `unexpected error` in its log, and report the traceback.
 
+  - name: A replica of several hosts is held to the same
+    rules:
+      - alert: WeightrelayReplicaIncomplete
+        expr: weightrelay_fleet_replicas_refusing > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica refuses rollouts, for want of a host or of a tensor.
+          action: "`weightrelay status` names the host. Start it, or another with the same part."
+
   - name: What the promises rest on
     rules:
       - alert: WeightrelayNoNewVersion

@@ -295,6 +295,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: weightrelay_fleet_replicas_refusing, values: 0x3 1 0x4 1x9 0x9}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - eval_time: 15m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="WeightrelayReplicaIncomplete"}', value: 1}]
+      - {eval_time: 25m, expr: *firing}
+
+  - interval: 1m
+    input_series:
       - {series: weightrelay_fleet_able_stores, values: 2x9 1x9 3x9}
       - {series: 'weightrelay_fleet_nodes{role="relay",state="up"}', values: 9x29}
     promql_expr_test:

@@ -182,7 +182,9 @@ def exact(t: Timeline) -> Verdicts:
     """Every answer is what its tagged version gives, and every reader sees those very bits."""
     yield from _sampled(t)
     for answer in t.answers:
-        if answer.sample or not (calls := t.by_hash.get(answer.hash)):
+        if answer.sample or answer.worker in t.run.parts:  # `together` judges those of replicas.
+            continue
+        if not (calls := t.by_hash.get(answer.hash)):
             continue
         if answer.via == "pin":
             kind, holds = "pins", all(seen == answer.hash for seen in answer.seen)
@@ -239,8 +241,9 @@ def _sample_fault(answer: Rollout, right: tuple[float, ...] | None) -> str:
 
 def forward(t: Timeline) -> Verdicts:
     """No worker goes back, and one that restarts serves nothing older than the head was."""
-    for worker, rollouts in t.rollouts.items():
-        answers = [rollout for rollout in rollouts if rollout.outcome == "answered"]
+    in_order = sorted(t.answers, key=lambda answer: answer.start)
+    for worker in t.rollouts:
+        answers = [a for a in in_order if a.worker == worker or _ran_on(worker, a)]
         # Rollouts timed by one clock are in a certain order.
         own = {
             clock: Rising((a.admitted_by, a.version) for a in answers if a.clock == clock)
@@ -256,6 +259,11 @@ def forward(t: Timeline) -> Verdicts:
                 head = t.head_at_least(outage.healing)
                 wrong = f"{worker} restarted with the head at {head}, and served {first.version}"
                 yield hold("restarts", first.at, first.version >= head, wrong)
+
+
+def _ran_on(host: str, answer: Rollout) -> bool:
+    """A reader's later stages are left out: it pins them long after its admission."""
+    return answer.via == "http" and any(stage.worker == host for stage in answer.stages)
 
 
 def fresh(t: Timeline) -> Verdicts:

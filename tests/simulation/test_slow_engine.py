@@ -42,7 +42,8 @@ class _Worker:
         self.served_s: dict[int, float] = {}
         self.cut_s: dict[int, float] = {}
         self._buffers = Buffers(folder, _SETTINGS)
-        admission = Mock(confirm=AsyncMock(), newest_pinned=0, is_closed=False)
+        alone = Mock(hosts=[Mock()], lack=lambda: None, until_lost=lambda _: asyncio.Future())
+        admission = Mock(replica=alone, confirm=AsyncMock(), newest_pinned=0, is_closed=False)
         me, settings = cast(Any, self), EngineSettings("unused")
         self._loader = Loader(me, settings, _SETTINGS.drain_s, admission, me, self._buffers)
 

@@ -24,6 +24,10 @@ def gauges(fleet_status: FleetStatus, history: Sequence[VersionRecord]) -> Itera
     )
     yield _gauge("nodes", "By their state.", _census(fleet_status), "role", "region", "state")
     yield _gauge("able_stores", "That could take a version.", {(): _able_stores(fleet_status)})
+    refusing = {
+        (it.region, it.replica) for it in fleet_status.workers if it.part and it.state == "stale"
+    }
+    yield _gauge("replicas_refusing", "Of those that span hosts.", {(): len(refusing)})
     if fleet_status.head and fleet_status.head.version:
         yield from _of_head(fleet_status, fleet_status.head.version, fleet_status.head.hash)
     yield _gauge(

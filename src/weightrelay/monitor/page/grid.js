@@ -29,6 +29,7 @@ function describe(node) {
     node.took_s != null && `swapped ${duration(node.took_s)} after the commit`,
     node.slowest && `most of that went on ${node.slowest}`,
     node.staging && "building the next version",
+    node.part && `part ${node.part} of ${node.replica}`,
     node.reason,
     node.url,
   ];
