@@ -109,7 +109,7 @@ BROKEN = {
         [
             before(
                 "worker/serving/rollouts.py",
-                "        reply = {",
+                "        count = min(",
                 "with await self._admission.admit() as pin: pass",
             )
         ],

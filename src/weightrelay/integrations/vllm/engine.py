@@ -24,11 +24,8 @@ from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, UNFIT
 from weightrelay.integrations.vllm.pipeline import (
     LaterStage,
+    OtherStages,
     check_can_span,
-    stages_fault,
-    start_stages,
-    tell_conditions,
-    watching_stages,
 )
 from weightrelay.integrations.vllm.self_check import (
     USUAL_PROMPT,
@@ -67,7 +64,8 @@ class VllmEngine:
         self._options = setup.options_as(Options)
         self._server: Server | None = None
         self._loaded: Model | None = None  # the last that fitted
-        self._conditions = Conditions()  # of its load
+        self._conditions = "{}"  # of its load, in JSON
+        self._others = OtherStages(setup)
         self._fits: tuple[object, list[Fit]] = None, []  # the last: of what, and theirs
         self._self_check = SelfCheck(
             self._options, setup.data_dir / "vllm" / "checked", setup.part.count
@@ -88,8 +86,8 @@ class VllmEngine:
             fit, loaded_fit = self._fits[1]
             await in_thread(None, model.check_fit, fit, loaded, loaded_fit)
         if (model.config, model.dtype) == (loaded.config, loaded.dtype):
-            known = loaded.layout.starts_bytes
-            await in_thread(None, self._conditions.check, load, model.dtype, known)
+            conditions = msgspec.json.decode(self._conditions, type=Conditions)
+            await in_thread(None, conditions.check, load, model.dtype, loaded.layout.starts_bytes)
         new, old = ((it.files, it.dtype) for it in (model, loaded))
         if new != old:  # The server would be stopped for it.
             if self._trial[0] != (new, old):
@@ -119,7 +117,7 @@ class VllmEngine:
                 await self.load(load)
                 return
         self._loaded = model
-        await tell_conditions(server, load, self._conditions)
+        await self._others.tell_conditions(server, load, self._conditions)
         if not server.is_warm:
             await self._warm_up(load.token)
             server.is_warm = True
@@ -183,8 +181,8 @@ class VllmEngine:
         order |= {"adapter": adapter, "keeps_base": keeps_base, "hash": load.hash}
         try:
             frozen = self._fail_if_frozen(load.path.parent)
-            loading = watching_stages(server, load, _order(server, order, load.version))
-            self._conditions = msgspec.json.decode(await first_of(loading, frozen), type=Conditions)
+            loading = self._others.watching(server, load, _order(server, order, load.version))
+            self._conditions = await first_of(loading, frozen)
         except BadWeights:
             raise
         except BaseException:
@@ -215,8 +213,8 @@ class VllmEngine:
         await self.close()
         server = Server(self._setup, *self._needs_of(model), load.path)
         try:
-            await start_stages(server, load)
-            await watching_stages(server, load, server.started())
+            await self._others.start(server, load)
+            await self._others.watching(server, load, server.started())
             await self._fill(server, load)
             return await probe(server, load.token)
         finally:
@@ -259,13 +257,13 @@ class VllmEngine:
         if (
             server is None
             or not server.is_for(*wanted)
-            or await stages_fault(server, load)
+            or await self._others.fault(server, load)
             or await server.has_failed()
         ):
             await self.close()
             server = self._server = Server(self._setup, *wanted)
-            await start_stages(server, load)
-        await watching_stages(server, load, server.started())
+            await self._others.start(server, load)
+        await self._others.watching(server, load, server.started())
         return server
 
     def _needs_of(self, model: Model) -> tuple[Options, dict[str, bytes], str]:

@@ -33,37 +33,48 @@ class _Question(msgspec.Struct, frozen=True):
     rendezvous: Rendezvous
     start: bool = False
     start_on: str | None = None
-    conditions: Conditions | None = None  # of the load that has just ended
+    conditions: str | None = None  # of the load that has just ended, in JSON
 
 
-async def start_stages(server: Server, load: Load) -> None:
-    start_on = str(server.start_on.absolute()) if server.start_on else None
-    await _ask(load, _Question(server.rendezvous, start=True, start_on=start_on))
+class OtherStages:
+    """The first host's side."""
 
+    def __init__(self, setup: Setup) -> None:
+        self._is_alone = setup.part.count == 1
 
-async def stages_fault(server: Server, load: Load) -> str:
-    return await _ask(load, _Question(server.rendezvous))
+    async def start(self, server: Server, load: Load) -> None:
+        start_on = str(server.start_on.absolute()) if server.start_on else None
+        await self._ask(load, _Question(server.rendezvous, start=True, start_on=start_on))
 
+    async def fault(self, server: Server, load: Load) -> str:
+        return await self._ask(load, _Question(server.rendezvous))
 
-async def tell_conditions(server: Server, load: Load, conditions: Conditions) -> None:
-    await _ask(load, _Question(server.rendezvous, conditions=conditions))
+    async def tell_conditions(self, server: Server, load: Load, conditions: str) -> None:
+        await self._ask(load, _Question(server.rendezvous, conditions=conditions))
 
+    async def watching(self, server: Server, load: Load, work: Awaitable[T]) -> T:
+        """A start or a load would wait to its timeout for a stage that has failed."""
 
-async def watching_stages(server: Server, load: Load, work: Awaitable[T]) -> T:
-    """A start or a load would wait to its timeout for a stage that has failed."""
+        async def watch() -> NoReturn:
+            while True:
+                await asyncio.sleep(_WATCH_EVERY_S)
+                if fault := await self.fault(server, load) or server.silent_rank():
+                    raise Unavailable(fault)
 
-    async def watch() -> NoReturn:
-        while True:
-            await asyncio.sleep(_WATCH_EVERY_S)
-            if fault := await stages_fault(server, load) or server.silent_rank():
-                raise Unavailable(fault)
+        try:
+            return await first_of(work, watch())
+        except Unavailable:  # When a stage fails, this host's vLLM may be the first to complain.
+            if fault := await self.fault(server, load):
+                raise Unavailable(fault) from None
+            raise
 
-    try:
-        return await first_of(work, watch())
-    except Unavailable:  # When a stage fails, this host's vLLM may be the first to complain.
-        if fault := await stages_fault(server, load):
-            raise Unavailable(fault) from None
-        raise
+    async def _ask(self, load: Load, question: _Question) -> str:
+        if self._is_alone:
+            return ""
+        answers = await load.ask_others(msgspec.to_builtins(question))
+        return "; ".join(
+            f"on {host}, {it['fault']}" for host, it in answers.items() if it.get("fault")
+        )
 
 
 def check_can_span(load: Load) -> None:
@@ -72,11 +83,6 @@ def check_can_span(load: Load) -> None:
             "it has a LoRA adapter, which vLLM can't be given on a replica of several hosts:"
             " publish with merge_lora=True"
         )
-
-
-async def _ask(load: Load, question: _Question) -> str:
-    answers = await load.ask_others(msgspec.to_builtins(question))
-    return "; ".join(f"on {host}, {it['fault']}" for host, it in answers.items() if it.get("fault"))
 
 
 class LaterStage:
@@ -111,7 +117,7 @@ class LaterStage:
             raise Unavailable("its stage has been given another load")
         model = self._given[1]
         if asked.conditions is not None:
-            self._loaded = model, asked.conditions
+            self._loaded = model, msgspec.json.decode(asked.conditions, type=Conditions)
         if asked.start:
             start_on = Path(asked.start_on) if asked.start_on else None
             needs = self._options, model.files, model.dtype, start_on, asked.rendezvous
