@@ -35,6 +35,8 @@ def decode(coded: bytes, base: bytes, size_bytes: int, dtype: str) -> bytes:
         words = _words(body, size_bytes // word.itemsize, widths, keyframe=True)
     elif coding == 5:
         words = keyframe_reference.decode(body, size_bytes // 2)
+    elif coding == 6:
+        words = _sparse(body.read(), np.frombuffer(base, word).tolist())
     else:
         assert coding == 3
         change_count, gap_bytes = _integer(body, 4), _integer(body, 4)
@@ -45,6 +47,25 @@ def decode(coded: bytes, base: bytes, size_bytes: int, dtype: str) -> bytes:
         words[np.cumsum(gaps + marks)[marks] - 1] += np.where(steps & 1, ~(steps >> 1), steps >> 1)
     assert not body.read()
     return words.astype(word).tobytes()
+
+
+def _sparse(coded: bytes, words: list[int]) -> Integers:
+    bits = (byte >> bit & 1 for byte in coded for bit in range(8))
+
+    def take(width: int, has_quotient: int = 0) -> int:
+        quotient = 0
+        while has_quotient and not next(bits):
+            quotient += 1
+        return (quotient << width) + sum(next(bits) << bit for bit in range(width))
+
+    gap_width, step_width, has_quotient = take(5), take(6), take(1)
+    index = take(gap_width, 1)
+    while index != len(words):
+        step = 1 + take(step_width, has_quotient)
+        words[index] = (words[index] + (~(step >> 1) if step & 1 else step >> 1)) % 2**64
+        index += 1 + take(gap_width, 1)
+    assert len(list(bits)) < 8
+    return np.array(words, np.uint64)
 
 
 def _words(body: BytesIO, count: int, widths: list[int], *, keyframe: bool) -> Integers:

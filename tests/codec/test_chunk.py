@@ -56,7 +56,7 @@ def trained_pair(rate: float, count: int = CHUNK_BYTES // 2) -> tuple[bytes, byt
 @pytest.mark.parametrize("name", [name for name, dtype in DTYPES.items() if dtype.bits <= 16])
 def test_every_bit_pattern_and_every_step_survives(name: str) -> None:
     word = np.uint16 if DTYPES[name].bits == 16 else np.uint8
-    patterns = np.arange(np.iinfo(word).max + 1).astype(word)
+    patterns = np.arange(1 << 16).astype(word)  # Too many to be coded as sparse.
     # The padding keeps the encoder from giving up and copying the bytes.
     new = np.concatenate([patterns, np.zeros(7 * len(patterns), word)])
     assert coding_of(round_trip(new.tobytes(), None, DTYPES[name])) is Coding.PLANES

@@ -32,6 +32,7 @@ class Coding(IntEnum):
     STEPS = 3  # which words differ from the base, and the planes of the differences
     BY_CLASS = 4  # the same for 16-bit floats, given the base's exponents
     KEYFRAME = 5  # BF16 words themselves, faster than by planes
+    SPARSE = 6  # as STEPS, for so few changes that its tables would outweigh them
 
 
 def coding_of(coded: bytes | memoryview) -> Coding:

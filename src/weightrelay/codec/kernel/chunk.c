@@ -6,6 +6,7 @@
 
 #define STEPS_SAMPLE 512 /* changes, at least */
 #define WIDEST_STRIDE 16
+#define SPARSE_BYTES 1024 /* In a longer coding, the tables hardly count. */
 #define SAMPLE_ERROR 1.03 /* of the steps' estimate, where the number of changes is known */
 #define CLOSE_CALL 1.25   /* Elsewhere a sample is not trusted with a ratio below this. */
 
@@ -113,6 +114,9 @@ size_t encode_compared(const Chunk *chunk, const void *new) {
         }
         bid_on_keyframe(chunk, new, best, &bids);
     }
+    size_t sparse = 0;
+    if (chunk->base && best <= SPARSE_BYTES) sparse = encode_sparse(chunk, new, coded + 1, best);
+    if (sparse) return coded[0] = SPARSE, 1 + sparse;
     if (to == coded) coded[0] = RAW, memcpy(coded + 1, new, best);
     return 1 + best;
 }
@@ -159,6 +163,7 @@ bool decode_chunk(const Chunk *chunk, Reader coded, void *out) {
         step_words(&chunk->scratch->classes, base_of(chunk), 0, chunk->size_bytes / 2, out);
         return true;
     case KEYFRAME: return decode_keyframe(chunk, coded, out);
+    case SPARSE: return chunk->base && decode_sparse(chunk, coded, out);
     default: return false;
     }
 }

@@ -4,7 +4,7 @@
 
 #include "planes.h"
 
-typedef enum { UNCHANGED, RAW, PLANES, STEPS, BY_CLASS, KEYFRAME } Coding;
+typedef enum { UNCHANGED, RAW, PLANES, STEPS, BY_CLASS, KEYFRAME, SPARSE } Coding;
 
 /* Writes to the scratch's `coded`, and returns how much: nothing if `new` is the base, and never
  * more than one byte more than `new`. */

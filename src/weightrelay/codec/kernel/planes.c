@@ -1,8 +1,7 @@
 #include "planes.h"
 
 #include "entropy.h"
-
-#define SKIP 255 /* the gap byte that skips this many words and marks none */
+#include "sparse.h"
 
 /* ---- Packing: planes of 1 bit always, and of 7 bits in a keyframe ---- */
 
@@ -255,5 +254,34 @@ bool decode_planes(const Chunk *chunk, Reader coded, void *out) {
     if (!gaps || !read_words(chunk, coded, changes.count)) return false;
     if (out != chunk->base) memmove(out, chunk->base, chunk->size_bytes);
     loops->scatter(scratch->words, gaps, changes.gap_bytes, out);
+    return true;
+}
+
+/* ---- The same changes, with no tables ---- */
+
+static Changes gather(const Chunk *chunk, const byte *new, size_t start, size_t count, byte *gaps,
+                      void *steps) {
+    size_t at = start * word_bytes(chunk);
+    return loops_for(chunk)->gather(new + at, (const byte *)chunk->base + at, count, gaps, steps);
+}
+
+static Sparse no_changes(const Chunk *chunk) {
+    size_t size = word_bytes(chunk);
+    Scratch *scratch = chunk->scratch;
+    return (Sparse){chunk->size_bytes / size, size, scratch->gaps, scratch->words, 0, 0};
+}
+
+size_t encode_sparse(const Chunk *chunk, const void *new, byte *start, size_t limit_bytes) {
+    Sparse it = no_changes(chunk);
+    Changes found = gather(chunk, new, 0, it.word_count, it.gaps, it.steps);
+    it.gap_bytes = found.gap_bytes, it.count = found.count;
+    return write_sparse(&it, start, limit_bytes);
+}
+
+bool decode_sparse(const Chunk *chunk, Reader coded, void *out) {
+    Sparse it = no_changes(chunk);
+    if (!read_sparse(coded, &it)) return false;
+    if (out != chunk->base) memmove(out, chunk->base, chunk->size_bytes);
+    loops_for(chunk)->scatter(it.steps, it.gaps, it.gap_bytes, out);
     return true;
 }

@@ -46,3 +46,7 @@ size_t encode_planes(const Chunk *chunk, const void *new, byte *start);
 
 /* False, with `out` untouched, if `coded` is malformed. */
 bool decode_planes(const Chunk *chunk, Reader coded, void *out);
+
+/* Likewise for SPARSE, which needs a base. Nothing is written unless it is under `limit_bytes`. */
+size_t encode_sparse(const Chunk *chunk, const void *new, byte *start, size_t limit_bytes);
+bool decode_sparse(const Chunk *chunk, Reader coded, void *out);
