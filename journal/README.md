@@ -13,6 +13,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [classes](classes.md): coding by the base's exponent, which replaced it for most deltas
 - [choosing](choosing.md): which coding a chunk gets
 - [keyframes](keyframes.md): coding with no base
+- [sparse](sparse.md): a coding with no tables, for tiny tensors
 - [threads](threads.md): many threads, and the GIL
 - [kernel-speed](kernel-speed.md): a faster kernel, and one for arm64
 
@@ -35,6 +36,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 
 - [streaming](streaming.md): from the sum of the stages to the slowest
 - [pieces](pieces.md): cutting a delta by its coded size
+- [ranges](ranges.md): pieces that end at layers and experts, and the bookkeeping of 1 TB
+- [seals](seals.md): making the manifest where it is needed, so that nothing waits for it
 - [once-over-the-link](once-over-the-link.md): two relays, one crossing
 - [link](link.md): filling a long link, and sharing it
 - [backlog](backlog.md): what a region has missed, in the order in which its workers build
