@@ -20,7 +20,9 @@ from benchmarks.codec.race import WrongBytes
 from benchmarks.codec.results import Scaling
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import MAX_SPAN_BYTES
+from weightrelay.codec.tables import Places
 from weightrelay.publisher.base import Base
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.ownership import make_plan
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.storage.rebuild import make_chunks
@@ -65,11 +67,11 @@ def _jobs(pair: Pair) -> dict[str, Job]:
         [words[span].data.cast("B") for span in chunks_of(pair.tensors)]
         for words in (pair.base, pair.new, work)
     )
-    base_hashes, hashes = list(map(hash_chunk, bases)), list(map(hash_chunk, news))
+    hashes = list(map(hash_chunk, news))
     sent = [encode_chunk(new, base, BF16) for new, base in zip(news, bases, strict=True)]
     floats = pair.new.view(ml_dtypes.bfloat16)
     weights = Arrays({f"{i:09}": floats[tensor] for i, tensor in enumerate(pair.tensors)})
-    chunks, held = make_plan([weights.holdings]).layout.chunks, Base()
+    held = Base(Extents.whole(make_plan([weights.holdings]).layout, range(len(news))))
 
     def hash_alone(i: int) -> bool:
         return hash_chunk(news[i]) == hashes[i]
@@ -79,13 +81,11 @@ def _jobs(pair: Pair) -> dict[str, Job]:
 
     def publish(span: range) -> bool:
         part = slice(span.start, span.stop)
-        return held.advance(weights, chunks[part], delta=True) == (sent[part], hashes[part])
+        made = held.advance(part, weights.places(held.extents[part]), delta=True)
+        return (made.body, made.hashes.tobytes()) == (b"".join(sent[part]), b"".join(hashes[part]))
 
     def hold_base() -> None:
-        for chunk, base, base_hash in zip(chunks, bases, base_hashes, strict=True):
-            slot = held.open_slot(chunk)
-            slot.out[:] = base
-            held.close_slot(slot, base_hash)
+        held.load(slice(None), Places.whole(bases))
 
     def apply_to(bases: list[memoryview], span: range) -> bool:
         made = make_chunks([(sent[i], bases[i], outs[i], BF16)] for i in span)

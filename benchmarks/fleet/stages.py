@@ -28,6 +28,7 @@ from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Network
 from weightrelay.net.hedging import rotated
 from weightrelay.publisher.base import Base
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.storage.rebuild import make_chunks
 from weightrelay.weights.hashing import hash_weights
@@ -126,13 +127,12 @@ class Encoder:
 
     def __init__(self, weights: SharedWeights) -> None:
         self._arrays = Arrays(tensors_of(weights.layout, weights.data))
-        self._layout = weights.layout
-        self._base = Base()
+        self._base = Base(Extents.whole(weights.layout, range(weights.layout.chunk_count)))
 
     def encode(self, span: range) -> bytes:
-        chunks = self._layout.chunks[span.start : span.stop]
-        coded, _ = self._base.advance(self._arrays, chunks, delta=True)
-        return encode_piece(PieceName(Attempt(1, 1, 1), span.start), span.start, coded)
+        rows, name = slice(span.start, span.stop), PieceName(Attempt(1, 1, 1), span.start)
+        made = self._base.advance(rows, self._arrays.places(self._base.extents[rows]), delta=True)
+        return encode_piece(name, span.start, [made.body], sizes_bytes=made.sizes)
 
 
 class Applier:

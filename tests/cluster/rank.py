@@ -30,7 +30,7 @@ def model(step: int) -> dict[str, npt.NDArray[Any]]:
     return tensors
 
 
-def _shard(step: int, rank: int, count: int) -> dict[str, Any]:
+def shard_of(step: int, rank: int, count: int) -> dict[str, Any]:
     """Cut as FSDP2 does. Odd ranks keep theirs in another order in memory."""
     whole = model(step)
     shard: dict[str, Any] = {"replicated": whole["replicated"]}
@@ -76,7 +76,7 @@ def _serve(config: str) -> None:
     with weightrelay.Publisher(config, ranks=ranks, threads=2) as publisher:
         print(json.dumps("open"), flush=True)
         for command in map(json.loads, sys.stdin):
-            shard = _shard(command["step"], ranks.rank, ranks.count) | command.get("add", {})
+            shard = shard_of(command["step"], ranks.rank, ranks.count) | command.get("add", {})
             shard.pop(command.get("drop"), None)
             future = publisher.submit(shard, step=command["step"])
             for value in shard.values():  # as the next step of training would

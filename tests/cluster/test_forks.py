@@ -37,7 +37,8 @@ def call():
         return "refused"
 
 def look_at_the_base():
-    held = [it.bits for rank in ranks for it in rank._role._share._base._chunks.values()]
+    bases = [rank._role._share._base for rank in ranks]
+    held = [base.view(row) for base in bases for row in range(len(base.extents))]
     return f"{sum(any(it[:8]) for it in held)} of {len(held)} chunks"
 
 pool, weights = ThreadPoolExecutor(2), {"w": numpy.ones(4 << 20, numpy.uint8)}

@@ -139,6 +139,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         ("GET", "/notifications/0", b""),
         *(("GET", path.format(real.attempt), b"") for path in ITEMS),
         ("PUT", "/pending", packed(fuzz, PendingVersion(spare, real.attempt))),
+        ("GET", f"/excerpts/{real.attempt}/p0/80", b""),
         ("GET", "/inventory", b""),
         ("PUT", "/history", packed(fuzz, Publication.of(real, 0.5, 1.0, {"commit": 1.0}))),
         ("POST", "/head", fuzz.edit(bytes(32))),

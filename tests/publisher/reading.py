@@ -2,7 +2,10 @@
 
 from typing import Any
 
+import numpy as np
+
 from weightrelay.publisher.blocking import _plan_tensors
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.ownership import make_plan
 from weightrelay.publisher.tensors import Tensors
 
@@ -17,14 +20,23 @@ def published(weights: Any, dtype: object = None, merge_lora: bool = False) -> B
     """Each tensor's dtype, shape and bytes."""
     tensors = tensors_of(weights, dtype, merge_lora)
     layout = make_plan([tensors.holdings]).layout
-    data = {tensor.name: bytearray(tensor.size_bytes) for tensor in layout.tensors}
-    for chunk in layout.chunks:
-        out = memoryview(data[chunk.tensor.name])[chunk.in_tensor]
-        if (view := tensors.view(chunk)) is None:
-            tensors.read(chunk, out)
-        else:
-            out[:] = view
-    return {t.name: (str(t.dtype.array_name), t.shape, bytes(data[t.name])) for t in layout.tensors}
+    return {
+        t.name: (
+            str(t.dtype.array_name),
+            t.shape,
+            read(tensors, Extents.whole(layout, layout.chunks_of(t.name))),
+        )
+        for t in layout.tensors
+    }
+
+
+def read(tensors: Tensors, extents: Extents) -> bytes:
+    """What the kernel would be given."""
+    buffers, *columns = tensors.places(extents)
+    return b"".join(
+        np.frombuffer(buffers[number], np.uint8, size, start).tobytes()
+        for start, size, number in np.array(columns).T.tolist()
+    )
 
 
 def bits_of(state: Any) -> Bits:

@@ -8,11 +8,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 import weightrelay
-from tests.publisher.reading import published
+from tests.publisher.reading import published, read
 from weightrelay.errors import BadWeights
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.weights.dtypes import DTYPES
-from weightrelay.weights.layout import Chunk, Tensor
+from weightrelay.weights.layout import Layout, Tensor
 
 
 @given(st.lists(st.integers(1, 5), min_size=1, max_size=4), st.data())
@@ -22,10 +23,10 @@ def test_any_run_of_an_array_is_read_whatever_its_strides(
     array = np.arange(np.prod(shape), dtype=np.int32).reshape(shape)
     array = array.transpose(data.draw(st.permutations(range(len(shape)))))[::-1]
     start = data.draw(st.integers(0, array.size - 1))
-    out = np.empty(data.draw(st.integers(1, array.size - start)), np.int32)
-    chunk = Chunk(0, Tensor("w", DTYPES["I32"], array.shape), 4 * start, 0, out.nbytes)
-    Arrays({"w": array}).read(chunk, out.view(np.uint8).data)
-    assert out.tolist() == array.reshape(-1)[start:][: len(out)].tolist()
+    count = data.draw(st.integers(1, array.size - start))
+    layout = Layout([Tensor("w", DTYPES["I32"], array.shape)])
+    run = Extents(layout, *np.array([[0], [4 * start], [4 * count]]))
+    assert read(Arrays({"w": array}), run) == array.reshape(-1)[start:][:count].tobytes()
 
 
 def test_only_wide_floats_are_cast_and_the_first_pattern_counts() -> None:

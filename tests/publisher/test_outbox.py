@@ -1,21 +1,19 @@
 import asyncio
 import contextlib
 
-from weightrelay.codec.piece import plan_spans
+from weightrelay.codec.placement import MAX_SPAN_BYTES
+from weightrelay.publisher.codings import Codings
 from weightrelay.publisher.outbox import Outbox
-from weightrelay.weights.dtypes import DTYPES
-from weightrelay.weights.layout import Layout, Tensor
 
-LAYOUT = Layout([Tensor("w", DTYPES["BF16"], (1 << 30,))])
-SPANS = plan_spans(LAYOUT)
+SPANS = [MAX_SPAN_BYTES] * 128
 
 
 def spans_let_in(*, first_coded_bytes: int) -> int:
     """How many may be coded at once, of a delta whose first span took this much."""
 
     async def count() -> int:
-        outbox = Outbox(LAYOUT, {n: [span] for n, span in enumerate(SPANS)}, delta=True)
-        outbox.put(0, SPANS[0], [bytes(first_coded_bytes)])
+        outbox = Outbox({n: [span] for n, span in enumerate(SPANS)}, delta=True)
+        outbox.put(0, SPANS[0], [Codings(0, memoryview(bytes(first_coded_bytes)), b"", b"")])
         admitted = 0
         async with contextlib.AsyncExitStack() as stack:
             with contextlib.suppress(TimeoutError):

@@ -1,10 +1,13 @@
-from itertools import pairwise
+from collections import Counter
+from itertools import chain, pairwise, starmap
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from benchmarks.ranks import layer_shapes
 from weightrelay.codec.piece import MAX_SPAN_BYTES, plan_delta_pieces, plan_spans
+from weightrelay.codec.placement import MAX_RANGE_BYTES, all_spans
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.ranks.ownership import Holding, Plan, make_plan
 
@@ -25,15 +28,15 @@ def loads_bytes(plan: Plan) -> list[int]:
 def pieces_of(plan: Plan) -> list[range]:
     """As the packers would make them from their own runs and their helpers'."""
     tasks = {(t.index, rank): t for rank, each in enumerate(plan.assignments) for t in each.tasks}
-    pieces = []
-    for index in range(1 + max(index for index, _ in tasks)):
+    pieces = {}
+    for index in {index for index, _ in tasks}:
         [rank] = {task.packer for task in tasks.values() if task.index == index}
-        ranks = [rank, *tasks[index, rank].helpers]
+        ranks, packs = [rank, *tasks[index, rank].helpers], tasks[index, rank].packs
         runs = sorted(run for each in ranks for run in tasks.pop((index, each)).runs)
-        assert all(stop == start for (_, stop), (start, _) in pairwise(runs))
-        pieces.append(range(runs[0][0], runs[-1][1]))
+        assert [*chain(*starmap(range, runs))] == [*chain(*starmap(range, packs.values()))]
+        pieces.update(packs)
     assert not tasks
-    return pieces
+    return [range(*pieces[number]) for number in range(len(pieces))]
 
 
 @st.composite
@@ -67,7 +70,7 @@ def test_every_byte_is_coded_once_and_comes_from_a_rank_that_holds_it(
         assert pieces == plan_delta_pieces(plan.layout)
     else:
         assert all(plan.layout.span_bytes(piece) <= MAX_SPAN_BYTES for piece in pieces)
-        assert not any(task.helpers for each in plan.assignments for task in each.tasks)
+        assert pieces == all_spans(plan.layout)
     chunks = [
         (index, owner)
         for owner, assignment in enumerate(plan.assignments)
@@ -129,3 +132,58 @@ def test_only_the_smaller_side_of_an_edge_travels() -> None:
 def test_holdings_that_do_not_add_up_say_why(holdings: list[list[Holding]], words: str) -> None:
     with pytest.raises(BadWeights, match=words):
         make_plan(holdings)
+
+
+def llama_70b(rank_count: int) -> list[list[Holding]]:
+    """Its 80 layers, cut as FSDP2 cuts them."""
+    shapes = {
+        f"layers.{n}.{name}": shape for n in range(80) for name, shape in layer_shapes().items()
+    }
+
+    def holding(name: str, rank: int) -> Holding:
+        total = shapes[name][0]
+        start, stop = (min(-(-total // rank_count) * it, total) for it in (rank, rank + 1))
+        return Holding(name, "BF16", shapes[name], (start, stop))
+
+    return [[holding(name, rank) for name in shapes] for rank in range(rank_count)]
+
+
+@pytest.mark.parametrize("rank_count", [20, 64])
+def test_a_large_delta_costs_a_rank_few_messages_and_an_even_share(rank_count: int) -> None:
+    plan = make_plan(llama_70b(rank_count), delta=True)
+    ranges = plan_delta_pieces(plan.layout)
+    assert pieces_of(plan) == ranges
+    assert max(len(each.tasks) for each in plan.assignments) < 150
+    packed = [sum(len(task.packs) for task in each.tasks) for each in plan.assignments]
+    assert max(packed) <= len(ranges) / rank_count + 10
+
+
+def test_a_message_holds_no_more_than_a_range() -> None:
+    """A delta may be as large as its weights."""
+    halves = [[rows(n * 40_000, (n + 1) * 40_000, 80_000, width=MIB)] for n in (0, 1)]
+    plan = make_plan(halves, delta=True)
+    for task in (task for each in plan.assignments for task in each.tasks):
+        assert sum(plan.layout.span_bytes(range(*run)) for run in task.runs) <= MAX_RANGE_BYTES
+
+
+@pytest.mark.parametrize("rank_count", [1, 16])
+def test_every_pipeline_stage_gets_its_share_of_each_quarter_of_a_delta(rank_count: int) -> None:
+    """In the layers' order, the last host would still have all its part to decode at the end."""
+    plan = make_plan(llama_70b(rank_count), delta=True)
+    tasks = plan.assignments[0].tasks
+    for quarter in range(4):
+        starts = (it.runs[0][0] for it in tasks[quarter * len(tasks) // 4 :][: len(tasks) // 4])
+        by_stage = Counter(8 * start // plan.layout.chunk_count for start in starts)
+        assert len(by_stage) == 8 and max(by_stage.values()) <= 2 * min(by_stage.values())
+
+
+def test_edges_are_lent_in_the_order_of_coding_which_a_keyframe_and_a_delta_share() -> None:
+    """A lender is held back until its messages are taken, so in another order it might deadlock."""
+    orders = []
+    for delta in (False, True):
+        own = make_plan(llama_70b(20), delta=delta).assignments[3]
+        chunks = [index for task in own.tasks for run in task.runs for index in range(*run)]
+        borrowed = dict.fromkeys(edge.chunk for edge in own.edges if edge.owner == 3)
+        assert list(borrowed) == [index for index in chunks if index in borrowed]
+        orders.append((chunks, own.edges))
+    assert orders[0] == orders[1]

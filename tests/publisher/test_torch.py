@@ -5,9 +5,11 @@ from typing import Any, Self
 
 import pytest
 
-from tests.publisher.reading import bits_of, published, tensors_of
+from tests.publisher.reading import bits_of, published, read, tensors_of
 from weightrelay.errors import BadWeights
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.ownership import make_plan
+from weightrelay.publisher.ranks.replicas import extents_of
 from weightrelay.publisher.tensors import Rows
 from weightrelay.weights.layout import CHUNK_BYTES
 
@@ -68,12 +70,12 @@ def test_casts_round_as_torch_does(given: Any, wanted: Any) -> None:
 
 def test_a_cast_needs_no_copy_of_the_whole() -> None:
     state = {"w": torch.randn(3000, 2000), "t": torch.randn(3000, 2000).T}
-    out = memoryview(bytearray(CHUNK_BYTES))
     with torch.profiler.profile(profile_memory=True) as profile:
         tracemalloc.start()
         tensors = tensors_of(state, torch.bfloat16)
-        for chunk in make_plan([tensors.holdings]).layout.chunks:
-            tensors.read(chunk, out[: chunk.size_bytes])
+        layout = make_plan([tensors.holdings]).layout
+        for index in range(layout.chunk_count):
+            tensors.places(Extents.whole(layout, [index]))
         _, peak_bytes = tracemalloc.get_traced_memory()
         tracemalloc.stop()
     assert peak_bytes + sum(max(it.cpu_memory_usage, 0) for it in profile.events()) < 4e6
@@ -195,9 +197,7 @@ def test_pairs_of_fp4_are_published_as_safetensors_saves_them(tmp_path: Path) ->
     assert published({"w": pairs[::2, 5:]})["w"][2] == packed[::2, 5:].numpy().tobytes()
 
     shard = tensors_of({"w": Rows(pairs[700:], start=700, total=1500)}, None)
-    [part] = shard.holdings[0].parts()
-    shard.read(part, out := memoryview(bytearray(part.size_bytes)))
-    assert out == packed[700:].numpy().tobytes()
+    assert read(shard, extents_of(shard.holdings)) == packed[700:].numpy().tobytes()
     for odd in pairs[0, 0], Rows(pairs[0], start=0, total=1001):
         with pytest.raises(BadWeights, match="along a last dimension"):
             published({"w": odd})

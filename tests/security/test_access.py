@@ -47,6 +47,7 @@ WATCH = ["GET /status", "GET /metrics"]
 WRITES = [
     f"PUT /manifests/{ATTEMPT}",
     f"PUT /pieces/{ATTEMPT}/p0",
+    f"GET /excerpts/{ATTEMPT}/p0/80",
     "GET /inventory",
     "PUT /pending",
 ]

@@ -16,6 +16,7 @@ from safetensors.numpy import save, save_file
 from tests.publisher.reading import tensors_of
 from weightrelay.errors import BadWeights, Corrupt
 from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.files import contents_of
 from weightrelay.runtime import host
 from weightrelay.worker.mapping import MappedFile
@@ -28,8 +29,7 @@ NO_TRACE = pytest.mark.xfail(
 def read_to_publish(path: Path) -> None:
     with TensorFiles(path) as files:
         tensors = tensors_of(files, None)
-        for chunk in files.layout.chunks:
-            tensors.read(chunk, memoryview(bytearray(chunk.size_bytes)))
+        tensors.places(Extents.whole(files.layout, range(files.layout.chunk_count)))
 
 
 def assert_refused(path: Path) -> None:

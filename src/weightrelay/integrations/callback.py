@@ -98,6 +98,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._publisher = Publisher(
             self._config, ranks=ranks, threads=self._threads, after_rollback=self._after_rollback
         )
+        _resume(self._publisher, self._chosen(model), dtype=dtype, merge_lora=self._merge_lora)
         self._version = None  # It was of an earlier run.
         while self._version is None:  # Rollouts can't begin without it, so a failure is retried.
             self._submit(model, state.global_step, _publish_first)
@@ -173,6 +174,16 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         ]
         torch.distributed.broadcast_object_list(shared, src=0, device=self._device)
         return shared[0] if torch.distributed.get_rank() else own
+
+
+def _resume(publisher: Publisher, model: Any, **form: Any) -> None:
+    """It only saves time. If a failure lasts, the first publish meets it, and it counts there."""
+    try:
+        publisher.resume(model, **form)
+    except BadConfig:  # The ranks may be unable to meet again.
+        raise
+    except WeightRelayError as error:
+        logger.info("can't start from the model's own weights: %s", error)
 
 
 def _publish_first(publisher: Publisher, model: Any, **options: Any) -> Future[Version]:

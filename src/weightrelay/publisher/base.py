@@ -1,145 +1,116 @@
 """A rank's one copy of its chunks of the last version, which each delta is coded against.
 
-It is known for each chunk which bits it holds. Those that aren't the head's are dropped before a
+It is known for each chunk which bits it holds. Those that aren't the head's are forgotten before a
 delta is coded, so a failed publish or a flipped bit can cost bytes, but can't make a wrong delta.
 """
 
 import contextlib
 import mmap
-import weakref
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
 
 import numpy as np
-import numpy.typing as npt
 
-from weightrelay.codec.chunk import Capture, capture_chunks, checksum
+from weightrelay.codec.tables import (
+    ABSENT,
+    SHORT_CHECK_BYTES,
+    ByteRows,
+    Captured,
+    Places,
+    capture_rows,
+    check_rows,
+    decode_rows,
+    digest_rows,
+    encode_rows,
+)
 from weightrelay.errors import Unavailable
-from weightrelay.publisher.tensors import Readable
-from weightrelay.storage.rebuild import Slot
-from weightrelay.weights.layout import CHUNK_BYTES, Chunk, ChunkKey
+from weightrelay.publisher.extents import Extents, Selection
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.weights.layout import Column, Layout
 
-_SLAB_BYTES = 64 * CHUNK_BYTES
 _MADV_WIPEONFORK = 18  # of Linux, which Python doesn't name
-_SPARE_SIZES = 8  # Fresh memory costs a page fault for every 4 kB. Most models have few sizes.
-_SAMPLE_SIZE = 480  # numpy keeps the GIL for under 500 elements, which saves two handovers.
-
-
-class _Held(NamedTuple):
-    bits: memoryview
-    hash: bytes
-    checksum: int  # several times cheaper to check than the hash
-
-
-class _Slabs:
-    """Memory for whole chunks that a forked child doesn't get.
-
-    Otherwise a data loader's idle workers would hold on to an old copy of the model. A mapping for
-    each chunk would be more than the kernel allows.
-    """
-
-    def __init__(self) -> None:
-        self._free: list[tuple[mmap.mmap, int]] = []
-
-    def take(self) -> memoryview:
-        try:
-            slab, start = self._free.pop()
-        except IndexError:
-            slab, start = mmap.mmap(-1, _SLAB_BYTES, mmap.MAP_PRIVATE), 0
-            with contextlib.suppress(OSError):
-                slab.madvise(_MADV_WIPEONFORK)
-            self._free += [(slab, at) for at in range(_SLAB_BYTES - CHUNK_BYTES, 0, -CHUNK_BYTES)]
-        bits = np.frombuffer(slab, np.uint8, CHUNK_BYTES, start)
-        weakref.finalize(bits, self._give_back, slab, start).atexit = False
-        return bits.data
-
-    def _give_back(self, slab: mmap.mmap, start: int) -> None:
-        slab.madvise(mmap.MADV_DONTNEED, start, CHUNK_BYTES)
-        self._free.append((slab, start))
+_CACHE_LINE_BYTES = 64  # The kernel is slower where each of its vectors lies in two lines.
 
 
 class Base:
-    """Threads may work on different chunks at once."""
+    """It has a row for each of its extents. Threads may work on different rows at once."""
 
-    def __init__(self) -> None:
-        self._chunks: dict[ChunkKey, _Held] = {}
-        self._spares: dict[int, list[memoryview]] = {}  # by size
-        self._slabs = _Slabs()
+    def __init__(self, extents: Extents | None = None) -> None:
+        self.extents = extents = Extents.whole(Layout([]), []) if extents is None else extents
+        self.hashes = np.zeros((len(extents), HASH_BYTES), np.uint8)  # zeros where nothing is held
+        # These are several times cheaper to test than the hashes.
+        self._checks = np.zeros((len(extents), SHORT_CHECK_BYTES), np.uint8)
+        rooms_bytes = -(-extents.sizes_bytes // _CACHE_LINE_BYTES) * _CACHE_LINE_BYTES
+        self._slabs = [_new_slab(int(rooms_bytes.sum()))]
+        self._numbers = np.zeros(len(extents), np.int64)  # of each row's slab
+        self._starts_bytes = rooms_bytes.cumsum() - rooms_bytes
 
-    def keep_only(self, hashes: Mapping[ChunkKey, bytes | None]) -> None:
-        """The chunks with these keys, and where a hash is given, with that hash."""
-        self._spares = {}
-        self._chunks = {
-            key: held
-            for key, held in self._chunks.items()
-            if key in hashes and hashes[key] in (None, held.hash)
-        }
+    def inherit(self, old: "Base") -> None:
+        """Takes over the chunks that both have, where they lie, and frees the rest of `old`."""
+        old_rows = np.full(old.extents.layout.chunk_count + 1, ABSENT)
+        old_rows[old.extents.chunks] = np.arange(len(old.extents))
+        theirs = old_rows[self.extents.layout.chunks_in(old.extents.layout)[self.extents.chunks]]
+        ours = np.flatnonzero(theirs != ABSENT)
+        theirs = theirs[ours]
+        self.note(ours, old.hashes[theirs], old._checks[theirs])
+        self._starts_bytes[ours] = old._starts_bytes[theirs]
+        for number, slab in enumerate(old._slabs):
+            if len(rows := ours[old._numbers[theirs] == number]):
+                _free_all_but(slab, self._starts_bytes[rows], self.extents.sizes_bytes[rows])
+                self._numbers[rows] = len(self._slabs)
+                self._slabs.append(slab)
 
-    def lacks(self, chunk: Chunk) -> bool:
-        return chunk.key not in self._chunks
+    def places(self, rows: Selection) -> Places:
+        sizes_bytes = self.extents.sizes_bytes[rows]
+        return Places(self._slabs, self._starts_bytes[rows], sizes_bytes, self._numbers[rows])
 
-    def open_slot(self, chunk: Chunk) -> Slot:
-        held = self._chunks.pop(chunk.key, None)
-        return Slot(chunk, held.bits if held else self._blank(chunk))
+    def view(self, row: int) -> memoryview:
+        slab, start_bytes = self._slabs[self._numbers[row]], self._starts_bytes[row]
+        return memoryview(slab)[start_bytes : start_bytes + self.extents.sizes_bytes[row]]
 
-    def close_slot(self, slot: Slot, chunk_hash: bytes) -> None:
-        self._chunks[slot.chunk.key] = _Held(slot.out, chunk_hash, checksum(slot.out))
+    def note(self, rows: Selection, hashes: ByteRows, checks: ByteRows) -> None:
+        """Records what has been written to these rows' places."""
+        self.hashes[rows], self._checks[rows] = hashes, checks[:, :SHORT_CHECK_BYTES]
 
-    def view(self, chunk: Chunk) -> memoryview:
-        held = self._chunks[chunk.key]
-        if checksum(held.bits) != held.checksum:
+    def forget(self, rows: Selection) -> None:
+        self.hashes[rows] = self._checks[rows] = 0
+
+    def hash_again(self, rows: Selection) -> None:
+        self.note(rows, *digest_rows(self.places(rows)))
+
+    def load(self, rows: Selection, source: Places) -> None:
+        """Copies bits in. Only their hashes say what they are."""
+        made = decode_rows([], source, self.places(rows), self.extents[rows].dtypes)
+        self.note(rows, made.hashes, made.checks)
+
+    def advance(self, rows: Selection, source: Places, *, delta: bool) -> Captured:
+        """Codes new bits, and keeps them in place of their bases."""
+        checks = self._checks[rows].copy() if delta else None
+        self.forget(rows)
+        made = capture_rows(source, self.places(rows), self.extents[rows].dtypes, checks)
+        self.note(rows, made.hashes, made.checks)
+        return made
+
+    def repeat(self, rows: Selection, *, delta: bool) -> Captured:
+        """What `advance` would make of the bits that are held."""
+        places, zeros = self.places(rows), np.zeros_like(self._numbers[rows])
+        coded = (b"", zeros) if delta else encode_rows(places, None, self.extents[rows].dtypes)
+        if (check_rows(places)[:, :SHORT_CHECK_BYTES] != self._checks[rows]).any():
             raise Unavailable("the publisher's copy of the weights has rotted: publish again")
-        return held.bits
+        return Captured(*coded, self.hashes[rows], self._checks[rows], zeros)
 
-    def read(self, chunk: Chunk, out: memoryview) -> None:
-        out[:] = self.view(chunk)
 
-    def sample(self, chunk: Chunk) -> npt.NDArray[Any] | None:
-        """A copy of a few of its elements, the same ones each time."""
-        if (held := self._chunks.get(chunk.key)) is None:
-            return None
-        words = np.frombuffer(held.bits, f"u{max(chunk.tensor.dtype.bits // 8, 1)}")
-        return words[:: (len(words) // _SAMPLE_SIZE + 1) | 1].copy()  # odd, to cross the columns
+def _new_slab(size_bytes: int) -> mmap.mmap:
+    """Its pages are taken as they are written. A forked child doesn't get them, or a data loader's
+    idle workers would hold on to an old copy of the model."""
+    slab = mmap.mmap(-1, max(size_bytes, 1), mmap.MAP_PRIVATE)
+    for advice in (_MADV_WIPEONFORK, mmap.MADV_HUGEPAGE):
+        with contextlib.suppress(OSError):
+            slab.madvise(advice)
+    return slab
 
-    def advance(
-        self, weights: Readable, chunks: Sequence[Chunk], *, delta: bool
-    ) -> tuple[list[bytes], list[bytes]]:
-        """Codes chunks, and keeps them in place of their bases. Returns the codings and hashes.
 
-        Each is hashed and coded from one private copy, so the two agree even if the trainer writes
-        on. The kernel takes them in order, so it may copy one into an earlier one's old base.
-        """
-        keys = [chunk.key for chunk in chunks]
-        jobs: list[Capture] = []
-        spent = defaultdict[int, list[memoryview]](list)  # old bases, by size
-        for chunk, key in zip(chunks, keys, strict=True):
-            reusable = spent[chunk.size_bytes]
-            if (source := weights.view(chunk)) is not None:
-                copy = reusable.pop() if reusable else self._blank(chunk)
-            else:  # It is copied now, while the kernel still needs every old base.
-                source = copy = self._blank(chunk)
-                weights.read(chunk, copy)
-            old = self._chunks.pop(key, None)
-            base, base_checksum = (old.bits, old.checksum) if old and delta else (None, 0)
-            jobs.append(Capture(source, copy, base, base_checksum, chunk.tensor.dtype))
-            if old:
-                reusable.append(old.bits)
-        made = capture_chunks(jobs)
-        for key, job, (_, chunk_hash, summed) in zip(keys, jobs, made, strict=True):
-            self._chunks[key] = _Held(job.copy, chunk_hash, summed)
-        self._keep_spares(spent)
-        return [coded for coded, _, _ in made], [chunk_hash for _, chunk_hash, _ in made]
-
-    def _keep_spares(self, by_size: Mapping[int, list[memoryview]]) -> None:
-        for size_bytes, buffers in by_size.items():
-            if size_bytes in self._spares or len(self._spares) < _SPARE_SIZES:
-                self._spares.setdefault(size_bytes, []).extend(buffers)
-
-    def _blank(self, chunk: Chunk) -> memoryview:
-        try:
-            return self._spares[chunk.size_bytes].pop()
-        except LookupError:
-            if chunk.size_bytes == CHUNK_BYTES:
-                return self._slabs.take()
-            return np.empty(chunk.size_bytes, np.uint8).data
+def _free_all_but(slab: mmap.mmap, starts_bytes: Column, sizes_bytes: Column) -> None:
+    page = mmap.PAGESIZE
+    firsts = np.append(0, -(-np.sort(starts_bytes + sizes_bytes) // page))
+    stops = np.append(np.sort(starts_bytes), len(slab)) // page
+    for gap in np.flatnonzero(firsts < stops):
+        slab.madvise(mmap.MADV_DONTNEED, firsts[gap] * page, (stops[gap] - firsts[gap]) * page)

@@ -37,6 +37,7 @@ from weightrelay.runtime.threads import Latch, core_count
 from weightrelay.runtime.unexpected import report_loop_error
 
 T = TypeVar("T")
+V = TypeVar("V", bound=Version | None)
 _LOCK_WAIT_S = 1.0  # for the lock of a future that the caller has
 
 
@@ -45,7 +46,8 @@ class Module(Protocol):
 
 
 Model = Module | Mapping[str, Any] | TensorFiles
-_OnEnd = Callable[[asyncio.Task[Version]], None]
+_OnEnd = Callable[[asyncio.Task[T]], None]
+_Work = Callable[[Tensors], Awaitable[T]]
 
 
 class _Form(NamedTuple):
@@ -138,10 +140,23 @@ class Publisher:
         ).start()
         _PUBLISHERS.add(self)
         try:
-            self._job(partial(self._open, ranks, threads or _threads(ranks), after_rollback)).run()
+            threads = threads or self._cluster.settings.threads or _threads(ranks)
+            self._job(partial(self._open, ranks, threads, after_rollback)).run()
         except BaseException:
             self.close()
             raise
+
+    def resume(self, weights: Model, *, dtype: object = None, merge_lora: bool = False) -> None:
+        """Hands over the checkpoint that the trainer has just loaded, before any step changes it.
+
+        A delta is coded against the last version, which the next `publish` would otherwise fetch
+        whole. Of whatever matches a version that is still kept, only the deltas since are fetched.
+        Weights that match nothing cost time, and no more. Nothing is published.
+
+        Give the `dtype` and `merge_lora` that `publish` is given.
+        """
+        form = _Form(dtype, merge_lora)
+        self._enter(weights, form, lambda: self._role.resume, lambda _: None).result()
 
     # `Options` explains why `keyframe`, `new_layout`, `keep_files` and `begins_run` are off.
     # `merge_lora` serves engines and readers that take no adapter, and spares the others its work.
@@ -244,33 +259,38 @@ class Publisher:
         form: _Form,
         files: SmallFiles | None,
         options: Options,
-        on_end: _OnEnd,
+        on_end: _OnEnd[Version],
     ) -> _Job[Version]:
+        def prepare() -> _Work[Version]:
+            given = options
+            if self._group.rank == LEADER:
+                if files is not None and options.keep_files:
+                    raise BadWeights("give either files or keep_files, and not both")
+                given = replace(options, files=_files_for(weights, files))
+            return partial(self._role.publish, options=given)
+
+        return self._enter(weights, form, prepare, on_end)
+
+    def _enter(
+        self, weights: Model, form: _Form, prepare: Callable[[], _Work[V]], on_end: _OnEnd[V]
+    ) -> _Job[V]:
         if os.getpid() != self._pid:
             raise BadConfig("this publisher was opened before a fork: call it from that process")
         with self._calling:
             if self._is_closing:
                 raise _closed()
             self._check_left_collectives()
-            return self._hand_over(weights, form, files, options, on_end)
+            return self._hand_over(weights, form, prepare, on_end)
 
     def _hand_over(
-        self,
-        weights: Model,
-        form: _Form,
-        files: SmallFiles | None,
-        options: Options,
-        on_end: _OnEnd,
-    ) -> _Job[Version]:
+        self, weights: Model, form: _Form, prepare: Callable[[], _Work[V]], on_end: _OnEnd[V]
+    ) -> _Job[V]:
         """Returns once the tensors are no longer read."""
         meeting = next(self._calls)
         exchanging, publishing = meeting + 1, meeting + 2
         due = meeting  # the call that the other ranks are waiting for
         try:
-            if self._group.rank == LEADER:
-                if files is not None and options.keep_files:
-                    raise BadWeights("give either files or keep_files, and not both")
-                options = replace(options, files=_files_for(weights, files))
+            work = prepare()
             exchange = _plan_tensors(weights, *form)
             if self._group.followers:
                 due = exchanging
@@ -281,11 +301,11 @@ class Publisher:
             else:
                 tensors = Timed(exchange())
         except WeightRelayError as error:  # The other ranks are to hear of it too.
-            job = self._call(due, partial(_fail, error))
+            job: _Job[V] = self._call(due, partial(_fail, error))
             job.start(on_end)
             self._check_left_collectives()
             return job
-        job = self._call(publishing, partial(self._role.publish, tensors, options), tensors.stuck_s)
+        job = self._call(publishing, partial(work, tensors), tensors.stuck_s)
         try:
             # A call that fails early never reads them.
             job.start(on_end, lambda _: tensors.released.set())
@@ -353,10 +373,10 @@ class Publisher:
     def _call(
         self,
         number: int,
-        work: Callable[[], Awaitable[Version]],
+        work: Callable[[], Awaitable[V]],
         stuck_s: Callable[[], float] = lambda: 0.0,
-    ) -> _Job[Version]:
-        async def call() -> Version:
+    ) -> _Job[V]:
+        async def call() -> V:
             await self._keys.renew_now()  # So no key that was replaced before the call signs it.
             return await self._group.call(number, work, stuck_s)
 
@@ -399,7 +419,7 @@ def _recorded(labels: Mapping[str, str] | None, step: int | None) -> dict[str, s
 
 
 def _threads(ranks: Ranks) -> int:
-    return max(min(32, core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
+    return max(min(core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
 
 
 def _plan_tensors(weights: Any, dtype: object, merge_lora: bool = False) -> Callable[[], Tensors]:

@@ -30,13 +30,14 @@ _SCALE_IF_QUANTISED = re.compile(r"scal(e|ing)|amax|absmax|zero_?point", re.IGNO
 _INDEX = re.compile(r"(_ids|_index|tid2eid)$")
 _PLAIN = ("weight", "bias")
 
+Rules = tuple[tuple[str, DType | None], ...]  # patterns of names, and what each is cast to
+
 
 class Cast:
-    def __init__(self, wanted: object, uncast: Container[str], own: Sequence[Tensor]) -> None:
-        """`wanted` is a dtype, None, or either by patterns of names. The first that fits counts."""
-        self._rules = _rules(wanted)
+    def __init__(self, rules: Rules, uncast: Container[str], own: Sequence[Tensor]) -> None:
+        self._rules = rules
         self._uncast, self._own = uncast, {tensor.name: tensor.dtype for tensor in own}
-        self._scales = set() if wanted is None else find_scales(own)
+        self._scales = find_scales(own)
 
     def of(self, name: str) -> DType:
         own = self._own[name]
@@ -54,7 +55,7 @@ class Cast:
 
 
 def casts_to_fp16(wanted: object) -> bool:
-    return any(to == DTYPES["F16"] for _, to in _rules(wanted))
+    return any(to == DTYPES["F16"] for _, to in rules_of(wanted))
 
 
 def find_scales(tensors: Sequence[Tensor]) -> set[str]:
@@ -119,9 +120,10 @@ def carrier_of(dtype: DType) -> np.dtype[Any]:
     return numpy_dtype(dtype) if dtype.array_name else np.dtype(np.uint8)
 
 
-def _rules(wanted: object) -> list[tuple[str, DType | None]]:
+def rules_of(wanted: object) -> Rules:
+    """`wanted` is a dtype, None, or either by patterns of names. The first that fits counts."""
     rules = wanted if isinstance(wanted, Mapping) else {"*": wanted}
-    return [(pattern, _target(dtype)) for pattern, dtype in rules.items()]
+    return tuple((pattern, _target(dtype)) for pattern, dtype in rules.items())
 
 
 def _target(dtype: object) -> DType | None:

@@ -1,5 +1,6 @@
 """Rank 0's dealings with all the ranks, itself among them: what each holds, and its orders."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple, NoReturn, TypeVar
 
@@ -25,6 +26,7 @@ from weightrelay.publisher.ranks.ownership import Holding, Plan, layout_of, make
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
+from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")
@@ -39,11 +41,16 @@ class Sealed(NamedTuple):
 class Coordinator:
     def __init__(self, group: Group, share: Share) -> None:
         self._group, self._share = group, share
-        self._offered: list[list[Holding]] = []  # the weights, by rank
+        self._given: list[list[Holding]] = []  # by rank, in the last offers that were accepted
+        self._offered: list[list[Holding]] = []  # the same, with each statistic once
         self.layout = Layout([])  # of those
         self._shared: list[list[Holding]] = []  # those that another rank has too
         self._holdings: list[list[Holding]] = []  # the same, and rank 0's files
         self._plans: dict[bool, Plan] = {}  # for those holdings: a delta's and a keyframe's
+        self._layout_with_files = self.layout
+        # What every rank is known to have been told.
+        self._told_shared: list[list[Holding]] | None = None
+        self._told_plan: Plan | None = None
 
     async def collect_offers(self, own: Offer) -> set[int]:
         """Raises BadWeights unless the ranks agree on the step and on each tensor's shape."""
@@ -59,37 +66,63 @@ class Coordinator:
                 "with several ranks, publish needs step=: nothing else shows that a rank has"
                 " skipped a call, and would add another step's weights"
             )
-        holdings = replicas.with_statistics_once([offer.holdings for offer in offers])
-        if holdings != self._offered:
-            layout = layout_of(holdings)
-            _check_scales(layout, holdings)
-            self._offered, self.layout = holdings, layout
-            self._shared = replicas.shared(holdings)
+        given = [
+            self._given[rank] if offer.holdings is None else offer.holdings
+            for rank, offer in enumerate(offers)
+        ]
+        if given != self._given:
+            await in_thread(None, self._accept, given)
         return {offer.members_tag for offer in offers}
+
+    def _accept(self, given: list[list[Holding]]) -> None:
+        holdings = replicas.with_statistics_once(given)
+        layout = layout_of(holdings)
+        _check_scales(layout, holdings)
+        self._shared = replicas.shared(holdings)
+        self._given, self._offered, self.layout = given, holdings, layout
 
     async def compare_replicas(self, weights: Tensors) -> None:
         if any(self._shared):
-            own, *orders = map(Compare, self._shared)
+            is_known, self._told_shared = self._shared is self._told_shared, None
+            own, *orders = (Compare(None if is_known else it) for it in self._shared)
             replies = await self._order(
                 orders, lambda: self._share.hash_replicas(own, weights), Hashes
             )
+            self._told_shared = self._shared
             replicas.check_alike(self._shared, [reply.by_name for reply in replies])
 
     def add_files(self, tensors: WithFiles) -> None:
         holdings = [tensors.holdings, *self._offered[1:]]
         if holdings != self._holdings:
+            self._layout_with_files = layout_of(holdings) if tensors.contents else self.layout
             self._holdings, self._plans = holdings, {}
 
     def plan(self, base: Entry | None) -> Plan:
         delta = base is not None
         if delta not in self._plans:
-            self._plans[delta] = make_plan(self._holdings, delta=delta)
+            self._plans[delta] = make_plan(self._holdings, self._layout_with_files, delta=delta)
         return self._plans[delta]
 
-    async def recall(self, base: Entry | None) -> None:
-        """Raises Missing unless each rank then holds the base's bits of its own chunks."""
-        own, *orders = (Recall(assignment, base) for assignment in self.plan(base).assignments)
-        for ready in await self._order(orders, lambda: self._share.recall(own), Ready):
+    async def recall(self, base: Entry | None, checkpoint: Tensors | None = None) -> None:
+        """Raises Missing unless each rank then holds the base's bits of its own chunks. With a
+        checkpoint, every rank starts from the tensors that it was given."""
+        plan = self._plans.get(base is not None) or await in_thread(None, self.plan, base)
+        is_known, self._told_plan = plan is self._told_plan, None
+        orders = [
+            Recall(None if is_known else it, base, checkpoint is not None)
+            for it in plan.assignments[1:]
+        ]
+
+        async def obey() -> Ready:
+            if not is_known:
+                await in_thread(None, self._share.take_on, plan.assignments[0], plan.layout)
+            if checkpoint:
+                await self._share.load(checkpoint)
+            return await self._share.recall(Recall(None, base))
+
+        replies = await self._order(orders, obey, Ready)
+        self._told_plan = plan
+        for ready in replies:
             if ready.missing is not None:
                 raise Missing(ready.missing)
 
@@ -98,11 +131,20 @@ class Coordinator:
     ) -> T:
         """Returns once every piece is on two stores. `then` may run before the last ones are."""
         orders = [Upload(attempt) for _ in self._group.followers]
-        uploads = await self._order(orders, lambda: self._share.upload(attempt, tensors), Uploaded)
-        pieces = _in_order([upload.pieces for upload in uploads])
-        runs = _in_order([upload.hashes for upload in uploads])
-        hashes = b"".join(runs)
-        return await then(Sealed(pieces, hashes, sum(it.changed_bytes for it in uploads)))
+        sealed, results = asyncio.Future[Uploaded](), list[T]()
+
+        async def finish() -> None:
+            uploads = await self._order(orders, lambda: sealed, Uploaded)
+            pieces = _in_order([upload.pieces for upload in uploads])
+            runs = _in_order([upload.hashes for upload in uploads])
+            changed_bytes = sum(upload.changed_bytes for upload in uploads)
+            results.append(await then(Sealed(pieces, b"".join(runs), changed_bytes)))
+
+        async def both() -> None:
+            await gather_or_cancel(finish(), self._share.upload(attempt, tensors, sealed))
+
+        await self._unless_one_fails(both())
+        return results[0]
 
     # The followers.
 
@@ -140,6 +182,8 @@ class Coordinator:
 
 def _check_scales(layout: Layout, holdings: list[list[Holding]]) -> None:
     """A rank can't tell that a tensor is a scale if another rank has the quantised weight."""
+    if not any(it.is_cast_by_default for held in holdings for it in held):
+        return
     scales = find_scales(layout.tensors)
     for rank, held in enumerate(holdings):
         for name in (it.name for it in held if it.is_cast_by_default and it.name in scales):

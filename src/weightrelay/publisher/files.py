@@ -1,16 +1,21 @@
 """The model's small files, which travel with a version as byte tensors. See `weights.layout`."""
 
 import os
-from collections.abc import Callable, Mapping
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing
 from pathlib import Path
 
+import numpy as np
+
+from weightrelay.codec.tables import Buffer
 from weightrelay.errors import BadConfig, BadWeights, Corrupt
 from weightrelay.files.tensorfile import InputFile
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.ownership import Holding
-from weightrelay.publisher.tensors import Tensors
+from weightrelay.publisher.tensors import Read, Tensors
 from weightrelay.weights.dtypes import DTYPES
-from weightrelay.weights.layout import FILE_PREFIX, TEMPLATES_FOLDER, Chunk, Layout, Tensor
+from weightrelay.weights.layout import FILE_PREFIX, TEMPLATES_FOLDER, Column, Layout, Tensor
 
 SmallFiles = Mapping[str, bytes] | str | os.PathLike[str]
 
@@ -72,14 +77,16 @@ class WithFiles(Tensors):
         self._weights, self.contents = weights, contents
         self._files = {FILE_PREFIX + name: memoryview(data) for name, data in contents.items()}
         held = [Holding(name, "U8", (len(data),)) for name, data in self._files.items()]
-        super().__init__([*weights.holdings, *held])
+        super().__init__([*weights.holdings, *held], weights.is_in_place)
 
-    def view(self, chunk: Chunk) -> memoryview | None:
-        file = self._files.get(chunk.tensor.name)
-        return self._weights.view(chunk) if file is None else file[chunk.in_tensor]
+    def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
+        count = bisect_left(names, True, key=self._files.__contains__)  # Files come last.
+        buffers, starts_bytes = self._weights.locate(names[:count])
+        buffers += [self._files[name] for name in names[count:]]
+        return buffers, np.append(starts_bytes, np.zeros(len(names) - count, np.int64))
 
-    def read(self, chunk: Chunk, out: memoryview) -> None:
-        self._weights.read(chunk, out)  # A file always has a view.
+    def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
+        return self._weights.reads(extents, out)  # A file is always in place.
 
     def release(self) -> None:
         self._weights.release()

@@ -10,6 +10,7 @@ from weightrelay.protocol import messages
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.messages import (
+    RESUMING,
     Compare,
     Hashes,
     Offer,
@@ -18,11 +19,13 @@ from weightrelay.publisher.ranks.messages import (
     Recall,
     Uploaded,
 )
+from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.publisher.ranks.place import LEADER
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.stores import Stores
 
 
@@ -35,6 +38,7 @@ class Follower:
         self._share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
         self._uploaded: Attempt | None = None  # Until then, rank 0 can't commit.
         self._is_repeating = False  # a version of this call that is committed, after a resume
+        self._accepted: list[Holding] | None = None  # by rank 0, as far as this rank knows
 
     async def open(self, _after_rollback: int | None) -> None:
         """The log is rank 0's business."""
@@ -45,9 +49,8 @@ class Follower:
 
     async def publish(self, tensors: Tensors, options: Options) -> Version:
         self._uploaded, self._is_repeating = None, False
-        offer = Offer(options.moment, tensors.holdings, self._client.cluster.members_tag)
         try:
-            return await first_of(self._group.ending(), self._obey(offer, tensors))
+            return await first_of(self._group.ending(), self._obey(options.moment, tensors))
         except WeightRelayError as error:
             is_uncertain = isinstance(error, Uncertain)
             if self._is_repeating or (is_uncertain and self._uploaded):
@@ -56,16 +59,28 @@ class Follower:
                 raise Unavailable(str(error)) from None
             raise
 
-    async def _obey(self, offer: Offer, tensors: Tensors) -> NoReturn:
-        reply: Offer | Hashes | Ready | Uploaded = offer
+    async def resume(self, checkpoint: Tensors) -> None:
+        await self._group.take_part(self._obey(RESUMING, checkpoint))
+
+    async def _obey(self, moment: str | None, tensors: Tensors) -> NoReturn:
+        if tensors.holdings != self._accepted:
+            self._accepted = None
+        holdings = tensors.holdings if self._accepted is None else None
+        tag = self._client.cluster.members_tag
+        reply: Offer | Hashes | Ready | Uploaded = Offer(moment, holdings, tag)
         while True:
             await self._group.send(LEADER, messages.encode(reply))
             order = messages.decode(await self._group.receive(LEADER), Order).what
             uploaded, self._uploaded = self._uploaded, None
+            self._accepted = tensors.holdings
             if isinstance(order, Compare):
                 reply = await self._share.hash_replicas(order, tensors)
             elif isinstance(order, Recall):
                 self._is_repeating |= bool(order.head and order.head.attempt == uploaded)
+                if order.assignment:
+                    await in_thread(None, self._share.take_on, order.assignment)
+                if order.is_resuming:
+                    await self._share.load(tensors)
                 reply = await self._share.recall(order)
             else:
                 reply = await self._share.upload(order.attempt, tensors)

@@ -4,6 +4,8 @@ compare replicas -> check against the last version -> plan who codes what -> rec
 -> code and store the pieces -> the manifest -> commit -> after a resume, the same again
 """
 
+import contextlib
+
 from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain, WeightRelayError
@@ -17,6 +19,7 @@ from weightrelay.publisher.files import WithFiles
 from weightrelay.publisher.previous import Options, Previous
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.messages import (
+    RESUMING,
     Offer,
 )
 from weightrelay.publisher.resuming import Resuming
@@ -47,6 +50,20 @@ class Leader:
     async def close(self) -> None:
         await self._session.close()
         self._share.close()
+
+    async def resume(self, checkpoint: Tensors) -> None:
+        """A head that is lost, or that has another layout, is the next publish's business."""
+        offer = Offer(RESUMING, checkpoint.holdings, self._client.cluster.members_tag)
+        await self._ranks.collect_offers(offer)
+        if (head := (await self._session.begin()).head) is None:
+            return
+        # With the head's files, each rank has the chunks that it will most likely have next.
+        options, layout = Options(new_layout=True, keep_files=True), self._ranks.layout
+        with contextlib.suppress(Missing):
+            await self._previous.check(head, layout, options)
+            tensors = WithFiles(checkpoint, await self._previous.files_for(layout, options))
+            self._ranks.add_files(tensors)
+            await self._ranks.recall(head, tensors)
 
     async def publish(self, weights: Tensors, options: Options) -> Version:
         self._session.restart_clock()

@@ -5,12 +5,15 @@ Each rank of a sharded trainer counts the whole publish, so one is enough to scr
 """
 
 from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from prometheus_client import Counter, Gauge, Histogram
 
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.metrics import SECONDS
+
+V = TypeVar("V", bound=Version | None)
 
 FAILURES = Counter("weightrelay_publish_failures", "Calls that raised.")
 TIMES = Histogram("weightrelay_publish_seconds", "Calls that succeeded.", buckets=SECONDS)
@@ -20,10 +23,12 @@ VERSION = Gauge("weightrelay_published_version", "The last that this process com
 CHANGED = Gauge("weightrelay_published_changed_ratio", "Of the weights, in the last delta.")
 
 
-async def measured(publish: Callable[[], Awaitable[Version]]) -> Version:
+async def measured(publish: Callable[[], Awaitable[V]]) -> V:
     began_s = now_s()
     with FAILURES.count_exceptions():
         version = await publish()
+    if version is None:  # It only resumed.
+        return version
     TIMES.observe(now_s() - began_s)
     (KEYFRAME_BYTES if version.keyframe else DELTA_BYTES).inc(version.size_bytes)
     VERSION.set(version.number)

@@ -1,46 +1,100 @@
 """Turns an attempt's coded chunks into signed pieces, and puts those on the stores."""
 
 import asyncio
+from bisect import bisect_right
+from operator import attrgetter
+
+import numpy as np
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, PieceName, cut_range, cut_slices, encode_piece
+from weightrelay.codec.piece import Attempt, PieceName, encode_piece, slice_payload
+from weightrelay.codec.placement import cut_range
 from weightrelay.protocol.manifest import PieceInfo
+from weightrelay.publisher.codings import Codings
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Layout
 
 
 class Packer:
     def __init__(
-        self, stores: Stores, sign: envelope.Sign, attempt: Attempt, layout: Layout, width: int
+        self,
+        stores: Stores,
+        sign: envelope.Sign,
+        attempt: Attempt,
+        layout: Layout,
+        width: int,
+        *,
+        delta: bool,
     ) -> None:
         self._stores, self._sign, self._attempt, self._layout = stores, sign, attempt, layout
+        self._is_delta = delta
         # If all the pieces of several ranges shared the network, none of them would arrive early.
         self._turns = asyncio.Semaphore(width)
-        self.stored: dict[int, PieceInfo] = {}  # by index: those that are on two stores
+        self.sealed: dict[int, PieceInfo] = {}  # by index
+        self.hashes: dict[
+            int, bytes
+        ] = {}  # of the chunks of each `put` that is sealed, by the first
+        self._changes = Notifier()
 
-    async def put_range(self, number: int, coded: dict[int, bytes]) -> None:
-        """Stores a delta's range as one piece or several. Empties `coded`, as `put_run` does."""
-        sizes_bytes = [len(coded[chunk]) for chunk in sorted(coded)]
-        runs = cut_range(self._layout, number, min(coded), sizes_bytes)
-        await gather_or_cancel(
-            *(self.put_run(indexes, chunks, coded) for indexes, chunks in runs.items())
+    async def has_sealed(self, count: int) -> None:
+        """Waits until that many calls of `put` have only the stores left to wait for."""
+        await self._changes.until(lambda: len(self.hashes) >= count)
+
+    async def put_all(self, packs: dict[int, range], codings: list[Codings]) -> None:
+        """`put` of each run of chunks, by its number. The codings come in any order."""
+        starts, dealt = (
+            [chunks.start for chunks in packs.values()],
+            [list[Codings]() for _ in packs],
         )
+        codings.sort(key=attrgetter("first"), reverse=True)
+        while codings:
+            dealt[bisect_right(starts, codings[-1].first) - 1].append(codings.pop())
+        await gather_or_cancel(*map(self.put, packs, dealt))
 
-    async def put_run(self, indexes: range, chunks: range, coded: dict[int, bytes]) -> None:
-        """Stores the chunks as one piece, or as slices if there are several indexes. Takes them out
-        of `coded`, so they aren't held twice while the stores write."""
-        slices = cut_slices([coded.pop(chunk) for chunk in chunks], len(indexes))
+    async def put(self, number: int, codings: list[Codings]) -> None:
+        """Stores a delta's range as one piece or several, or else a keyframe's piece.
 
-        async def put(index: int, parts: list[memoryview]) -> None:
-            name, sign = PieceName(self._attempt, index), self._sign
+        It empties `codings`, which are in order, so they aren't held twice while the stores write.
+        """
+        first, hashes = codings[0].first, b"".join(it.hashes for it in codings)
+        cut = {range(number, number + 1): range(first, codings[-1].run.stop)}
+        if self._is_delta:
+            sizes_bytes = np.concatenate([it.sizes_bytes for it in codings])
+            cut = cut_range(self._layout, number, first, sizes_bytes)
+        unsealed = {
+            index: (slices, [part for it in codings if (part := it.within(chunks))])
+            for slices, chunks in cut.items()
+            for index in slices
+        }
+        codings.clear()
+
+        async def put(index: int) -> None:
+            name = PieceName(self._attempt, index)
             async with self._turns:
-                data = await in_thread(None, encode_piece, name, chunks.start, parts, sign, indexes)
-                parts.clear()
+                data, self.sealed[index] = await in_thread(None, self._seal, name, *unsealed[index])
+                del unsealed[index]
+                if not unsealed:
+                    self.hashes[first] = hashes
+                    self._changes.announce()
                 await self._stores.put(name, data)
-            self.stored[index] = PieceInfo.of(
-                index, range(0) if index > indexes[0] else chunks, data
-            )
 
-        await gather_or_cancel(*map(put, indexes, slices))
+        await gather_or_cancel(*map(put, unsealed))
+
+    def _seal(
+        self, name: PieceName, slices: range, codings: list[Codings]
+    ) -> tuple[bytes, PieceInfo]:
+        position, chunks = slices.index(name.index), range(codings[0].first, codings[-1].run.stop)
+        shares = [slice_payload(it.body, it.sizes_bytes, len(slices))[position] for it in codings]
+        data = encode_piece(
+            name,
+            chunks.start,
+            [part for parts, _ in shares for part in parts],
+            self._sign,
+            slices,
+            sizes_bytes=np.concatenate([sizes_bytes for _, sizes_bytes in shares]),
+            hashes=b"".join(it.hashes for it in codings) if self._is_delta else b"",
+        )
+        return data, PieceInfo.of(name.index, range(0) if position else chunks, data)

@@ -4,6 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 
+import numpy as np
+
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED, encode_chunk
 from weightrelay.codec.piece import Attempt, plan_delta_pieces
@@ -15,6 +17,7 @@ from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.log import LogState, check_follows, check_not_held, lift_hold
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.publisher.codings import Codings
 from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.session import Session
 from weightrelay.runtime import progress
@@ -84,12 +87,12 @@ class _Undo:
 
     async def upload(self, attempt: Attempt) -> Manifest:
         good, head, runs = self.good, self.head, plan_delta_pieces(self.good.layout)
-        packer = Packer(self.stores, self.sign, attempt, good.layout, self.threads)
+        packer = Packer(self.stores, self.sign, attempt, good.layout, self.threads, delta=True)
         stage = progress.begin("rolling back", good.layout.size_bytes)
 
         async def put(number: int) -> None:
             coded = await retry(lambda: self._code(runs[number], pool), self.timeout_s)
-            await packer.put_range(number, coded)
+            await packer.put(number, [coded])
             stage.done_bytes += good.layout.span_bytes(runs[number])
 
         pending_base = head.attempt if head.layout == good.layout else None
@@ -97,14 +100,14 @@ class _Undo:
         with ThreadPoolExecutor(self.threads) as pool:
             await map_bounded(range(len(runs)), put, width=self.threads)
         labels = {**good.labels, ROLLED_BACK_TO: str(good.version)}
-        pieces = [packer.stored[index] for index in sorted(packer.stored)]
+        pieces = [packer.sealed[index] for index in sorted(packer.sealed)]
         manifest = Manifest.make(
             attempt, head.entry, good.layout, good.chunk_hashes, pieces, labels, self.sign
         )
         await self.stores.put(attempt, manifest.encoded)
         return manifest
 
-    async def _code(self, run: range, pool: ThreadPoolExecutor) -> dict[int, bytes]:
+    async def _code(self, run: range, pool: ThreadPoolExecutor) -> Codings:
         good, head, rebuilder = self.good, self.head, Rebuilder(self.stores.supply, pool)
         chunks = good.layout.chunks[run.start : run.stop]
         wanted = [_slot(it) for it in chunks if head.hash_at(it.key) != good.chunk_hash(it.index)]
@@ -116,12 +119,13 @@ class _Undo:
         }
         await rebuilder.fill(self.to_head, head, list(bases.values()))
 
-        def encode() -> dict[int, bytes]:
+        def encode() -> Codings:
             coded = dict.fromkeys(run, UNCHANGED)
             for slot in wanted:
                 base, dtype = bases.get(slot.chunk.key), slot.chunk.tensor.dtype
                 coded[slot.chunk.index] = encode_chunk(slot.out, base.out if base else None, dtype)
-            return coded
+            body, sizes = b"".join(coded.values()), np.array(list(map(len, coded.values())))
+            return Codings.of(run.start, body, sizes, bytes(good.span_hashes(run)))
 
         return await in_thread(pool, encode)
 

@@ -1,35 +1,55 @@
 """One rank's part of a publish: the base of its own chunks, and their coding and storing."""
 
+import asyncio
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, plan_spans
+from weightrelay.codec.piece import Attempt
+from weightrelay.codec.placement import MAX_SPAN_BYTES
+from weightrelay.codec.tables import Captured, hash_rows
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.protocol import messages
-from weightrelay.protocol.catchup import Route, Step, newest_keyframe
-from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.manifest import Entry
 from weightrelay.publisher.base import Base
+from weightrelay.publisher.codings import Codings
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.outbox import Outbox
 from weightrelay.publisher.packer import Packer
-from weightrelay.publisher.ranks.edges import Edges
+from weightrelay.publisher.ranks import replicas
+from weightrelay.publisher.ranks.edges import Borrower, Edges
 from weightrelay.publisher.ranks.group import Group
-from weightrelay.publisher.ranks.messages import Codings, Compare, Hashes, Ready, Recall, Uploaded
-from weightrelay.publisher.ranks.ownership import Assignment, Holding, Task
-from weightrelay.publisher.tensors import Readable, Tensors
+from weightrelay.publisher.ranks.messages import Compare, Hashes, Ready, Recall, Uploaded
+from weightrelay.publisher.ranks.ownership import Assignment, Task, runs_alike
+from weightrelay.publisher.recovery import Recovery
+from weightrelay.publisher.tensors import Tensors
 from weightrelay.runtime import progress
-from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
-from weightrelay.storage.chain import find_route, named_manifest
-from weightrelay.storage.rebuild import Rebuilder, Slot
+from weightrelay.storage.chain import named_manifest
 from weightrelay.storage.stores import Stores
-from weightrelay.weights.hashing import hash_chunk
-from weightrelay.weights.layout import Chunk, Layout
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
 _PIECES_AT_ONCE = 8
+_MESSAGES_AT_ONCE = 8
+# Each job costs the same handovers between threads. The outbox must have room for the largest.
+_LEAST_JOB_BYTES, _MAX_JOB_BYTES = CHUNK_BYTES, 3 * MAX_SPAN_BYTES
+_JOBS_PER_THREAD = 32  # With fewer, threads would stand idle for long while the last job ends.
+
+
+class _Job(NamedTuple):
+    """Some of one task's chunks, which a thread codes in one call of the kernel."""
+
+    task: int
+    rows: slice  # of the base
+    runs: list[range]  # of the chunks in those rows
+    size_bytes: int
 
 
 class Share:
@@ -39,35 +59,81 @@ class Share:
         self._stores, self._group, self._sign = stores, group, sign
         self._threads, self._timeout_s = threads, timeout_s
         self._pool = ThreadPoolExecutor(threads, "weightrelay")
-        self._base = Base()
+        self._recovery = Recovery(stores, self._pool, threads, timeout_s)
         self._assignment = Assignment(b"", [], [])
-        self._layout = Layout([])
-        self._spans: dict[int, list[range]] = {}  # that it codes, by task
+        self._base = Base()
+        self._edges = Edges(group, self._layout, [])
+        self._jobs: dict[int, list[_Job]] = {}  # of the assignment, by the most bytes in one
+        self._replicas = replicas.extents_of([])  # what another rank holds too
         # The attempt whose bits the base is, in every chunk. None unless that is known.
         self._holds: Attempt | None = None
-        self._is_delta = False  # as of the last `recall`
+        self._held_layout = self._layout  # that attempt's
+        self._head: Entry | None = None  # as of the last `recall`: None for a keyframe
         self.has_head_layout = False  # as of the last `recall` of a head
+
+    @property
+    def _layout(self) -> Layout:
+        return self._base.extents.layout
 
     def close(self) -> None:
         self._pool.shutdown()
-        self._base = Base()
+        self._base, self._edges = Base(), Edges(self._group, self._layout, [])
 
     async def hash_replicas(self, order: Compare, tensors: Tensors) -> Hashes:
-        hashes: dict[str, bytes] = {}
+        if order.holdings is not None:
+            self._replicas = await in_thread(None, replicas.extents_of, order.holdings)
+        extents, hashes = self._replicas, np.zeros((len(self._replicas), HASH_BYTES), np.uint8)
 
-        async def hash_one(holding: Holding) -> None:
-            hashes[holding.name] = await in_thread(self._pool, _hash_of, holding, tensors)
+        def hash_some(rows: slice) -> None:
+            hashes[rows] = hash_rows(tensors.places(extents[rows]))
 
-        await map_bounded(order.holdings, hash_one, width=self._threads)
-        return Hashes(hashes)
+        hashing = partial(in_thread, self._pool, hash_some)
+        await map_bounded(extents.batches(MAX_SPAN_BYTES), hashing, width=2 * self._threads)
+        return Hashes(await in_thread(None, replicas.by_name, extents, hashes))
+
+    def take_on(self, assignment: Assignment, layout: Layout | None = None) -> None:
+        """A keyframe's and the next delta's differ only in how the same chunks are packed."""
+        has_new_layout = assignment.layout != self._assignment.layout
+        layout = layout or (Layout.decode(assignment.layout) if has_new_layout else self._layout)
+        is_own = np.zeros(layout.chunk_count, np.bool_)
+        for start, stop in (run for task in assignment.tasks for run in task.runs):
+            is_own[start:stop] = True
+        chunks = np.flatnonzero(is_own)
+        edges = self._edges
+        if has_new_layout or assignment.edges != self._assignment.edges:
+            edges = Edges(self._group, layout, assignment.edges)
+        if has_new_layout or not np.array_equal(chunks, self._base.extents.chunks):
+            self._holds, base = None, Base(Extents.whole(layout, chunks))
+            base.inherit(self._base)
+            self._base = base
+        self._assignment, self._edges, self._jobs = assignment, edges, {}
+
+    async def load(self, checkpoint: Tensors) -> None:
+        """Copies it into the base. Only a chunk's hash says which version it is of, if any."""
+        self._holds = None
+        base, borrower = self._base, self._edges.borrower(checkpoint, self._base)
+        stage = progress.begin("reading the checkpoint", base.extents.size_bytes)
+
+        def copy(rows: slice) -> None:
+            if not isinstance(source := borrower.join(rows), set):  # Or else they are fetched.
+                base.load(rows, source)
+
+        async def load(job: _Job) -> None:
+            await borrower.await_loans(job.rows)
+            await in_thread(self._pool, copy, job.rows)
+            borrower.forget(job.rows)
+            stage.done_bytes += job.size_bytes
+
+        await gather_or_cancel(
+            self._edges.lend(checkpoint, None, self._pool, self._threads),
+            map_bounded(self._plan_jobs(MAX_SPAN_BYTES), load, width=2 * self._threads),
+        )
 
     async def recall(self, order: Recall) -> Ready:
         """Makes the base the head's bits, fetching from the stores whatever it lacks."""
-        if order.assignment != self._assignment:
-            self._take_on(order.assignment)
-        head, self._is_delta = order.head, order.head is not None
-        self.has_head_layout = True
+        head = self._head = order.head
         if head and self._holds != head.attempt:
+            self._holds = None
             try:
                 await retry(lambda: self._fetch_base(head), self._timeout_s)
             except (Missing, Corrupt) as error:
@@ -77,153 +143,138 @@ class Share:
                     f"can't fetch version {head.version} to code against ({error}): publish again,"
                     " or send all the weights with keyframe=True (--keyframe)"
                 ) from None
+        self.has_head_layout = self._held_layout == self._layout
         return Ready()
 
-    async def upload(self, attempt: Attempt, tensors: Tensors) -> Uploaded:
-        """Returns once each piece is on two stores. The tensors are released before that."""
-        self._holds = None
-        outbox = Outbox(self._layout, self._spans, delta=self._is_delta)
-        packer = Packer(self._stores, self._sign, attempt, self._layout, _PIECES_AT_ONCE)
-        uploaded = Uploaded(packer.stored, {}, 0)
-
-        async def dispatch(task: Task) -> None:
-            topic = f"piece-{attempt.version}-{task.index}"  # A call may make several versions.
-            async with outbox.take(task.index) as codings:
-                if task.packer == self._group.rank:
-                    await self._pack(packer, task, codings, topic)
-                else:
-                    message = messages.encode(Codings(codings))
-                    await self._group.send(task.packer, message, topic)
-
-        # Every rank works in the order of the chunks, so the lowest unfinished one is never stuck.
-        await gather_or_cancel(
-            self._code(tensors, outbox, uploaded),
-            map_bounded(self._assignment.tasks, dispatch, width=_PIECES_AT_ONCE),
+    async def upload(
+        self, attempt: Attempt, tensors: Tensors, sealed: asyncio.Future[Uploaded] | None = None
+    ) -> Uploaded:
+        """Returns once each piece is on two stores. The tensors are released before that, and
+        `sealed` gets the same result as soon as it is known."""
+        self._holds, delta = None, self._head is not None
+        # What has to be copied is coded while it is still in the cache.
+        jobs = self._plan_jobs(_MAX_JOB_BYTES if tensors.is_in_place else MAX_SPAN_BYTES)
+        sizes_bytes = defaultdict[int, list[int]](list)
+        for job in jobs:
+            sizes_bytes[job.task].append(job.size_bytes)
+        outbox = Outbox(sizes_bytes, delta=delta)
+        packer = Packer(
+            self._stores, self._sign, attempt, self._layout, _PIECES_AT_ONCE, delta=delta
         )
-        self._holds = attempt
+        uploaded = Uploaded(packer.sealed, packer.hashes, 0)
+        own = [task for task in self._assignment.tasks if task.packs]
+        others = [task for task in self._assignment.tasks if not task.packs]
+
+        def topic_of(task: Task) -> str:
+            return f"piece-{attempt}-{task.index}"  # A call may make several attempts.
+
+        async def code() -> None:
+            uploaded.changed_bytes = await self._code(jobs, tensors, outbox)
+            await packer.has_sealed(sum(len(task.packs) for task in own))
+            if sealed and not sealed.done():
+                sealed.set_result(uploaded)
+
+        async def hand_over(task: Task) -> None:
+            async with outbox.take(task.index) as codings:
+                message = messages.encode(codings)
+                codings.clear()
+                await self._group.send(task.packer, message, topic_of(task))
+
+        async def pack(task: Task) -> None:
+            async with outbox.take(task.index) as codings:
+                for helper in task.helpers:
+                    receiving = self._group.receive(helper, topic_of(task))
+                    codings += messages.decode(await receiving, list[Codings])
+                try:
+                    await packer.put_all({n: range(*it) for n, it in task.packs.items()}, codings)
+                except Missing as error:  # It would be taken to mean that the head is lost.
+                    raise Unavailable(str(error)) from None
+
+        # Every rank works in the same order, so the first unfinished task is never stuck.
+        # What it codes for others doesn't queue behind its own pieces, which wait for the stores.
+        most_ranges = max((len(task.packs) for task in own), default=1)
+        await gather_or_cancel(
+            code(),
+            map_bounded(others, hand_over, width=_MESSAGES_AT_ONCE),
+            map_bounded(own, pack, width=max(_PIECES_AT_ONCE // most_ranges, 2)),
+        )
+        self._holds = self._edges.holds = attempt
+        self._held_layout = self._layout
         return uploaded
 
-    async def _pack(
-        self, packer: Packer, task: Task, codings: dict[int, list[bytes]], topic: str
-    ) -> None:
-        """Joins this rank's codings and its helpers', and stores them."""
-        for helper in task.helpers:
-            message = await self._group.receive(helper, topic)
-            codings |= messages.decode(message, Codings).by_first_chunk
-        coded = {
-            i: one for start in list(codings) for i, one in enumerate(codings.pop(start), start)
-        }
-        try:
-            if self._is_delta:
-                await packer.put_range(task.index, coded)
-            else:
-                chunks = range(min(coded), max(coded) + 1)
-                await packer.put_run(range(task.index, task.index + 1), chunks, coded)
-        except Missing as error:  # It would be taken to mean that the head is lost.
-            raise Unavailable(str(error)) from None
+    def _plan_jobs(self, most_bytes: int) -> list[_Job]:
+        """Threads share each task, so that pieces are finished one after another."""
+        if most_bytes not in self._jobs:
+            extents, jobs = self._base.extents, []
+            least_bytes = extents.size_bytes // (_JOBS_PER_THREAD * self._threads)
+            least_bytes = min(max(least_bytes, _LEAST_JOB_BYTES), MAX_SPAN_BYTES)
+            skipped = extents.chunks - np.arange(len(extents))  # It is the same throughout a run.
+            for task in self._assignment.tasks:
+                own = slice(
+                    *extents.chunks.searchsorted([task.runs[0][0], task.runs[-1][1]]).tolist()
+                )
+                share_bytes = extents[own].size_bytes // self._threads + CHUNK_BYTES
+                for rows in extents.batches(min(max(share_bytes, least_bytes), most_bytes), own):
+                    runs = [
+                        range(first := extents.chunks.item(it.start), first + len(it))
+                        for it in runs_alike(range(rows.start, rows.stop), skipped)
+                    ]
+                    jobs.append(_Job(task.index, rows, runs, extents[rows].size_bytes))
+            self._jobs[most_bytes] = jobs
+        return self._jobs[most_bytes]
 
-    async def _code(self, tensors: Tensors, outbox: Outbox, uploaded: Uploaded) -> None:
-        """Threads share the spans of one piece, so that pieces are finished one after another."""
+    async def _code(self, jobs: list[_Job], tensors: Tensors, outbox: Outbox) -> int:
+        """Returns how many bytes of weights lie in elements that changed. Files are no weights."""
         # A delta that is coded, and then finds its chain lost, is followed by a keyframe. By then
         # the trainer has its tensors back, and the base is the only copy.
         is_second_try = tensors.released.is_set()
-        edges = Edges(self._group, self._layout, self._assignment.edges, tensors)
-        jobs = [(index, span) for index, spans in self._spans.items() for span in spans]
-        stage = progress.begin("publishing", sum(self._layout.span_bytes(s) for _, s in jobs))
+        base, delta, changed_bytes = self._base, self._head is not None, 0
+        borrower = self._edges.borrower(tensors, base)
+        is_weight = (
+            base.extents.chunks < self._layout.tensor_chunk_edges[-1 - len(self._layout.files)]
+        )
+        stage = progress.begin("publishing", base.extents.size_bytes)
 
-        async def code(job: tuple[int, range]) -> None:
-            index, span = job
-            chunks = self._layout.chunks[span.start : span.stop]
-            async with outbox.room_to_code(span):
-                source = self._base if is_second_try else await edges.borrow(chunks)
-                coded, made, changed = await in_thread(self._pool, self._advance, source, chunks)
-                outbox.put(index, span, coded)
-            uploaded.hashes[span.start] = b"".join(made)
-            uploaded.changed_bytes += changed
-            stage.done_bytes += self._layout.span_bytes(span)
+        async def code(job: _Job) -> None:
+            nonlocal changed_bytes
+            async with outbox.room_to_code(job.size_bytes):
+                if is_second_try:
+                    made = await in_thread(self._pool, lambda: base.repeat(job.rows, delta=delta))
+                else:
+                    made = await self._advance(borrower, job.rows)
+                codings = Codings.of(0, made.body, made.sizes, made.hashes.tobytes())
+                outbox.put(job.task, job.size_bytes, list(codings.split(job.runs)))
+            changed_bytes += int(made.changed_bytes @ is_weight[job.rows])
+            stage.done_bytes += job.size_bytes
 
-        loans = [] if is_second_try else edges.loans()
-        await gather_or_cancel(map_bounded(jobs, code, width=2 * self._threads + 1), *loans)
+        async def lend() -> None:
+            if not is_second_try:
+                head = self._head.attempt if self._head else None
+                await self._edges.lend(tensors, head, self._pool, self._threads)
+
+        await gather_or_cancel(lend(), map_bounded(jobs, code, width=2 * self._threads))
         tensors.release()
+        return changed_bytes
 
-    def _advance(
-        self, source: Readable, chunks: Sequence[Chunk]
-    ) -> tuple[list[bytes], list[bytes], int]:
-        """Returns the codings, the hashes, and about how many bytes of weights lie in elements that
-        changed. The small files are no weights."""
-        weights = [chunk for chunk in chunks if not chunk.tensor.is_file]
-        sampled = max(weights or chunks, key=lambda chunk: chunk.size_bytes)
-        before = self._base.sample(sampled)
-        coded, hashes = self._base.advance(source, chunks, delta=self._is_delta)
-        changed = 1.0 if before is None else (before != self._base.sample(sampled)).mean()
-        return coded, hashes, round(float(changed) * sum(chunk.size_bytes for chunk in weights))
+    async def _advance(self, borrower: Borrower, rows: slice) -> Captured:
+        """An edge that is a delta needs its chunk's base. If that has rotted, it is fetched."""
 
-    def _take_on(self, assignment: Assignment) -> None:
-        self._holds = None
-        if assignment.layout != self._layout.encoded:
-            self._layout = Layout.decode(assignment.layout)
-        self._spans = {
-            task.index: [s for run in task.runs for s in plan_spans(self._layout, slice(*run))]
-            for task in assignment.tasks
-        }
-        self._base.keep_only({chunk.key: None for chunk in self._chunks()})
-        self._assignment = assignment
+        def advance() -> Captured | set[int]:
+            if isinstance(source := borrower.join(rows), set):
+                return source
+            return self._base.advance(rows, source, delta=self._head is not None)
 
-    def _chunks(self) -> Iterator[Chunk]:
-        chunks = self._layout.chunks
-        return (chunks[i] for spans in self._spans.values() for span in spans for i in span)
-
-    # The base.
+        await borrower.await_loans(rows)
+        made = await in_thread(self._pool, advance)
+        if isinstance(made, set) and self._head and self.has_head_layout:
+            await self._recovery.repair(self._base, made, self._head)
+            made = await in_thread(self._pool, advance)
+        if isinstance(made, set):
+            raise Unavailable("a rank's edge of a chunk was damaged on its way: publish again")
+        borrower.forget(rows)
+        return made
 
     async def _fetch_base(self, entry: Entry) -> None:
-        supply, self._holds = self._stores.supply, None
-        head = await named_manifest(supply, entry)
-        self.has_head_layout = head.layout == self._layout
-        if not (groups := self._drop_all_but(head)):
-            return
-        logger.info("fetching version %d from the stores, to code against", head.version)
-        route = await self._route_to(head)
-        rebuilder = Rebuilder(supply, self._pool)
-        stage = progress.begin("fetching the base", sum(c.size_bytes for g in groups for c in g))
-
-        async def rebuild(slots: list[Slot]) -> None:
-            nonlocal route
-            tried = route
-            try:
-                await rebuilder.fill(tried, head, slots)
-            except Missing:  # The route's keyframe may have been released for a newer one.
-                route = await self._route_to(head)
-                if route.steps[0].piece(0) == tried.steps[0].piece(0):
-                    raise
-                await rebuilder.fill(route, head, slots)
-
-        async def fill(chunks: list[Chunk]) -> None:
-            slots = [self._base.open_slot(chunk) for chunk in chunks]
-            await retry(lambda: rebuild(slots), self._timeout_s)
-            for slot in slots:
-                self._base.close_slot(slot, head.chunk_hash(slot.chunk.index))
-                stage.done_bytes += slot.chunk.size_bytes
-
-        await map_bounded(groups, fill, width=self._threads + 2)
-
-    async def _route_to(self, head: Manifest) -> Route:
-        state = await self._stores.quorum_read(self._timeout_s)
-        return await find_route(self._stores.supply, newest_keyframe(state, head.version), head)
-
-    def _drop_all_but(self, head: Manifest) -> list[list[Chunk]]:
-        """Returns the head's chunks that are then lacking, a span at a time."""
-        shared = list(filter(None, (head.layout.find(chunk.key) for chunk in self._chunks())))
-        self._base.keep_only({chunk.key: head.chunk_hash(chunk.index) for chunk in shared})
-        groups, step = defaultdict[range, list[Chunk]](list), Step(head, compacted=True)
-        for chunk in filter(self._base.lacks, shared):
-            groups[step.pieces_of(chunk.index)].append(chunk)
-        return list(groups.values())
-
-
-def _hash_of(holding: Holding, tensors: Readable) -> bytes:
-    hashes = []
-    for part in holding.parts():
-        if (bits := tensors.view(part)) is None:
-            tensors.read(part, bits := memoryview(bytearray(part.size_bytes)))
-        hashes.append(hash_chunk(bits))
-    return hash_chunk(b"".join(hashes))
+        head = await named_manifest(self._stores.supply, entry)
+        await self._recovery.bring_to(head, self._base)
+        self._holds, self._held_layout = entry.attempt, head.layout

@@ -1,27 +1,36 @@
-"""Reads the caller's tensors a chunk at a time, without a copy of the whole and without torch."""
+"""Finds the bytes of the caller's tensors, without a copy of the whole and without torch."""
 
+import ctypes
 import math
 import operator
 import threading
 from abc import ABC, abstractmethod
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import KW_ONLY, dataclass
+from functools import cache, lru_cache, partial
 from types import EllipsisType
-from typing import Any, NamedTuple, Protocol
+from typing import Any
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from weightrelay.codec.tables import Buffer, Places
 from weightrelay.errors import BadWeights
 from weightrelay.files.tensorfile import TensorFiles
-from weightrelay.publisher.casting import Cast, carrier_of, convert, dtype_of
+from weightrelay.publisher.casting import carrier_of, convert, dtype_of, rules_of
+from weightrelay.publisher.description import Kind, describe
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import Latch
-from weightrelay.weights.dtypes import DType
-from weightrelay.weights.layout import FILE_PREFIX, Chunk, Tensor
+from weightrelay.weights.dtypes import DTYPES, DType
+from weightrelay.weights.layout import Column
 
 Box = tuple[int | slice | EllipsisType, ...]  # an index that leaves a part of a tensor
+Read = Callable[[], None]
+
+_NUMPY_TYPES = np.ndarray, np.generic
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,22 +43,49 @@ class Rows:
     total: int
 
 
-class Readable(Protocol):
-    def view(self, chunk: Chunk) -> memoryview | None:
-        """The chunk where it lies, if it lies in one run."""
+class _Staging(threading.local):
+    """Kept from call to call, since fresh memory costs a page fault for every 4 kB."""
 
-    def read(self, chunk: Chunk, out: memoryview) -> None: ...
+    bits = np.empty(0, np.uint8)
 
 
-class Tensors(Readable):
-    """What one rank was given to publish."""
+class Tensors(ABC):
+    """What one rank was given to publish. Many threads may read it at once."""
 
-    def __init__(self, holdings: list[Holding]) -> None:
+    def __init__(self, holdings: list[Holding], is_in_place: bool) -> None:
         self.holdings = holdings
+        self.is_in_place = is_in_place  # so `places` copies nothing
         self.released = Latch()
+        self._staging = _Staging()
+
+    def places(self, extents: Extents) -> Places:
+        """Where their bytes are. Those that had to be copied last until this thread's next call."""
+        tensors, numbers = np.unique(extents.tensors, return_inverse=True)
+        buffers, held_from_bytes = self.locate(extents.names_of(tensors))
+        starts_bytes = extents.tensor_offsets_bytes - held_from_bytes[numbers]
+        if not self.is_in_place:
+            rows = np.array([it is None for it in buffers], np.bool_)[numbers]
+            if len(self._staging.bits) < (copied := extents[rows]).size_bytes:
+                self._staging.bits = np.empty(copied.size_bytes, np.uint8)
+            for read in self.reads(copied, self._staging.bits.data):
+                read()
+            starts_bytes[rows] = copied.sizes_bytes.cumsum() - copied.sizes_bytes
+            numbers[rows] = len(buffers)
+            buffers.append(self._staging.bits)
+        return Places(buffers, starts_bytes, extents.sizes_bytes, numbers)
+
+    @abstractmethod
+    def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
+        """The published bytes of each tensor, if they lie in memory in that order, and where they
+        start in the whole tensor. The names are in a layout's order."""
+
+    @abstractmethod
+    def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
+        """Calls that copy the extents into `out`, end to end."""
 
     def release(self) -> None:
         """They will not be read again."""
+        self._staging = _Staging()
         self.released.set()
 
 
@@ -57,19 +93,15 @@ class Timed(Tensors):
     """A copy from a device may never return, while the rest of the process goes on answering."""
 
     def __init__(self, tensors: Tensors) -> None:
-        super().__init__(tensors.holdings)
+        super().__init__(tensors.holdings, tensors.is_in_place)
         self._tensors = tensors
         self._began_s: dict[int, float] = {}  # by thread
 
-    def view(self, chunk: Chunk) -> memoryview | None:
-        return self._tensors.view(chunk)
+    def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
+        return self._tensors.locate(names)
 
-    def read(self, chunk: Chunk, out: memoryview) -> None:
-        self._began_s[thread := threading.get_ident()] = now_s()
-        try:
-            self._tensors.read(chunk, out)
-        finally:
-            del self._began_s[thread]
+    def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
+        return (partial(self._time, read) for read in self._tensors.reads(extents, out))
 
     def stuck_s(self) -> float:
         return now_s() - min(self._began_s.copy().values(), default=math.inf)
@@ -78,20 +110,28 @@ class Timed(Tensors):
         self._tensors.release()
         super().release()
 
+    def _time(self, read: Read) -> None:
+        self._began_s[thread := threading.get_ident()] = now_s()
+        try:
+            read()
+        finally:
+            del self._began_s[thread]
+
 
 class OnDisk(Tensors):
     """The tensors of safetensors files."""
 
     def __init__(self, files: TensorFiles) -> None:
         files.check_finished()
-        super().__init__([Holding(t.name, t.dtype.name, t.shape) for t in files.layout.tensors])
+        holdings = [Holding(t.name, t.dtype.name, t.shape) for t in files.layout.tensors]
+        super().__init__(holdings, is_in_place=False)
         self._files = files
 
-    def view(self, chunk: Chunk) -> None:
-        return None
+    def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
+        return [None] * len(names), np.zeros(len(names), np.int64)
 
-    def read(self, chunk: Chunk, out: memoryview) -> None:
-        self._files.read(chunk, out)
+    def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
+        return [partial(self._files.read_all, extents, out)]
 
 
 class Lazy(ABC):
@@ -105,95 +145,111 @@ class Lazy(ABC):
         """Called from many threads. The result may have a dtype that has yet to be converted."""
 
 
-class _Array(NamedTuple):
-    source: npt.NDArray[Any] | Lazy
-    dtype: DType  # as it is published
-    run: memoryview | None  # the published bytes, if they lie in memory in that order
-    start_bytes: int  # within the whole tensor
+class InMemory(msgspec.Struct, frozen=True, gc=False):
+    """Another library's tensor that lies in this process's memory, in order. Making a numpy array
+    of it would take longer than all else that is done for a small tensor."""
+
+    shape: tuple[int, ...]
+    array_name: str  # of its dtype
+    address: int
+    size_bytes: int
+    owner: object  # which keeps that memory
+
+    def bits(self) -> Any:
+        return _bytes_type(self.size_bytes).from_address(self.address)
+
+
+_Source = npt.NDArray[Any] | InMemory | Lazy
 
 
 class Arrays(Tensors):
-    """Numpy arrays, Lazy tensors or Rows of either. Those named in `uncast` keep their dtype."""
+    """Numpy arrays, InMemory or Lazy tensors, or Rows of any. Those in `uncast` keep their dtype.
+
+    A mixture of experts has over 100,000, so as little as possible is done for each.
+    """
 
     def __init__(
         self,
         tensors: Mapping[str, object],
         dtype: object = None,
-        uncast: Container[str] = (),
-        statistics: Container[str] = (),
+        uncast: Collection[str] = (),
+        statistics: Collection[str] = (),
     ) -> None:
         if not isinstance(tensors, Mapping):
             raise BadWeights("publish takes tensors by name: pass a module or a state dict")
-        super().__init__([])
-        self._arrays: dict[str, _Array] = {}
-        self._statistics = statistics
-        own, sources = {}, {}
-        for name, value in tensors.items():
-            if not isinstance(name, str):
-                raise BadWeights(f"name every tensor with a string, unlike {name!r}")
-            if name.startswith(FILE_PREFIX):
-                raise BadWeights(f"{FILE_PREFIX} is reserved for files: rename tensor {name!r}")
-            own[name], sources[name] = _source(name, value)
-        cast = Cast(dtype, uncast, [Tensor(name, own[name], sources[name].shape) for name in own])
-        for name, value in tensors.items():
-            self._add(name, value, sources[name], own[name], cast)
+        self._sources: list[_Source] = []
+        self._in_place: list[Any] = []  # the same, or None for those that must be copied
+        kinds: dict[Kind, int] = {}  # Most tensors share theirs with many others.
+        numbers = [kinds.setdefault(self._add(*it), len(kinds)) for it in tensors.items()]
+        marked = frozenset(uncast), frozenset(statistics)
+        self._about = describe(
+            tuple(tensors), tuple(kinds), tuple(numbers), rules_of(dtype), *marked
+        )
+        for number in self._about.casts:
+            self._in_place[number] = None
+        super().__init__(self._about.holdings, all(it is not None for it in self._in_place))
 
-    def view(self, chunk: Chunk) -> memoryview | None:
-        _, _, run, start_bytes = self._arrays[chunk.tensor.name]
-        start = chunk.offset_bytes - start_bytes
-        return None if run is None else run[start : start + chunk.size_bytes]
+    def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
+        numbers = list(map(self._about.numbers.__getitem__, names))
+        sources = map(self._in_place.__getitem__, numbers)
+        buffers = [it.bits() if type(it) is InMemory else it for it in sources]
+        return buffers, self._about.starts_bytes[numbers]
 
-    def read(self, chunk: Chunk, out: memoryview) -> None:
-        source, dtype, _, start_bytes = self._arrays[chunk.tensor.name]
+    def reads(self, extents: Extents, out: memoryview) -> Iterator[Read]:
+        for name, offset_bytes, size_bytes in extents:
+            yield partial(self._read, name, offset_bytes, out[:size_bytes])
+            out = out[size_bytes:]
+
+    def release(self) -> None:
+        # They may be copies that the caller made, and would now be rid of.
+        self._sources, self._in_place = [], []
+        super().release()
+
+    def _add(self, name: str, value: object) -> Kind:
+        rows = None
+        if isinstance(value, Rows):
+            value, rows = value.array, (operator.index(value.start), operator.index(value.total))
+        if isinstance(value, InMemory):
+            array_name, is_in_order = value.array_name, True
+        elif isinstance(value, _NUMPY_TYPES):
+            value = np.asarray(value)
+            if value.dtype.byteorder == ">":
+                value = value.byteswap().view(value.dtype.newbyteorder())
+            array_name, is_in_order = _name_of(value.dtype), value.flags.c_contiguous
+        elif isinstance(value, Lazy):
+            array_name, is_in_order = value.array_name, False
+        else:
+            kind = type(value).__name__
+            raise BadWeights(f"{name!r} is a {kind}: pass a numpy array or a torch tensor")
+        self._sources.append(value)
+        self._in_place.append(value if is_in_order else None)
+        return array_name, value.shape, rows
+
+    def _read(self, name: str, offset_bytes: int, out: memoryview) -> None:
+        number = self._about.numbers[name]
+        source, dtype = self._sources[number], DTYPES[self.holdings[number].dtype]
         into = np.frombuffer(out, carrier_of(dtype))
-        start = (chunk.offset_bytes - start_bytes) // into.itemsize
+        start = (offset_bytes - self._about.starts_bytes.item(number)) // into.itemsize
+        if isinstance(source, InMemory):
+            source = np.frombuffer(source.bits(), carrier_of(dtype_of(name, source.array_name)))
+        if isinstance(source, np.ndarray) and source.flags.c_contiguous:
+            convert(source.reshape(-1)[start : start + len(into)], into)
+            return
         for box in _boxes(source.shape, start, start + len(into)):
             part = source.fetch(box, dtype) if isinstance(source, Lazy) else source[box]
             convert(part, into[: part.size].reshape(part.shape))
             into = into[part.size :]
 
-    def release(self) -> None:
-        self._arrays.clear()  # They may be copies that the caller made, and would now be rid of.
-        super().release()
 
-    def _add(
-        self, name: str, value: object, source: npt.NDArray[Any] | Lazy, own: DType, cast: Cast
-    ) -> None:
-        dtype = cast.of(name)
-        shape, rows, start_bytes, run = source.shape, None, 0, None
-        if isinstance(value, Rows):
-            start, total = operator.index(value.start), operator.index(value.total)
-            # A rank that is left no rows may well count its start beyond the end.
-            if not shape or start < 0 or total < 0 or (shape[0] and start + shape[0] > total):
-                raise BadWeights(
-                    f"{name!r} has the shape {shape}, which doesn't fit from row {start} of"
-                    f" {total}: check its Rows"
-                )
-            shape, rows = (total, *shape[1:]), (start, start + shape[0])
-            start_bytes = start * math.prod(shape[1:]) * carrier_of(dtype).itemsize
-        if (per_byte := 8 // dtype.bits) > 1:
-            if len(shape) < (2 if rows else 1):
-                raise BadWeights(f"{name!r} packs its elements along a last dimension: add one")
-            shape = (*shape[:-1], shape[-1] * per_byte)
-        if isinstance(source, np.ndarray) and source.flags.c_contiguous:
-            source = source.reshape(-1)
-            run = source.view(np.uint8).data if dtype == own else None
-        self._arrays[name] = _Array(source, dtype, run, start_bytes)
-        marks = cast.is_by_default(name), name in self._statistics
-        self.holdings.append(Holding(name, dtype.name, shape, rows, *marks))
+@cache
+def _name_of(dtype: np.dtype[Any]) -> str:
+    """Numpy works this out anew each time."""
+    return dtype.name
 
 
-def _source(name: str, value: object) -> tuple[DType, npt.NDArray[Any] | Lazy]:
-    if isinstance(value, Rows):
-        value = value.array
-    if isinstance(value, Lazy):
-        return dtype_of(name, value.array_name), value
-    if isinstance(value, np.ndarray | np.generic):
-        array = np.asarray(value)
-        if array.dtype.byteorder == ">":
-            array = array.byteswap().view(array.dtype.newbyteorder())
-        return dtype_of(name, array.dtype.name), array
-    raise BadWeights(f"{name!r} is a {type(value).__name__}: pass a numpy array or a torch tensor")
+@lru_cache(maxsize=1024)
+def _bytes_type(size_bytes: int) -> Any:
+    return ctypes.c_ubyte * size_bytes
 
 
 def _boxes(shape: tuple[int, ...], start: int, stop: int) -> Iterator[Box]:

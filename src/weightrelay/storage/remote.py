@@ -1,8 +1,10 @@
 """Single requests for a manifest, a piece or a chunk. Nothing is returned before it is checked."""
 
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from typing import TypeVar
+
+import numpy as np
 
 from weightrelay.codec.piece import Attempt, Item, Piece
 from weightrelay.errors import Corrupt
@@ -12,7 +14,9 @@ from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import WidePieces
 from weightrelay.storage.checks import open_chunk, open_manifest, open_piece
+from weightrelay.storage.excerpts import Mask, excerpt_path, open_excerpt
 from weightrelay.storage.paths import limit_of, path_of
+from weightrelay.weights.layout import Column, Layout
 
 T = TypeVar("T")
 
@@ -24,9 +28,18 @@ _CHUNK_HEDGE_S = 2.0
 class Remote:
     """What the publisher and `export` rebuild versions from, and workers repair them from."""
 
-    def __init__(self, sources: Sources) -> None:
-        self._sources = sources
+    def __init__(self, sources: Sources, wanted: Callable[[Layout], Mask] | None = None) -> None:
+        self._sources, self._wanted = sources, wanted
         self._pieces = WidePieces(self._fetch_piece, _RECENT_BYTES)
+
+    def narrowed_to(self, layout: Layout, chunks: Column) -> "Remote":
+        """One whose pieces have the codings of only these chunks, in a version of any layout."""
+
+        @cache
+        def wanted(other: Layout) -> Mask:
+            return np.isin(other.chunks_in(layout), chunks)
+
+        return Remote(self._sources, wanted)
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         return await self._get(attempt, partial(open_manifest, self._sources.client.keys, attempt))
@@ -45,15 +58,21 @@ class Remote:
         out[:] = await self._sources.hedged(ask, hedge_s=_CHUNK_HEDGE_S, turn=index)
 
     async def _fetch_piece(self, step: Step, index: int) -> Piece:
-        return await self._get(step.piece(index), partial(open_piece, step, index))
+        name, chunks = step.piece(index), step.piece_chunks[index]
+        if self._wanted:
+            wanted = self._wanted(step.manifest.layout)[chunks.start : chunks.stop]
+            if not wanted.all():
+                path = excerpt_path(name, wanted)
+                return await self._get(name, partial(open_excerpt, step, index), path)
+        return await self._get(name, partial(open_piece, step, index))
 
-    async def _get(self, item: Item, check: Callable[[bytearray], T]) -> T:
+    async def _get(self, item: Item, check: Callable[[bytearray], T], path: str = "") -> T:
         """A transfer fails within seconds if the store has frozen. But one file may hang on a disk
         that otherwise works, so at length another store is asked too."""
 
         async def ask(address: str) -> T:
-            client, path = self._sources.client, path_of(item)
-            data = await client.transfer(address, "GET", path, limit_bytes=limit_of(item))
+            client, where = self._sources.client, path or path_of(item)
+            data = await client.transfer(address, "GET", where, limit_bytes=limit_of(item))
             try:
                 return await in_thread(None, check, data)
             except Corrupt as error:

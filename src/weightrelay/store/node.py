@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, is_compacted
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
-from weightrelay.errors import BadLog, NoSpace, WeightRelayError
+from weightrelay.errors import BadLog, Missing, NoSpace, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.tethers import Tethers
@@ -26,6 +26,7 @@ from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion, may_commit
+from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.protocol.reports import Publication
@@ -42,6 +43,7 @@ from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.storage.excerpts import EXCERPT_PATH, make_excerpt
 from weightrelay.storage.history import (
     HISTORY_PATH,
     STATUS_READERS,
@@ -314,6 +316,7 @@ class Store:
                 *(self._bucket.uploads.routes() if self._bucket else []),
             ],
             (Role.TRAINER,): [
+                web.get(EXCERPT_PATH, counted(self._get_excerpt)),
                 web.get("/inventory", self._inventory),
                 web.post("/room", counted(self._make_room)),
                 web.post("/room/compaction", counted(self._finish_compaction)),
@@ -343,6 +346,14 @@ class Store:
         if not (is_compacted(item) and self._is_from_a_relay(request)):
             await self._cache.obtain(item)
         return await send_blocks(request, self._cache.blocks(item))
+
+    async def _get_excerpt(self, request: web.Request) -> web.Response:
+        name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
+        step = Step(await self._cache.manifest(name.attempt), name.compacted)
+        if name.index not in step.piece_chunks:
+            raise Missing(f"there is no piece {name}")
+        piece, bitmap = await self._cache.piece(step, name.index), request.match_info["bitmap"]
+        return web.Response(body=await in_thread(None, make_excerpt, piece, bitmap))
 
     def _is_from_a_relay(self, request: web.Request) -> bool:
         keys = self._keys

@@ -1,103 +1,175 @@
-"""The lending of edges between ranks, in one publish. See `ownership`.
+"""The lending of edges: a rank's bytes of a chunk that another rank codes. See `ownership`.
 
-A request costs more than a small edge, so those from one rank to another go several to a message.
-Both ranks have the same list of them, and so agree on what each message holds.
+Edges may be only 2% of the weights, but that is twice a usual delta. So the lender keeps a copy of
+what it last lent, and codes each edge against it. The owner has the same bits in its base, where it
+decodes the edge. It checks the result against the lender's hash, so a mistake in either copy can't
+reach the version.
+
+A request costs more than a coded edge. So a lender codes its edges first, and usually sends each
+owner one message in a publish. Both have the same list of the edges between them, and a message
+names an edge by its position there.
 """
 
-import asyncio
-from collections import defaultdict
-from collections.abc import Awaitable, Sequence
-from dataclasses import dataclass, field
+from collections import Counter, defaultdict
+from concurrent.futures import Executor
 
-from msgspec.structs import replace
+import numpy as np
+from msgspec.structs import astuple
 
+from weightrelay.codec.piece import Attempt
+from weightrelay.codec.tables import ABSENT, Places, decode_rows
+from weightrelay.protocol import messages
+from weightrelay.publisher.base import Base
+from weightrelay.publisher.codings import Codings
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.ownership import Edge
-from weightrelay.publisher.tensors import Readable
-from weightrelay.runtime.tasks import map_bounded
+from weightrelay.publisher.tensors import Tensors
+from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.threads import in_thread
-from weightrelay.weights.layout import Chunk, Layout
+from weightrelay.runtime.waiting import Notifier
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.weights.layout import Column, Layout
 
-_MESSAGES_BYTES = 8 << 20  # of one message from every rank, which is what bounds the memory
-
-
-@dataclass(slots=True)
-class _Message:
-    topic: str
-    starts_bytes: dict[Edge, int] = field(default_factory=dict)  # of the edges not yet used
-    size_bytes: int = 0
-    data: bytes | None = None
-    arrival: asyncio.Lock = field(default_factory=asyncio.Lock)
+_BATCH_BYTES = 4 << 20  # of edges, that a thread codes at one go
+_UNSENT_BYTES = 4 << 20  # of coded edges. With more than this, the lender sends what it has.
 
 
 class Edges:
-    def __init__(self, group: Group, layout: Layout, edges: list[Edge], own: Readable) -> None:
-        self._group, self._layout, self._own = group, layout, own
-        self._by_chunk = defaultdict[int, list[Edge]](list)
-        self._messages = defaultdict[tuple[int, int], list[_Message]](list)  # by lender and owner
-        self._message_of: dict[Edge, _Message] = {}
-        for edge in edges:
-            self._by_chunk[edge.chunk].append(edge)
-            if edge.lender != edge.owner:
-                self._add_to_a_message(edge)
+    """Those that this rank lends or owns, for as long as the layout and the sharding last."""
 
-    def loans(self) -> list[Awaitable[None]]:
-        """The sending of this rank's edges, to be run beside its coding."""
+    def __init__(self, group: Group, layout: Layout, edges: list[Edge]) -> None:
+        self._group = group
+        table = np.array(list(map(astuple, edges)), np.int64).reshape(-1, 5)
+        chunks, lenders, owners, offsets_bytes, sizes_bytes = table.T
+        extents = Extents(layout, chunks, offsets_bytes, sizes_bytes)
+        is_lent = owners != group.rank
+        self._owned, self._lenders = extents[~is_lent], lenders[~is_lent]
+        self._copies, self._owners = Base(extents[is_lent]), owners[is_lent]
+        self.holds: Attempt | None = None  # the attempt whose bits the copies are, if that is known
 
-        async def lend(message: _Message) -> None:
-            edges = list(message.starts_bytes)
-            data = b"".join([await self._read(edge) for edge in edges])
-            await self._group.send(edges[0].owner, data, message.topic)
+    async def lend(self, own: Tensors, base: Attempt | None, pool: Executor, threads: int) -> None:
+        """`base` is the attempt that the owners hold, if they are coding a delta."""
+        delta, self.holds = base is not None and base == self.holds, None
+        batches = list(self._copies.extents.batches(_BATCH_BYTES))
+        lent, sent = Counter[int](), Counter[int]()  # edges and messages, by owner
+        unsent = defaultdict[int, list[Codings]](list)
 
-        own = (it for (lender, _), it in self._messages.items() if lender == self._group.rank)
-        return [map_bounded(messages, lend, width=1) for messages in own]
+        def encode(rows: Column) -> Codings:
+            made = self._copies.advance(rows, own.places(self._copies.extents[rows]), delta=delta)
+            return Codings.of(0, made.body, made.sizes, made.hashes.tobytes())
 
-    async def borrow(self, chunks: Sequence[Chunk]) -> Readable:
-        """Something that has all of these chunks."""
-        joined: dict[int, memoryview] = {}
-        for chunk in chunks:
-            if edges := self._by_chunk.get(chunk.index):
-                parts = [await self._obtain(edge) for edge in edges]
-                joined[chunk.index] = memoryview(b"".join(parts))
-        return _Joined(self._own, joined) if joined else self._own
+        async def code(batch: slice) -> None:
+            counts = Counter(sorted(self._owners[batch].tolist()))
+            runs = [range(lent[owner], lent[owner] + count) for owner, count in counts.items()]
+            lent.update(counts)
+            by_owner = batch.start + self._owners[batch].argsort(kind="stable")
+            codings = await in_thread(pool, encode, by_owner)
+            for owner, loan in zip(counts, codings.split(runs), strict=True):
+                unsent[owner].append(loan)
 
-    def _add_to_a_message(self, edge: Edge) -> None:
-        messages = self._messages[edge.lender, edge.owner]
-        limit_bytes = _MESSAGES_BYTES // len(self._group.followers)
-        if not messages or messages[-1].size_bytes + edge.size_bytes > limit_bytes:
-            messages.append(_Message(f"edges-{edge.chunk}"))
-        message = self._message_of[edge] = messages[-1]
-        message.starts_bytes[edge] = message.size_bytes
-        message.size_bytes += edge.size_bytes
+        async def send(owner: int) -> None:
+            sent[owner] += 1
+            message = messages.encode(unsent.pop(owner))
+            await self._group.send(owner, message, f"edges-{sent[owner]}")
 
-    async def _obtain(self, edge: Edge) -> memoryview:
-        if edge.lender == self._group.rank:
-            return await self._read(edge)
-        message = self._message_of[edge]
-        async with message.arrival:
-            if message.data is None:
-                message.data = await self._group.receive(edge.lender, message.topic)
-        bits = memoryview(message.data)[message.starts_bytes.pop(edge) :][: edge.size_bytes]
-        if not message.starts_bytes:
-            message.data = None
-        return bits
+        for start in range(0, len(batches), threads):
+            await gather_or_cancel(*map(code, batches[start : start + threads]))
+            unsent_bytes = sum(len(loan.body) for loans in unsent.values() for loan in loans)
+            if unsent_bytes > _UNSENT_BYTES or start + threads >= len(batches):
+                await gather_or_cancel(*map(send, list(unsent)))
 
-    async def _read(self, edge: Edge) -> memoryview:
-        chunk = self._layout.chunks[edge.chunk]
-        offset_bytes = chunk.offset_bytes + edge.offset_bytes
-        part = replace(chunk, offset_bytes=offset_bytes, size_bytes=edge.size_bytes)
-        if (bits := self._own.view(part)) is None:
-            bits = memoryview(bytearray(part.size_bytes))
-            await in_thread(None, self._own.read, part, bits)
-        return bits
+    def borrower(self, own: Tensors, base: Base) -> "Borrower":
+        return Borrower(self._group, self._owned, self._lenders, own, base)
 
 
-class _Joined:
-    """A rank's own tensors, and the chunks that it has put together from edges."""
+class Borrower:
+    """Finds the new bits for rows of the base, in one call of `publish`."""
 
-    def __init__(self, own: Readable, joined: dict[int, memoryview]) -> None:
-        self._own, self._joined = own, joined
-        self.read = own.read
+    def __init__(
+        self, group: Group, edges: Extents, lenders: Column, own: Tensors, base: Base
+    ) -> None:
+        self._group, self._own, self._base = group, own, base
+        self._edges, self._lenders = edges, lenders
+        self._by_chunk = edges.chunks.argsort()
+        self._rising = edges.chunks[self._by_chunk]
+        self._loans: dict[int, memoryview] = {}  # by number, while any of its edges is unused
+        self._unused = Counter[int]()  # how many those are
+        # For each edge that has come: its loan, where its coding lies there, and its hash.
+        self._numbers = np.full(len(edges), ABSENT)
+        self._starts_bytes, self._sizes_bytes = np.zeros((2, len(edges)), np.int64)
+        self._hashes = np.zeros((len(edges), HASH_BYTES), np.uint8)
+        self._received = Counter[int]()  # messages, by lender
+        self._listening: set[int] = set()  # the lenders whose next message is being waited for
+        self._arrivals = defaultdict[int, Notifier](Notifier)
 
-    def view(self, chunk: Chunk) -> memoryview | None:
-        return self._joined.get(chunk.index) or self._own.view(chunk)
+    async def await_loans(self, rows: slice) -> None:
+        _, lent = self._edges_of(rows)
+        while len(lent := lent[self._numbers[lent] == ABSENT]):
+            await self._await_message(int(self._lenders[lent[0]]))
+
+    def join(self, rows: slice) -> Places | set[int]:
+        """Runs on a thread, after `await_loans`. If the base is not what a lender coded against, it
+        returns the rows that are wrong, and may be tried again once they are repaired."""
+        chunks, (own, lent) = self._base.extents[rows], self._edges_of(rows)
+        if not len(lent):
+            return self._own.places(chunks)
+        is_split = np.isin(chunks.chunks, self._edges.chunks[lent])
+        rooms_bytes = chunks.sizes_bytes * is_split
+        joined = np.empty(rooms_bytes.sum(), np.uint8)
+        split = Places([joined], rooms_bytes.cumsum() - rooms_bytes, rooms_bytes, 0 * rooms_bytes)
+
+        edges = self._edges[own]
+        decode_rows([], self._own.places(edges), _narrowed(split, chunks, edges), edges.dtypes)
+        edges = self._edges[lent]
+        loans, numbers = np.unique(self._numbers[lent], return_inverse=True)
+        bodies = [self._loans[it] for it in loans.tolist()]
+        coded = Places(bodies, self._starts_bytes[lent], self._sizes_bytes[lent], numbers)
+        old, new = (_narrowed(it, chunks, edges) for it in (self._base.places(rows), split))
+        made = decode_rows([coded], old, new, edges.dtypes)
+        if len(wrong := edges.chunks[(made.hashes != self._hashes[lent]).any(axis=1)]):
+            return set(self._base.extents.chunks.searchsorted(wrong).tolist())
+
+        whole = self._own.places(chunks[~is_split])
+        starts_bytes, numbers = np.array(split.starts), np.full(len(chunks), len(whole.buffers))
+        starts_bytes[~is_split], numbers[~is_split] = whole.starts, whole.numbers
+        return Places([*whole.buffers, joined], starts_bytes, chunks.sizes_bytes, numbers)
+
+    def forget(self, rows: slice) -> None:
+        for number, count in Counter(self._numbers[self._edges_of(rows)[1]].tolist()).items():
+            self._unused[number] -= count
+            if not self._unused[number]:
+                del self._loans[number]
+
+    def _edges_of(self, rows: slice) -> tuple[Column, Column]:
+        """Those that this rank holds itself, and those that it is lent."""
+        chunks = self._base.extents.chunks[rows]
+        start, stop = self._rising.searchsorted([chunks[0], chunks[-1] + 1])
+        edges = self._by_chunk[start:stop]
+        is_own = self._lenders[edges] == self._group.rank
+        return edges[is_own], edges[~is_own]
+
+    async def _await_message(self, lender: int) -> None:
+        """Messages are taken only as they are needed, which holds back a lender that is ahead."""
+        if lender in self._listening:
+            await self._arrivals[lender].next()
+            return
+        self._listening.add(lender)
+        self._received[lender] += 1
+        message = await self._group.receive(lender, f"edges-{self._received[lender]}")
+        between = np.flatnonzero(self._lenders == lender)
+        for loan in messages.decode(message, list[Codings]):
+            edges, number = between[loan.run.start : loan.run.stop], len(self._unused)
+            self._loans[number], self._unused[number] = loan.body, len(edges)
+            self._numbers[edges], self._sizes_bytes[edges] = number, loan.sizes_bytes
+            self._starts_bytes[edges] = loan.sizes_bytes.cumsum() - loan.sizes_bytes
+            self._hashes[edges] = np.frombuffer(loan.hashes, np.uint8).reshape(-1, HASH_BYTES)
+        self._listening.remove(lender)
+        self._arrivals[lender].announce()
+
+
+def _narrowed(places: Places, chunks: Extents, edges: Extents) -> Places:
+    """Where the edges lie, given where the chunks do."""
+    rows = chunks.chunks.searchsorted(edges.chunks)
+    starts_bytes = np.take(places.starts, rows) + edges.offsets_bytes
+    return Places(places.buffers, starts_bytes, edges.sizes_bytes, np.take(places.numbers, rows))

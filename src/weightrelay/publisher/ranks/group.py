@@ -8,8 +8,8 @@ silence and in the end the version reach everyone.
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable
-from contextlib import AbstractAsyncContextManager, nullcontext
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -36,8 +36,17 @@ T = TypeVar("T")
 V = TypeVar("V", bound=Version | None)
 
 _LINGER_S = 2.0
-_UNREAD_MESSAGES = 4  # from each rank, apart from those that are being waited for
+_UNREAD_MESSAGES = 4  # from each rank. Beyond these, its sends wait.
 _ENDINGS_KEPT = 64
+
+
+@dataclass(slots=True)
+class _Inbox:
+    """One rank's messages, by topic. With one for all ranks, a message would wake every wait."""
+
+    unread: dict[str, bytes] = field(default_factory=dict)
+    delivered: set[str] = field(default_factory=set)
+    changes: Notifier = field(default_factory=Notifier)
 
 
 @dataclass(slots=True)
@@ -46,10 +55,7 @@ class _Call:
 
     number: int
     stuck_s: Callable[[], float] = lambda: 0.0
-    # Messages that have come or are due, by sender and topic.
-    unread: dict[int, dict[str, bytes]] = field(default_factory=lambda: defaultdict(dict))
-    awaited: set[tuple[int, str]] = field(default_factory=set)
-    delivered: set[tuple[int, str]] = field(default_factory=set)
+    inboxes: dict[int, _Inbox] = field(default_factory=lambda: defaultdict(_Inbox))  # by sender
     # A message without a topic takes its number from these counts, by rank.
     sent: Counter[int] = field(default_factory=Counter)
     read: Counter[int] = field(default_factory=Counter)
@@ -68,11 +74,17 @@ class Group:
         self._watched = self.followers if self.rank == LEADER else [LEADER]
         self._call = _Call(0)
         self._endings: dict[int, Ending] = {}  # of this rank's own calls
+        self._watches: set[asyncio.Task[None]] = set()
         self._changes = Notifier()
 
-    def joined(self) -> AbstractAsyncContextManager[None]:
+    @asynccontextmanager
+    async def joined(self) -> AsyncIterator[None]:
         """Enters once every rank has come."""
-        return self._meeting.joined(self) if self.followers else nullcontext()
+        async with self._meeting.joined(self) if self.followers else nullcontext():
+            try:
+                yield
+            finally:
+                await cancel(self._watches)
 
     async def call(
         self,
@@ -86,7 +98,11 @@ class Group:
         """
         call = self._call = _Call(number, stuck_s)
         self._changes.announce()
-        watches = [asyncio.create_task(self._watch(call, rank)) for rank in self._watched]
+        # A watch may outlast the call by a moment. If it were cancelled it would lose its
+        # connection, and rank 0 would do a handshake with every other rank at each publish.
+        for rank in self._watched:
+            self._watches.add(watch := asyncio.create_task(self._watch(call, rank)))
+            watch.add_done_callback(self._watches.discard)
         ending = Ending(None, Uncertain.__name__, "its publish was interrupted")
         try:
             ending = Ending(version := await work())
@@ -95,10 +111,7 @@ class Group:
             ending = Ending(None, type(error).__name__, str(error))
             raise
         finally:
-            try:
-                await self._end(call, ending)
-            finally:
-                await cancel(watches)
+            await self._end(call, ending)
 
     async def meet(self, after: Callable[[], Awaitable[object]] | None = None) -> None:
         """The work of a call that ends well once every rank has made it, and has done `after`.
@@ -120,8 +133,12 @@ class Group:
             except TimeoutError:
                 raise Unavailable("another rank is late with its tensors: publish again") from None
 
+        await self.take_part(come())
+
+    async def take_part(self, work: Awaitable[None]) -> None:
+        """Works until a call that publishes nothing has ended."""
         try:
-            await first_of(self._watched_ending(), come())
+            await first_of(self._watched_ending(), work)
         except Uncertain as error:  # Nothing has been sent to a store.
             raise Unavailable(str(error)) from None
 
@@ -149,16 +166,15 @@ class Group:
             return self._client.transfer(address, "PUT", path, message)
 
         while not await self._keep_asking(rank, post):
-            pass
+            message = b""  # The rank has it, so this only asks whether to go on.
 
     async def receive(self, rank: int, topic: str | None = None) -> bytes:
         """Messages without a topic come in order. Race it with `ending`: it has no timeout."""
-        unread, topic = self._call.unread[rank], topic or _next_number(self._call.read, rank)
-        self._call.awaited.add((rank, topic))
-        self._changes.announce()
-        await self._changes.until(lambda: topic in unread)
-        self._changes.announce()
-        return unread.pop(topic)
+        inbox, topic = self._call.inboxes[rank], topic or _next_number(self._call.read, rank)
+        while topic not in inbox.unread:
+            await inbox.changes.next()
+        inbox.changes.announce()
+        return inbox.unread.pop(topic)
 
     # Watching.
 
@@ -190,7 +206,9 @@ class Group:
         self._endings[call.number] = ending
         if len(self._endings) > _ENDINGS_KEPT:
             del self._endings[min(self._endings)]
-        call.unread.clear()
+        for inbox in call.inboxes.values():
+            inbox.unread.clear()
+            inbox.changes.announce()
         call.stuck_s = lambda: 0.0  # It would keep the trainer's tensors alive.
         self._changes.announce()
         await self._changes.until(
@@ -235,23 +253,21 @@ class Group:
         return web.Response(body=messages.encode(self._endings.get(number, forgotten)))
 
     async def _put_message(self, request: web.Request) -> web.Response:
-        """Empty if there is no room yet. A message that comes twice, or too late, is dropped."""
+        """Empty while the sender is to wait. A message that comes twice, or late, is dropped."""
         message = await read_body(request, MAX_MANIFEST_BYTES)
         number, sender = await self._await_call(request)
-        call, topic = self._call, request.match_info["topic"]
+        inbox, topic = self._call.inboxes[sender], request.match_info["topic"]
 
-        def is_wanted() -> bool:
-            return not self._has_ended(number) and (sender, topic) not in call.delivered
+        def may_go_on() -> bool:
+            return topic not in inbox.unread or len(inbox.unread) <= _UNREAD_MESSAGES
 
-        def has_room() -> bool:
-            return (sender, topic) in call.awaited or len(call.unread[sender]) < _UNREAD_MESSAGES
-
-        if not await self._changes.until(lambda: has_room() or not is_wanted(), HOLD_S):
-            return web.Response()
-        if is_wanted():
-            call.delivered.add((sender, topic))
-            call.unread[sender][topic] = message
-            self._changes.announce()
+        if not self._has_ended(number):
+            if topic not in inbox.delivered:
+                inbox.delivered.add(topic)
+                inbox.unread[topic] = message
+                inbox.changes.announce()
+            if not (may_go_on() or await inbox.changes.until(may_go_on, HOLD_S)):
+                return web.Response()
         return web.Response(body=b"taken")
 
     async def _await_call(self, request: web.Request) -> tuple[int, int]:

@@ -3,8 +3,8 @@
 rank 0          <- Offer      Recall ->  <- Ready      Upload ->  <- Uploaded      Ending ->
 
 If any ranks are replicas, Compare and Hashes come before Recall. If the head turns out to be lost,
-rank 0 starts again from Recall, for a keyframe. While they upload, any two ranks may pass edges and
-Codings.
+rank 0 starts again from Recall, for a keyframe. While they upload, any two ranks may pass lists of
+Codings. Holdings and assignments grow with the model, so they are sent only when they change.
 """
 
 import msgspec
@@ -14,19 +14,21 @@ from weightrelay.protocol.manifest import Entry, PieceInfo
 from weightrelay.publisher.ranks.ownership import Assignment, Holding
 from weightrelay.publisher.version import Version
 
+RESUMING = "nothing (it called resume)"  # in place of a step
+
 
 class Offer(msgspec.Struct, frozen=True, array_like=True):
     """What a rank was given to publish."""
 
     moment: str | None  # its step
-    holdings: list[Holding]
+    holdings: list[Holding] | None  # None if they are those that rank 0 last accepted
     members_tag: int  # of the cluster.toml that it goes by
 
 
 class Compare(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """Hash these, which another rank holds too."""
 
-    holdings: list[Holding]
+    holdings: list[Holding] | None  # None if they are the last ones
 
 
 class Hashes(msgspec.Struct, frozen=True, array_like=True):
@@ -36,8 +38,9 @@ class Hashes(msgspec.Struct, frozen=True, array_like=True):
 class Recall(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """Hold the head's bits of these chunks. Without a head, a keyframe is coming."""
 
-    assignment: Assignment
+    assignment: Assignment | None  # None if it is the last one
     head: Entry | None
+    is_resuming: bool = False  # so the tensors of this call are a checkpoint to start from
 
 
 class Ready(msgspec.Struct, frozen=True, array_like=True):
@@ -54,16 +57,10 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     what: Compare | Recall | Upload
 
 
-class Codings(msgspec.Struct, frozen=True, array_like=True):
-    """From a helper to a packer."""
-
-    by_first_chunk: dict[int, list[bytes]]
-
-
 class Uploaded(msgspec.Struct, array_like=True):
     pieces: dict[int, PieceInfo]  # by index: those that the rank has put on two stores
-    hashes: dict[int, bytes]  # of each run of chunks that it coded, by the first
-    changed_bytes: int  # about how much of those chunks lies in elements that changed
+    hashes: dict[int, bytes]  # of each run of chunks that it packed, by the first
+    changed_bytes: int  # how much of the weights that it coded lies in elements that changed
 
 
 class Ending(msgspec.Struct, frozen=True, array_like=True):

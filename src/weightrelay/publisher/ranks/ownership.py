@@ -1,28 +1,42 @@
 """Which rank codes which chunks and stores which pieces, given what each one holds. No I/O.
 
 A chunk goes to the rank that holds most of it, and the others lend that rank their *edges* of it.
-Ranks that hold the same rows are replicas, and take turns (see `replicas`). A delta has the same
-pieces however the trainer is sharded: of the ranks that code for one of its ranges, the *packer* is
-handed the others' codings, and cuts them into pieces. A keyframe is too large to hand round, so its
-pieces end where the owner changes.
+Ranks that hold the same rows are replicas, and take turns (see `replicas`). A version has the same
+pieces however the trainer is sharded: of the ranks that code for a delta's range, or for a
+keyframe's span, the *packer* is handed the others' codings, and stores them.
+
+A rank's part of a range may code to 70 kB, which costs less than the request that carries it. So
+in a large model, consecutive ranges form a *bundle* with one packer, to which each helper sends one
+message.
+
+If bundles were coded in the order of the layers, each host of a pipeline would get all its pieces
+in one burst, and the last would only begin to decode as the link finished. So they are interleaved.
 """
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import chain, pairwise, starmap
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
-from weightrelay.codec.piece import plan_delta_pieces, plan_spans
+from weightrelay.codec.placement import MAX_RANGE_BYTES, all_spans, plan_delta_pieces
 from weightrelay.errors import BadWeights, Corrupt
 from weightrelay.weights.dtypes import DTYPES
-from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Layout, Tensor
+from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Column, Layout, Tensor
+
+# None of a bundle's pieces is stored until all of it is coded, and then one rank uploads them all.
+# So it must be a small share of the model, and of a second's traffic.
+_LEAST_BUNDLES, _MAX_BUNDLE_BYTES = 64, 1 << 30
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
+_LAST_SHARES = (1 / 2, 1 / 4)  # of the largest bundle: the sizes that the last two should have
 
 
-class Holding(msgspec.Struct, frozen=True, array_like=True):
+class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A tensor, or some of its rows, that one rank was given."""
 
     name: str
@@ -37,14 +51,6 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
         """The start and stop of its rows. A scalar has one."""
         return self.rows or (0, self.shape[0] if self.shape else 1)
 
-    def parts(self) -> Iterator[Chunk]:
-        """Its bytes, in runs that can be read as chunks. It must have some rows."""
-        tensor = Tensor(self.name, DTYPES[self.dtype], self.shape)
-        total = self.shape[0] if self.shape else 1
-        start, stop = (tensor.size_bytes * row // total for row in self.span)
-        for offset in range(start, stop, CHUNK_BYTES):
-            yield Chunk(0, tensor, offset, offset, min(CHUNK_BYTES, stop - offset))
-
 
 class Edge(msgspec.Struct, frozen=True, array_like=True):
     """One shard's part of a chunk that lies across several."""
@@ -57,16 +63,17 @@ class Edge(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True):
-    """What one rank does for one range of a delta, or one piece of a keyframe."""
+    """What one rank does for one bundle of a delta, or one piece of a keyframe."""
 
-    index: int  # the range's number, or the piece's index
+    index: int  # the number of the bundle's first range, or the piece's index
     runs: list[tuple[int, int]]  # the starts and stops of the chunks that it codes
     packer: int
     helpers: list[int]  # if it is the packer, the ranks that code the rest
+    packs: dict[int, tuple[int, int]]  # and each range's chunks by its number, or the piece's
 
 
 class Assignment(msgspec.Struct, frozen=True, array_like=True):
-    """One rank's work. Both lists are in order."""
+    """One rank's work. Both lists are in the order of coding, which all ranks share."""
 
     layout: bytes
     tasks: list[Task]
@@ -90,64 +97,86 @@ class _Run(NamedTuple):
     owner: int
 
 
-def make_plan(holdings: Sequence[Sequence[Holding]], *, delta: bool = False) -> Plan:
-    """From each rank's holdings. Raises BadWeights unless they add up to whole tensors.
+_Bundle = dict[int, list[_Run]]  # by the number of each range, or of a keyframe's one piece
+
+
+def make_plan(
+    holdings: Sequence[Sequence[Holding]], layout: Layout | None = None, *, delta: bool = False
+) -> Plan:
+    """From each rank's holdings, and `layout_of` them if that is at hand. Raises BadWeights unless
+    they add up to whole tensors.
 
     A keyframe has smaller pieces than a delta, but each chunk has the same owner in both.
     """
-    by_name = _by_name(holdings)
-    layout = _agree_on_layout(by_name)
-    shards = {t.name: _shards_of(t, by_name[t.name]) for t in layout.tensors if t.size_bytes}
-    parts = [_parts_of(chunk, shards[chunk.tensor.name]) for chunk in layout.chunks]
-    pieces = _choose_owners(layout, parts, len(holdings))
+    layout = layout or layout_of(holdings)
+    holders = _Holders(layout, holdings)
+    bundles = _in_coding_order(layout, _bundle(layout, _choose_owners(layout, holders)))
+    runs = [run for bundle in bundles for run in _runs_of(bundle)]
     if not delta:
-        pieces = [
-            [_Run(span, owner)]
-            for piece in pieces
-            for chunks, owner in piece
-            for span in plan_spans(layout, slice(chunks.start, chunks.stop))
-        ]
+        bundles = [span for bundle in bundles for span in _by_span(layout, bundle)]
 
     assignments = [Assignment(layout.encoded, [], []) for _ in holdings]
-    for index, piece in enumerate(pieces):
-        for rank, task in _tasks(index, piece):
+    packed_bytes = Counter[int]()
+    for bundle in bundles:
+        shares_bytes = _shares_bytes(layout, bundle)
+        packer = _choose_packer(shares_bytes, packed_bytes)
+        packed_bytes[packer] += shares_bytes.total()
+        for rank, task in _tasks(bundle, packer):
             assignments[rank].tasks.append(task)
-        for edge in (edge for run in piece for edge in _edges(*run, parts)):
-            for rank in {edge.lender, edge.owner}:
-                assignments[rank].edges.append(edge)
+    for edge in _edges(runs, holders.straddlers):
+        for rank in {edge.lender, edge.owner}:
+            assignments[rank].edges.append(edge)
     return Plan(layout, assignments)
 
 
 def layout_of(holdings: Sequence[Sequence[Holding]]) -> Layout:
-    return _agree_on_layout(_by_name(holdings))
-
-
-def _by_name(holdings: Sequence[Sequence[Holding]]) -> dict[str, dict[int, Holding]]:
-    by_name = defaultdict[str, dict[int, Holding]](dict)
+    firsts: dict[str, Holding] = {}
     for rank, held in enumerate(holdings):
-        for holding in held:
-            by_name[holding.name][rank] = holding
-    return by_name
-
-
-def _agree_on_layout(by_name: dict[str, dict[int, Holding]]) -> Layout:
-    if not by_name:
-        raise BadWeights("publish takes at least one tensor: pass a state dict")
-    tensors = []
-    for name, by_rank in by_name.items():
-        (first_rank, first), *others = by_rank.items()
-        for rank, other in others:
-            if (other.dtype, other.shape) != (first.dtype, first.shape):
+        for other in held:
+            first = firsts.setdefault(other.name, other)
+            if first is not other and (other.dtype, other.shape) != (first.dtype, first.shape):
+                first_rank = next(rank for rank, held in enumerate(holdings) if first in held)
                 raise BadWeights(
-                    f"{name!r} is {first.dtype} {first.shape} on rank {first_rank}, but"
+                    f"{first.name!r} is {first.dtype} {first.shape} on rank {first_rank}, but"
                     f" {other.dtype} {other.shape} on rank {rank}: if these are shards, pass"
                     " each as weightrelay.Rows"
                 )
-        tensors.append(Tensor(name, DTYPES[first.dtype], first.shape))
+    if not firsts:
+        raise BadWeights("publish takes at least one tensor: pass a state dict")
     try:
-        return Layout(tensors)
+        return Layout([Tensor(it.name, DTYPES[it.dtype], it.shape) for it in firsts.values()])
     except Corrupt as error:
         raise BadWeights(str(error)) from None
+
+
+class _Holders:
+    """For each chunk, the ranks that hold most of it. It visits shards, and never each chunk."""
+
+    def __init__(self, layout: Layout, holdings: Sequence[Sequence[Holding]]) -> None:
+        self._layout = layout
+        # Sets of ranks, each with its number.
+        self.sets: dict[tuple[int, ...], int] = {(rank,): rank for rank in range(len(holdings))}
+        self.straddlers: dict[int, list[_Shard]] = {}  # the parts of chunks that lie across shards
+        self.numbers = np.zeros(layout.chunk_count, np.int64)  # of each chunk's set
+        by_name = defaultdict[str, dict[int, Holding]](dict)
+        elsewhere = {holding.name for held in holdings[1:] for holding in held}
+        for rank, held in enumerate(holdings):
+            for holding in held:
+                if holding.rows or holding.name in elsewhere:  # The rest are rank 0's already.
+                    by_name[holding.name][rank] = holding
+        for name, by_rank in by_name.items():
+            if (tensor := layout.tensors[layout.numbers[name]]).size_bytes:
+                self._add(layout.chunks_of(name).start, _shards_of(tensor, by_rank))
+
+    def _add(self, first: int, shards: list[_Shard]) -> None:
+        for start, stop, ranks in shards:
+            begun = slice(first - (-start // CHUNK_BYTES), first - (-stop // CHUNK_BYTES))
+            self.numbers[begun] = self.sets.setdefault(ranks, len(self.sets))
+        for index in {first + it // CHUNK_BYTES for it, _, _ in shards if it % CHUNK_BYTES}:
+            parts = self.straddlers[index] = _parts_of(self._layout.chunks[index], shards)
+            turn = index % len(parts)  # or the first rank would win every tie
+            most = max(parts[turn:] + parts[:turn], key=lambda it: it.stop_bytes - it.start_bytes)
+            self.numbers[index] = self.sets[most.ranks]
 
 
 def _shards_of(tensor: Tensor, by_rank: dict[int, Holding]) -> list[_Shard]:
@@ -193,42 +222,100 @@ def _parts_of(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
     return parts
 
 
-def _choose_owners(layout: Layout, parts: list[list[_Shard]], rank_count: int) -> list[list[_Run]]:
+def _choose_owners(layout: Layout, holders: _Holders) -> list[list[_Run]]:
     """For each range of a delta, its runs of chunks and the rank that codes each."""
-
-    def holders(index: int) -> tuple[int, ...]:
-        turn = index % len(parts[index])  # or the first rank would win every tie
-        in_turn = parts[index][turn:] + parts[index][:turn]
-        return max(in_turn, key=lambda part: part.stop_bytes - part.start_bytes).ranks
-
-    candidates: dict[range, tuple[int, ...]] = {}
-    pieces: list[list[range]] = []
-    for piece in plan_delta_pieces(layout):
-        pieces.append([])
-        for ranks, alike in groupby(piece, holders):
-            indexes = list(alike)
-            pieces[-1].append(run := range(indexes[0], indexes[-1] + 1))
-            candidates[run] = ranks
-    owners, loads_bytes = {}, [0] * rank_count
+    sets, pieces = (
+        list(holders.sets),
+        [runs_alike(it, holders.numbers) for it in plan_delta_pieces(layout)],
+    )
+    candidates = {run: sets[holders.numbers[run.start]] for piece in pieces for run in piece}
+    owners, loads_bytes = {}, Counter[int]()
     for run in sorted(candidates, key=lambda run: len(candidates[run])):  # least choice first
         owner = owners[run] = min(candidates[run], key=loads_bytes.__getitem__)
         loads_bytes[owner] += layout.span_bytes(run)
     return [[_Run(run, owners[run]) for run in piece] for piece in pieces]
 
 
-def _tasks(index: int, piece: list[_Run]) -> Iterator[tuple[int, Task]]:
-    runs = defaultdict[int, list[tuple[int, int]]](list)
-    for chunks, owner in piece:
-        runs[owner].append((chunks.start, chunks.stop))
-    packer = list(runs)[index % len(runs)]
-    for rank, own in runs.items():
-        helpers = [other for other in runs if other != rank] if rank == packer else []
-        yield rank, Task(index, own, packer, helpers)
+def runs_alike(chunks: range, values: Column) -> list[range]:
+    """The runs of these chunks that have the same value."""
+    changes = chunks.start + 1 + np.flatnonzero(np.diff(values[chunks.start : chunks.stop]))
+    return list(starmap(range, pairwise([chunks.start, *changes.tolist(), chunks.stop])))
 
 
-def _edges(span: range, owner: int, parts: list[list[_Shard]]) -> Iterator[Edge]:
-    for index in span:
-        if len(parts[index]) > 1:
-            for start, stop, ranks in parts[index]:
+def _bundle(layout: Layout, ranges: list[list[_Run]]) -> list[_Bundle]:
+    """Joins ranges that several ranks share. No rank codes more of a bundle than of one range."""
+    limit_bytes = min(layout.size_bytes // _LEAST_BUNDLES, _MAX_BUNDLE_BYTES)
+    bundles: list[_Bundle] = []
+    so_far = Counter[int]()
+    for number, runs in enumerate(ranges):
+        own = _shares_bytes(layout, {number: runs})
+        so_far += own
+        fits = so_far.total() <= limit_bytes and max(so_far.values()) <= MAX_RANGE_BYTES
+        if not (bundles and fits and len(so_far) > 1):
+            bundles.append({})
+            so_far = own
+        bundles[-1][number] = runs
+    return bundles
+
+
+def _in_coding_order(layout: Layout, bundles: list[_Bundle]) -> list[_Bundle]:
+    """Any run of them is spread evenly over the model. The last are small, since nothing overlaps
+    their way to the workers, but not so small that the one before them would arrive as late."""
+    order = sorted(range(len(bundles)), key=lambda i: i * _GOLDEN_RATIO % 1)
+    sizes_bytes = np.array([_shares_bytes(layout, bundle).total() for bundle in bundles])
+    last, start = [], len(order) * 3 // 4  # Taking earlier ones would spoil the spread.
+    for share in _LAST_SHARES[start - len(order) :] if order else ():
+        misfits = abs(np.log(sizes_bytes[order[start:]] / (share * sizes_bytes.max())))
+        last.append(order.pop(start + int(misfits.argmin())))
+    return [bundles[i] for i in order + last]
+
+
+def _by_span(layout: Layout, bundle: _Bundle) -> list[_Bundle]:
+    spans, cut = all_spans(layout), defaultdict[int, list[_Run]](list)
+    for chunks, owner in _runs_of(bundle):
+        index = bisect_right(spans, chunks.start, key=attrgetter("stop"))
+        while chunks:
+            count = spans[index].stop - chunks.start
+            cut[index].append(_Run(chunks[:count], owner))
+            chunks, index = chunks[count:], index + 1
+    return [{index: runs} for index, runs in cut.items()]
+
+
+def _runs_of(bundle: _Bundle) -> Iterator[_Run]:
+    return chain.from_iterable(bundle.values())
+
+
+def _shares_bytes(layout: Layout, bundle: _Bundle) -> Counter[int]:
+    """How much each rank codes."""
+    shares_bytes = Counter[int]()
+    for chunks, owner in _runs_of(bundle):
+        shares_bytes[owner] += layout.span_bytes(chunks)
+    return shares_bytes
+
+
+def _choose_packer(shares_bytes: Counter[int], packed_bytes: Counter[int]) -> int:
+    """The least busy of the ranks with a large share, since the packer's own needn't travel."""
+    most_bytes = max(shares_bytes.values())
+    large = (rank for rank, size_bytes in shares_bytes.items() if 2 * size_bytes >= most_bytes)
+    return min(large, key=lambda rank: (packed_bytes[rank], -shares_bytes[rank]))
+
+
+def _tasks(bundle: _Bundle, packer: int) -> Iterator[tuple[int, Task]]:
+    by_rank = defaultdict[int, list[tuple[int, int]]](list)
+    for chunks, owner in _runs_of(bundle):
+        own = by_rank[owner]
+        start = own.pop()[0] if own and own[-1][1] == chunks.start else chunks.start
+        own.append((start, chunks.stop))
+    index, helpers = min(bundle), [rank for rank in by_rank if rank != packer]
+    packs = {key: (runs[0].chunks.start, runs[-1].chunks.stop) for key, runs in bundle.items()}
+    yield packer, Task(index, by_rank[packer], packer, helpers, packs)
+    for rank in helpers:
+        yield rank, Task(index, by_rank[rank], packer, [], {})
+
+
+def _edges(runs: list[_Run], straddlers: dict[int, list[_Shard]]) -> Iterator[Edge]:
+    for chunks, owner in runs:
+        for index in filter(straddlers.__contains__, chunks):
+            for start, stop, ranks in straddlers[index]:
                 lender = owner if owner in ranks else ranks[owner % len(ranks)]
                 yield Edge(index, lender, owner, start, stop - start)

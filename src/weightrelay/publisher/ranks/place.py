@@ -13,6 +13,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.protocol.address import Address
 
 LEADER = 0
+_HELD_PORTS: list[socket.socket] = []  # for good, since the next publisher uses the same one
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,6 +65,9 @@ def _agreed_port() -> int | None:
     store = distributed.distributed_c10d._get_default_store()
     key = f"weightrelay/{os.environ.get('TORCHELASTIC_RESTART_COUNT', 0)}/port"
     if distributed.get_rank() == LEADER and not store.check([key]):
-        with socket.create_server(("", 0)) as probe:
-            store.set(key, str(probe.getsockname()[1]))
+        # While it is bound but not listening, only a server that asks for this port can have it.
+        _HELD_PORTS.append(holder := socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+        holder.bind(("", 0))
+        store.set(key, str(holder.getsockname()[1]))
     return int(store.get(key))

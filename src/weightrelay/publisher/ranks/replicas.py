@@ -7,15 +7,25 @@ every rank hashes what it shares with another, and rank 0 compares the hashes.
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from itertools import pairwise
 
+import numpy as np
+
+from weightrelay.codec.tables import ByteRows
 from weightrelay.errors import BadWeights
+from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.ownership import Holding
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.hashing import hash_chunk
+from weightrelay.weights.layout import Layout, Tensor
 
 _Part = tuple[str, tuple[int, int]]  # a tensor's name, and some of its rows
 
 
 def with_statistics_once(holdings: Sequence[Sequence[Holding]]) -> list[list[Holding]]:
     """A batch norm's differ between true replicas too. The first rank's count, as in DDP."""
+    if len(holdings) == 1:
+        return [list(holdings[0])]
     firsts: dict[_Part, int] = {}
     return [
         [it for it in held if firsts.setdefault(_part(it), rank) == rank or not it.is_statistic]
@@ -25,8 +35,32 @@ def with_statistics_once(holdings: Sequence[Sequence[Holding]]) -> list[list[Hol
 
 def shared(holdings: Sequence[Sequence[Holding]]) -> list[list[Holding]]:
     """For each rank, those of its holdings that another rank has too."""
+    if len(holdings) == 1:
+        return [[]]
     counts = Counter(_part(it) for held in holdings for it in held if it.span[0] < it.span[1])
     return [[it for it in held if counts[_part(it)] > 1] for held in holdings]
+
+
+def extents_of(holdings: Sequence[Holding]) -> Extents:
+    """The bytes of one rank's holdings, in a layout of those tensors alone."""
+    layout = Layout([Tensor(it.name, DTYPES[it.dtype], it.shape) for it in holdings])
+    held_bytes = np.zeros((len(holdings), 2), np.int64)
+    for it in holdings:
+        number, total = layout.numbers[it.name], it.shape[0] if it.shape else 1
+        held_bytes[number] = [layout.tensors[number].size_bytes * row // total for row in it.span]
+    within = held_bytes[layout.chunk_tensors].T - layout.chunk_offsets_bytes
+    starts, stops = within.clip(0, layout.chunk_sizes_bytes)
+    return Extents(layout, np.arange(layout.chunk_count), starts, stops - starts)[starts < stops]
+
+
+def by_name(extents: Extents, hashes: ByteRows) -> dict[str, bytes]:
+    """One hash for each tensor, from those of what `extents_of` returned."""
+    names = extents.layout.numbers
+    rows = pairwise(extents.tensors.searchsorted(np.arange(len(names) + 1)).tolist())
+    return {
+        name: hash_chunk(hashes[start:stop].tobytes())
+        for name, (start, stop) in zip(names, rows, strict=True)
+    }
 
 
 def check_alike(

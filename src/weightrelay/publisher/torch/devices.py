@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator
+from functools import lru_cache
 from typing import Any, TypeVar
 
 import numpy as np
@@ -10,11 +11,20 @@ import torch
 
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.casting import FP4_PAIRS, carrier_of, dtype_of
-from weightrelay.publisher.tensors import Box, Lazy
+from weightrelay.publisher.tensors import Box, InMemory, Lazy
 from weightrelay.weights.arrays import numpy_dtype
-from weightrelay.weights.dtypes import DType
+from weightrelay.weights.dtypes import DTYPES, DType
 
 T = TypeVar("T")
+
+PLAIN = frozenset({torch.Tensor, torch.nn.Parameter})  # A subclass may do anything.
+_ARRAY_NAMES = {
+    getattr(torch, name): name
+    for dtype in DTYPES.values()
+    if (name := dtype.array_name) and hasattr(torch, name)
+}
+# If each tensor kept a shape of its own, the garbage collector would go through the trainer's heap.
+_as_tuple = lru_cache(maxsize=1024)(tuple)
 
 
 class Computed(Lazy):
@@ -45,6 +55,24 @@ def check_has_values(name: str, tensor: Any) -> None:
         raise BadWeights(f"{name!r} is on the meta device, and has no values: load it first")
     if tensor.layout != torch.strided or tensor.is_nested:
         raise BadWeights(f"{name!r} is not a dense tensor: convert it")
+
+
+def in_memory(value: Any) -> InMemory | None:
+    """Of the usual tensor, which passes every check here, and whose memory is just its values."""
+    if type(value) not in PLAIN or not value.is_cpu or value.layout is not torch.strided:
+        return None
+    if value.is_nested or value.is_conj() or value.is_neg() or value._is_zerotensor():
+        return None
+    if (array_name := _ARRAY_NAMES.get(value.dtype)) is None or not value.is_contiguous():
+        return None
+    try:
+        storage, address, size_bytes = value.untyped_storage(), value.data_ptr(), value.nbytes
+        is_held = address + size_bytes <= storage.data_ptr() + storage.nbytes()
+    except RuntimeError:  # It has no storage.
+        return None
+    if not (address and is_held):
+        return None
+    return InMemory(_as_tuple(value.shape), array_name, address, size_bytes, storage)
 
 
 def readable(name: str, tensor: Any) -> npt.NDArray[Any] | Lazy:

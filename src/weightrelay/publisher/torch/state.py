@@ -2,7 +2,8 @@
 
 import re
 import sys
-from collections.abc import Callable, Container, Hashable, Mapping
+from collections import Counter
+from collections.abc import Callable, Container, Hashable, Iterator, Mapping
 from dataclasses import replace
 from functools import partial
 from typing import Any, NamedTuple
@@ -10,11 +11,13 @@ from typing import Any, NamedTuple
 import torch
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.tensors import Rows
+from weightrelay.publisher.tensors import InMemory, Rows
 from weightrelay.publisher.torch.devices import (
+    PLAIN,
     as_on_this_thread,
     check_has_memory,
     check_has_values,
+    in_memory,
     outside_autograd,
     readable,
     wait_for_devices,
@@ -37,12 +40,20 @@ from weightrelay.publisher.torch.quantization import (
 from weightrelay.publisher.torch.shards import check_cut, is_sharded, own_part
 
 _OF_A_BATCH_NORM = {"running_mean", "running_var", "num_batches_tracked"}
+_WRAPPER = re.compile("|".join(WRAPPED))
 
 
 class State(NamedTuple):
     tensors: Mapping[str, object]  # which can be read without torch
     uncast: set[str]
     statistics: set[str]  # those of batch norms, which differ from rank to rank
+
+
+class _Usual(NamedTuple):
+    """Those tensors of a state that can be read where they lie."""
+
+    by_id: dict[int, InMemory]
+    tensors: list[Any]  # While these live, nothing else has their ids.
 
 
 @outside_autograd()
@@ -53,14 +64,13 @@ def plan_state(weights: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], St
     collective it refuses only what every rank refuses, so that it leaves no other rank waiting.
     """
     if isinstance(weights, torch.nn.Module):
-        gather = _plan_module(weights, to_fp16, merge_lora)
-        return as_on_this_thread(lambda: _own_state(*gather()))
+        return as_on_this_thread(_plan_module(weights, to_fp16, merge_lora))
     if isinstance(weights, Mapping) and _is_torch_state(weights):
         _check_none_is_missing(weights)
-        _check_memory(weights)
+        usual = _check_memory(weights)
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
         state = _untied(_renamed(weights, {""} if is_parallel else set()))
-        return as_on_this_thread(partial(_own_state, state, set()))
+        return as_on_this_thread(partial(_own_state, state, set(), usual))
     wait_for_devices([])  # Numpy arrays may be views of tensors that a device is still filling.
     return None
 
@@ -71,21 +81,28 @@ def files_for(weights: Any, files: dict[str, bytes]) -> dict[str, bytes]:
     return files if model is None or is_quantised(model) else without_quantization(files)
 
 
-def _own_state(state: dict[str, Any], uncast: set[str]) -> State:
-    parts = {name: _own(name, value) for name, value in state.items()}
-    tensors = {name: _readable(name, value) for name, value in parts.items()}
-    wait_for_devices(_torch_tensors(state))
+def _own_state(state: dict[str, Any], uncast: set[str], usual: _Usual) -> State:
+    parts = list(map(_own, state, state.values()))
+    tensors: dict[str, object] = dict(zip(state, map(usual.by_id.get, map(id, parts)), strict=True))
+    others = {name: part for name, part in zip(state, parts, strict=True) if not tensors[name]}
+    for name, part in others.items():
+        tensors[name] = _readable(name, part)
+        if part is None:
+            del tensors[name]
+    wait_for_devices(_torch_tensors({name: state[name] for name in others}))
     statistics = {name for name in uncast if name.rpartition(".")[2] in _OF_A_BATCH_NORM}
-    return State({name: it for name, it in tensors.items() if it is not None}, uncast, statistics)
+    return State(tensors, uncast, statistics)
 
 
 def _is_torch_state(weights: Mapping[Any, Any]) -> bool:
-    return all(isinstance(name, str) for name in weights) and bool(_torch_tensors(weights))
+    return all(isinstance(name, str) for name in weights) and any(
+        True for _ in _torch_tensors(weights)
+    )
 
 
-def _torch_tensors(state: Mapping[str, Any]) -> list[Any]:
+def _torch_tensors(state: Mapping[str, Any]) -> Iterator[Any]:
     values = (it.array if isinstance(it, Rows) else it for it in state.values())
-    return list(filter(torch.is_tensor, values))
+    return filter(torch.is_tensor, values)
 
 
 def _check_none_is_missing(state: Mapping[str, Any]) -> None:
@@ -94,9 +111,13 @@ def _check_none_is_missing(state: Mapping[str, Any]) -> None:
             raise BadWeights(f"{name!r} is None: give a tensor, or leave the name out")
 
 
-def _check_memory(state: Mapping[str, Any]) -> None:
+def _check_memory(state: Mapping[str, Any]) -> _Usual:
     """Before anything is merged, exchanged or copied."""
-    for name, value in state.items():
+    usual = _Usual({}, list(state.values()))
+    for name, value in zip(state, usual.tensors, strict=True):
+        if plain := in_memory(value):
+            usual.by_id[id(value)] = plain
+            continue
         value = value.array if isinstance(value, Rows) else value
         if type(value).__name__ == "ShardedTensor":
             raise BadWeights(f"{name!r} is a ShardedTensor: use FSDP2, or pass a full state dict")
@@ -105,12 +126,10 @@ def _check_memory(state: Mapping[str, Any]) -> None:
             check_has_memory(name, local)
         if is_sharded(value):
             check_cut(name, value)
+    return usual
 
 
-def _plan_module(
-    root: Any, to_fp16: bool, merge_lora: bool
-) -> Callable[[], tuple[dict[str, Any], set[str]]]:
-    """What it returns gives the tensors, and the names of those that keep their dtype."""
+def _plan_module(root: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], State]:
     policy = find_policy(root)
     module = policy.module
     if any(hasattr(parameter, "ds_id") for parameter in module.parameters()):
@@ -123,27 +142,30 @@ def _plan_module(
     layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
     buffers = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
 
-    def checked_state() -> dict[str, Any]:
+    def checked_state() -> tuple[dict[str, Any], _Usual]:
         state = _renamed(_state_dict(root, policy), parallel)
         state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
-        _check_memory(state)
-        return state
+        return state, _check_memory(state)
 
-    def as_published(state: dict[str, Any]) -> tuple[dict[str, Any], set[str]]:
+    def as_published(state: dict[str, Any], usual: _Usual) -> State:
         if "peft" not in sys.modules:
-            return _as_published(state, buffers, layers[""], layers, to_fp16)
+            return _own_state(*_as_published(state, buffers, layers[""], layers, to_fp16), usual)
         from weightrelay.publisher.torch.lora import base_model_path, without_peft
 
         base, uncast, adapter = without_peft(state, buffers, layers, merge_lora)
         base, uncast = _as_published(base, uncast, layers[base_model_path(layers)], layers, to_fp16)
-        return base | adapter, uncast | adapter.keys()
+        return _own_state(base | adapter, uncast | adapter.keys(), usual)
+
+    def gathered() -> State:
+        state, usual = checked_state()
+        return as_published(_tied_again(state, layers), usual)
 
     _refuse_a_part_of_fsdp1(root)
     if any("_fsdp_wrapped_module" in path for path in (policy.path, *modules)):
         # FSDP1's `state_dict` is itself a collective, so what goes into it is checked first.
         _check_memory(dict(module.named_parameters()) | _persistent_buffers(modules))
-        return lambda: as_published(_tied_again(checked_state(), layers))
-    return partial(as_published, checked_state())
+        return gathered
+    return partial(as_published, *checked_state())
 
 
 def _state_dict(root: Any, policy: Policy) -> dict[str, Any]:
@@ -247,6 +269,8 @@ def _unwrapped(module: Any) -> Any:
 
 
 def _renamed(state: Mapping[str, Any], parallel: set[str]) -> dict[str, Any]:
+    if not (parallel or _WRAPPER.search("\n".join(state))):
+        return dict(state)
     renamed = {}
     for name, value in state.items():
         if (plain := _plain(name, parallel)) in renamed:
@@ -257,6 +281,8 @@ def _renamed(state: Mapping[str, Any], parallel: set[str]) -> dict[str, Any]:
 
 def _plain(name: str, parallel: set[str] | None = None) -> str:
     """`parallel` says where the DDP wrappers are, since a layer too may be called "module"."""
+    if not (parallel or _WRAPPER.search(name)):
+        return name
     parts = [part for part in name.split(".") if part not in WRAPPED]
     return ".".join(
         part
@@ -269,12 +295,23 @@ def _untied(state: dict[str, Any], aliases: Container[str] | None = None) -> dic
     """Only the first name of each tensor. But a transformers model says which names are aliases,
     and an engine ties just those: layers that only share memory here need their own tensors."""
     firsts: dict[Hashable, str] = {}
-    untied = {}
-    for name in sorted(state, key=lambda name: name in (aliases or ())):
+    untied = dict(state)
+    for name in sorted(_may_be_tied(state), key=lambda name: name in (aliases or ())):
         is_first = firsts.setdefault(_identity(state[name]) or name, name) == name
-        if is_first or (aliases is not None and name not in aliases):
-            untied[name] = state[name]
+        if not is_first and (aliases is None or name in aliases):
+            del untied[name]
     return untied
+
+
+def _may_be_tied(state: dict[str, Any]) -> list[str]:
+    """Plain tensors that are one have one address, which is far cheaper to get than an identity."""
+    try:
+        if PLAIN.issuperset(map(type, state.values())):
+            counts = Counter(addresses := list(map(torch.Tensor.data_ptr, state.values())))
+            return [name for name, it in zip(state, addresses, strict=True) if counts[it] > 1]
+    except RuntimeError:  # Some backends have no storage.
+        pass
+    return list(state)
 
 
 def _identity(value: Any) -> Hashable | None:
@@ -301,4 +338,4 @@ def _own(name: str, value: Any) -> object:
 def _readable(name: str, value: Any) -> object:
     if isinstance(value, Rows):
         return replace(value, array=_readable(name, value.array))
-    return readable(name, value) if torch.is_tensor(value) else value
+    return (in_memory(value) or readable(name, value)) if torch.is_tensor(value) else value
