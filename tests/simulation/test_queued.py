@@ -36,6 +36,8 @@ def _served_versions() -> list[int]:
     with (
         Crowd.running(world := World(seed=1), _SHAPE) as fleet,
         patch("tests.simulation.roles.Options", _deltas_only),
+        # Dense deltas would bring an early keyframe from the stores.
+        patch("weightrelay.store.replicator.version_to_compact", lambda *_: None),
     ):
         fleet.has_rollouts = False
         Schedule(fleet).settle()
