@@ -1,0 +1,53 @@
+"""Relays and workers make a delta's manifest themselves, and fetch it whenever they can't."""
+
+from collections.abc import Iterable
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.fleet import STORES
+from tests.simulation.test_link import _SHAPE, _USUAL, _started
+from tests.simulation.test_returning_relays import _apart
+from tests.simulation.wire import Socket
+from weightrelay.protocol.announcements import Block, PendingVersion
+
+
+def _who_fetches_manifests(spoiler: str | None, how: str = "") -> tuple[set[str], float]:
+    """Also how late the versions are. The stores, or the relays, lose or change each seal."""
+    fetchers: set[str] = set()
+
+    def watch(end: Socket, message: object) -> Iterable[object]:
+        if isinstance(message, Block) and message.position == 0 and end.other.name not in STORES:
+            fetchers.add("relay" if end.other.name in fleet.relays else "worker")
+        is_spoiler = spoiler == ("store" if end.name in STORES else "relay")
+        if isinstance(message, PendingVersion) and message.seal and is_spoiler:
+            changed = message.seal[:-1] + bytes([message.seal[-1] ^ 1])
+            return {"loses": [], "changes": [replace(message, seal=changed)]}[how]
+        return [message]
+
+    with (
+        patch("weightrelay.transfer.assembler._LEAST_RANGES_FOR_WORKERS", 1),
+        _started(_SHAPE) as fleet,
+    ):
+        fleet.lie, fleet.bytes_per_s = watch, 4 * fleet.bytes_per_s
+        for changed in (_USUAL, 0, _USUAL):
+            fleet.publish(changed)
+        return fetchers, fleet.outcome().beyond_ideal_s
+
+
+@pytest.mark.parametrize(
+    ("spoiler", "how", "expected"),
+    [
+        (None, "", set()),
+        ("store", "loses", {"relay", "worker"}),
+        ("store", "changes", {"relay", "worker"}),
+        ("relay", "changes", {"worker"}),
+    ],
+)
+def test_a_manifest_is_fetched_only_without_its_true_seal(
+    spoiler: str | None, how: str, expected: set[str]
+) -> None:
+    fetchers, late_s = _apart(_who_fetches_manifests, spoiler, how)
+    assert fetchers == expected
+    assert late_s < 2
