@@ -20,6 +20,7 @@ CHANCE_OF_NO = np.clip(
 class Model:
     top: int
     lanes: int
+    is_bundled: bool
     shifts: Ints
     levels: list[Ints]  # of each class, for each round
 
@@ -42,13 +43,18 @@ def encode(new_bytes: bytes, base_bytes: bytes, mantissa_bits: int) -> bytes:
 
     is_small = len(steps) < 1024 and len(base) <= 1 << 18
     lanes = 16 if is_small else 64 if len(steps) < 4096 else 128
-    model = Model(top, lanes, shifts, _fit_levels(classes, depths))
+    is_bundled = lanes > 16 and len(steps) >= len(base) // 256
+    model = Model(top, lanes, is_bundled, shifts, _fit_levels(classes, depths))
     carried = _Bits(extras[: 15 * lanes])
     states = FLOOR + carried.take_each(np.full(lanes, 15))
     spills: list[Ints] = []
     for round_, levels in reversed(list(enumerate(model.levels))):
         asked = depths >= round_
-        _push(states, spills, CHANCE_OF_NO[levels][classes[asked]], depths[asked] > round_)
+        nos, answers = CHANCE_OF_NO[levels][classes[asked]], depths[asked] > round_
+        cut = _bundled(model, len(nos))
+        chances, starts = np.where(answers, CERTAIN - nos, nos), np.where(answers, nos, 0)
+        _push(states, spills, chances[cut:], starts[cut:])
+        _push(states, spills, *_bundle(nos[:cut], answers[:cut], lanes))
     spilled = np.concatenate(spills[::-1]).astype("<u2").tobytes()
     return _pack(_header(model, states)) + spilled + _pack(extras[15 * lanes :])
 
@@ -62,8 +68,11 @@ def decode(coded: bytes, base_bytes: bytes, mantissa_bits: int) -> bytes:
     depths = np.zeros_like(base)
     for round_, levels in enumerate(model.levels):
         asked = depths == round_
-        answers, rest = _pop(states, rest, CHANCE_OF_NO[levels][classes[asked]])
-        depths[asked] += answers
+        nos = CHANCE_OF_NO[levels][classes[asked]]
+        cut = _bundled(model, len(nos))
+        bundled, rest = _pop_bundles(states, rest, nos[:cut])
+        single, rest = _pop(states, rest, nos[cut:])
+        depths[asked] += np.append(bundled, single)
 
     changed = depths > 0
     assert (states >> 15 == 1).all()
@@ -83,12 +92,49 @@ def _buckets(depths: Ints, shifts: Ints) -> tuple[Ints, Ints]:
     return np.where(depths > 4, 1, depths - 1).astype(np.int64) * 2**widths % 65536, widths
 
 
-# Binary rANS, a word for each lane at a time.
+# rANS, a word or a bundle for each lane at a time.
 
 
-def _push(states: Ints, spills: list[Ints], nos: Ints, answers: Answers) -> None:
-    chances, starts = np.where(answers, CERTAIN - nos, nos), np.where(answers, nos, 0)
-    for at in reversed(range(0, len(nos), len(states))):
+def _bundled(model: Model, asked: int) -> int:
+    return asked - asked % (4 * model.lanes) if model.is_bundled else 0
+
+
+def _bundle(nos: Ints, answers: Answers, lanes: int) -> tuple[Ints, Ints]:
+    """Each bundle's number of slots, and its first."""
+    shared = np.full(len(nos) // 4, CERTAIN - 16)
+    starts = np.zeros_like(shared)
+    for k, reserved in enumerate((8, 4, 2, 1)):
+        no, yes = (it.reshape(-1, 4, lanes)[:, k].ravel() for it in (nos, answers))
+        of_no = shared * no // CERTAIN
+        starts += np.where(yes, of_no + reserved, 0)
+        shared[:] = np.where(yes, shared - of_no, of_no)
+    return shared + 1, starts
+
+
+def _pop_bundles(x: Ints, rest: memoryview, nos: Ints) -> tuple[Answers, memoryview]:
+    turns = nos.reshape(-1, 4, len(x))
+    answers = np.zeros(turns.shape, bool)
+    for turn, yes in zip(turns, answers, strict=True):
+        shared, slot = np.full(len(x), CERTAIN - 16), x % CERTAIN
+        for k, reserved in enumerate((8, 4, 2, 1)):
+            of_no = shared * turn[k] // CERTAIN
+            yes[k] = slot >= of_no + reserved
+            slot -= np.where(yes[k], of_no + reserved, 0)
+            shared[:] = np.where(yes[k], shared - of_no, of_no)
+        x[:] = x // CERTAIN * (shared + 1) + slot
+        rest = _refill(x, rest)
+    return answers.ravel(), rest
+
+
+def _refill(x: Ints, rest: memoryview) -> memoryview:
+    low = x < FLOOR
+    size_bytes = 2 * int(low.sum())
+    x[low] = x[low] << 16 | _words(rest[:size_bytes])
+    return rest[size_bytes:]
+
+
+def _push(states: Ints, spills: list[Ints], chances: Ints, starts: Ints) -> None:
+    for at in reversed(range(0, len(chances), len(states))):
         chance, start = chances[at : at + len(states)], starts[at : at + len(states)]
         x = states[: len(chance)]
         full = x >> 16 >= chance
@@ -105,9 +151,7 @@ def _pop(states: Ints, rest: memoryview, nos: Ints) -> tuple[Answers, memoryview
         slot = x % CERTAIN
         yes = answers[at : at + len(no)] = slot >= no
         x[:] = x // CERTAIN * np.where(yes, CERTAIN - no, no) + slot - np.where(yes, no, 0)
-        low = x < FLOOR
-        size_bytes = 2 * int(low.sum())
-        x[low], rest = x[low] << 16 | _words(rest[:size_bytes]), rest[size_bytes:]
+        rest = _refill(x, rest)
     return answers, rest
 
 
@@ -157,8 +201,8 @@ def _level(yeses: int, yes_stride: int, nos: int, no_stride: int) -> int:
 
 
 def _header(model: Model, states: Ints) -> Ints:
-    rounds, is_64 = (len(model.levels), 4), (int(model.lanes == 64), 1)
-    fields = [(model.top, 8), *([(0, 4), rounds] if model.lanes == 128 else [rounds, is_64])]
+    fields = [(model.top, 8), (0, 8 * model.is_bundled), (len(model.levels), 4)]
+    fields.append((int(model.lanes == (128 if model.is_bundled else 64)), 1))
     rows = [row if r < CLASSED_ROUNDS else row[:1] for r, row in enumerate(model.levels)]
     for row in (model.shifts, *rows):
         fields.append((row[0], 6))
@@ -183,11 +227,15 @@ def _read_header(bits: "_Bits") -> tuple[Model, Ints]:
             values.append(values[-1] + (-(code // 2) if code % 2 else code // 2))
         return np.resize(values, 16)
 
-    top, rounds = bits.take(8), bits.take(4)
-    rounds, lanes = (rounds, 64 if bits.take(1) else 16) if rounds else (bits.take(4), 128)
-    model = Model(
-        top, lanes, row(16), [row(16 if r < CLASSED_ROUNDS else 1) for r in range(rounds)]
-    )
+    top, is_bundled = bits.take(8), False
+    if rounds := bits.take(4):
+        lanes = 64 if bits.take(1) else 16
+    elif rounds := bits.take(4):
+        lanes = 128
+    else:
+        rounds, lanes, is_bundled = bits.take(4), 128 if bits.take(1) else 64, True
+    shifts, levels = row(16), [row(16 if r < CLASSED_ROUNDS else 1) for r in range(rounds)]
+    model = Model(top, lanes, is_bundled, shifts, levels)
     widths = (15 + bits.take(4) for _ in range(lanes))
     return model, np.array([(1 << width) + bits.take(width) for width in widths])
 

@@ -30,7 +30,7 @@ int main(int count, char **arguments) {
     if (count != 2) return 2;
     isa = best_isa();
     size_t size = fread(input, 1, sizeof input, stdin) / 2;
-    Chunk delta = {(const byte *)arguments[1], strlen(arguments[1]), size, input, &scratch};
+    Chunk delta = {(const byte *)arguments[1], strlen(arguments[1]), size, input, &scratch, false};
     Chunk keyframe = delta;
     keyframe.base = NULL;
     return !(round_trip(&delta, input + size) && round_trip(&keyframe, input + size));

@@ -73,7 +73,8 @@ def test_the_kernel_gives_the_reference_s_bytes(
 
 
 @pytest.mark.parametrize(
-    ("count", "rate"), [(WHOLE_CHUNK, 1e-9), (WHOLE_CHUNK, 1e-6), (WHOLE_CHUNK - 77, 3e-4)]
+    ("count", "rate"),
+    [(WHOLE_CHUNK, 1e-9), (WHOLE_CHUNK, 1e-7), (WHOLE_CHUNK, 1e-6), (WHOLE_CHUNK - 77, 3e-4)],
 )
 def test_it_does_so_for_chunks_large_enough_to_be_sampled(count: int, rate: float) -> None:
     assert_matches_the_reference("BF16", *update("BF16", count, rate, seed=1, wild=0.0001))

@@ -45,9 +45,11 @@ def test_the_first_delta_by_class_still_applies(tmp_path: Path) -> None:
     assert (tmp_path / "new").read_bytes() == new.read_bytes()
 
 
-def test_the_first_chunk_in_128_lanes_still_applies() -> None:
+@pytest.mark.parametrize("mode", ["lanes", "bundles"])
+def test_the_first_chunk_in_128_lanes_still_applies(mode: str) -> None:
     out = bytearray((GOLDEN / "lanes.base").read_bytes())
-    coded = (GOLDEN / "lanes.chunk").read_bytes()
+    coded = (GOLDEN / f"{mode}.chunk").read_bytes()
+    assert (coded[2] == 0) == (mode == "bundles")
     assert (coded[0], coded[2] % 16) == (Coding.BY_CLASS, 0)
     decode_chunk(coded, memoryview(out), memoryview(out), DTYPES["BF16"])
     assert blake3(out).hexdigest(16) == "32ab38e7fa5f84db7494c8d438792af3"

@@ -56,5 +56,6 @@ def updates() -> Iterator[tuple[str, bytes, bytes]]:
         size_bytes = int(rng.choice(sizes))
         change, place = CHANGES[index % len(CHANGES)], str(rng.choice(list(PLACES)))
         yield name, *odd_update(rng, DTYPES[name], size_bytes, "normal", change, place)
-    for rate in (1e-7, 3e-7, 1e-5):  # These are coded by class, in 16, 64 and 128 lanes.
+    for rate in (1e-7, 3e-7, 1e-5):  # These are coded by class, in 16 lanes and in bundles.
         yield "BF16", *update("BF16", 100_001, rate, seed=1, wild=0.0001)
+    yield "BF16", *update("BF16", CHUNK_BYTES // 2, 1e-8, seed=1)  # in 64 lanes, without bundles

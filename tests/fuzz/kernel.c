@@ -181,12 +181,12 @@ static void try_worst_case(size_t count, int level) {
     size_t stride = count / 1024 | 1;
     for (size_t i = 0; i < count; i++)
         base[i] = noise(), new[i] = base[i] + (i % stride ? 0x6000 + noise() % 0x4000 : 1);
-    Chunk chunk = {(const byte *)WIDTHS[0], 3, 2 * count, base, NULL};
+    Chunk chunk = {(const byte *)WIDTHS[0], 3, 2 * count, base, NULL, false};
     for (isa = PORTABLE; isa <= best_isa(); isa++) {
         Classes *work = &scratches[isa]->classes;
-        double bytes;
-        compare_words(work, (Base){base, count, 7}, 0, count, new);
-        assert(plan_classes(work, (Base){base, count, 7}, &bytes) == count);
+        chunk.scratch = scratches[isa];
+        encode_classes(&chunk, new);
+        assert(work->rounds[1].count == count);
         assert(work->model.depth == MAX_DEPTH && work->extra_bytes > 1.98 * count);
         memset(work->model.levels, level, sizeof work->model.levels);
         write_classes(work, coded + 1, ROOM - 1);

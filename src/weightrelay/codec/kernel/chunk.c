@@ -10,7 +10,7 @@
 #define SAMPLE_ERROR 1.03 /* of the steps' estimate, where the number of changes is known */
 #define CLOSE_CALL 1.25   /* Elsewhere a sample is not trusted with a ratio below this. */
 
-static bool is_short_float(const Chunk *chunk) {
+bool is_short_float(const Chunk *chunk) {
     const byte *widths = chunk->widths;
     return chunk->plane_count >= 3 && widths[0] == 1 && widths[1] >= 5 && word_bytes(chunk) == 2;
 }
@@ -21,7 +21,7 @@ Base base_of(const Chunk *chunk) {
 
 static Chunk without_base(const Chunk *chunk) {
     Chunk alone = *chunk;
-    alone.base = NULL;
+    alone.base = NULL, alone.is_compared = false;
     return alone;
 }
 
@@ -34,30 +34,32 @@ typedef struct {
     bool has_keyframe;
 } Bids;
 
-void begin_comparing(const Chunk *chunk) {
-    if (chunk->base && is_short_float(chunk))
-        begin_classes(&chunk->scratch->classes, base_of(chunk));
-}
-
 size_t changed_bytes(const Chunk *chunk, const void *new) {
     if (!chunk->base) return chunk->size_bytes;
-    if (is_short_float(chunk)) return 2 * chunk->scratch->classes.steps_done;
+    if (chunk->is_compared) return 2 * chunk->scratch->classes.rounds[1].count;
     return word_bytes(chunk) * count_changes(chunk, new);
 }
 
-void compare(const Chunk *chunk, size_t start, size_t size, const void *new) {
-    if (chunk->base && is_short_float(chunk))
-        compare_words(&chunk->scratch->classes, base_of(chunk), start / 2, size / 2, new);
+static Chunk compared(const Chunk *chunk, const Word *new) {
+    Chunk result = *chunk;
+    if (chunk->is_compared || !chunk->base || !is_short_float(chunk)) return result;
+    Base all = base_of(chunk), part = all;
+    begin_classes(&chunk->scratch->classes, all);
+    for (size_t i = 0; i < all.count; i += part.count, part.words += part.count) {
+        part.count = all.count - i < PART_WORDS ? all.count - i : PART_WORDS;
+        compare_part(&chunk->scratch->classes, part, i, new + i);
+    }
+    return result.is_compared = true, result;
 }
 
 /* False if `new` is the base. Leaves the plan of BY_CLASS made. */
 static bool bid_on_deltas(const Chunk *chunk, const void *new, Bids *bids) {
-    if (!is_short_float(chunk)) {
+    if (!chunk->is_compared) {
         if (memcmp(new, chunk->base, chunk->size_bytes) == 0) return false;
         bids->bytes[STEPS] = estimate_planes(chunk, new, WIDEST_STRIDE, 0);
         return true;
     }
-    size_t changes = plan_classes(&chunk->scratch->classes, base_of(chunk), &bids->bytes[BY_CLASS]);
+    size_t changes = plan_classes(&chunk->scratch->classes, &bids->bytes[BY_CLASS]);
     if (changes == 0) return false;
     size_t stride = changes / STEPS_SAMPLE;
     if (stride > 2 * WIDEST_STRIDE) stride = 2 * WIDEST_STRIDE;
@@ -95,7 +97,7 @@ static size_t make(const Chunk *chunk, const void *new, Coding coding, byte *to)
 }
 
 /* The lowest bid is made. Another is only if that turns out larger than the other's bid. */
-size_t encode_compared(const Chunk *chunk, const void *new) {
+static size_t encode_compared(const Chunk *chunk, const void *new) {
     Bids bids = {.bytes = {[PLANES] = INFINITY, [STEPS] = INFINITY, [BY_CLASS] = INFINITY}};
     if (!chunk->base) bids.bytes[PLANES] = 0, bids.has_keyframe = true;
     else if (!bid_on_deltas(chunk, new, &bids)) return 0;
@@ -122,18 +124,14 @@ size_t encode_compared(const Chunk *chunk, const void *new) {
 }
 
 size_t encode_chunk(const Chunk *chunk, const void *new) {
-    begin_comparing(chunk);
-    compare(chunk, 0, chunk->size_bytes, new);
-    return encode_compared(chunk, new);
+    Chunk ready = compared(chunk, new);
+    return encode_compared(&ready, new);
 }
 
 size_t encode_classes(const Chunk *chunk, const void *new) {
     Scratch *scratch = chunk->scratch;
     double bytes;
-    if (!chunk->base || !is_short_float(chunk)) return 0;
-    begin_comparing(chunk);
-    compare(chunk, 0, chunk->size_bytes, new);
-    if (!plan_classes(&scratch->classes, base_of(chunk), &bytes)) return 0;
+    if (!compared(chunk, new).is_compared || !plan_classes(&scratch->classes, &bytes)) return 0;
     return write_classes(&scratch->classes, scratch->coded, chunk->size_bytes);
 }
 

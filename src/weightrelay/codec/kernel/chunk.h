@@ -10,12 +10,10 @@ typedef enum { UNCHANGED, RAW, PLANES, STEPS, BY_CLASS, KEYFRAME, SPARSE } Codin
  * more than one byte more than `new`. */
 size_t encode_chunk(const Chunk *chunk, const void *new);
 
-/* The same in parts: `begin_comparing`, `compare` on each stretch in order, and `encode_compared`. */
-void begin_comparing(const Chunk *chunk);
-void compare(const Chunk *chunk, size_t start, size_t size, const void *new);
-size_t encode_compared(const Chunk *chunk, const void *new);
+/* Only these can be coded BY_CLASS. */
+bool is_short_float(const Chunk *chunk);
 
-/* Of the words that differ from the base, once they are compared. Without a base, of all. */
+/* Of the words that differ from the base. Without a base, of all. */
 size_t changed_bytes(const Chunk *chunk, const void *new);
 
 /* BY_CLASS whatever it costs, without the first byte. Nothing if it can't be had. */

@@ -54,6 +54,11 @@ static size_t next_round(Round *round) {
     return count;
 }
 
+/* How many of these groups go by bundles. The rest go an answer at a time. */
+static size_t bundled(const Coder *coder, size_t groups) {
+    return coder->is_bundled ? groups - groups % turn_groups(coder) : 0;
+}
+
 /* The last few words of a chunk, padded to a whole group. */
 typedef struct {
     Word words[GROUP];
@@ -94,8 +99,9 @@ static int levels_in(int round) { return round < CLASSED_ROUNDS ? CLASSES : 1; }
 static byte *write_header(const Model *model, const Coder *coder, byte *at) {
     BitWriter to = {at, 0, 0};
     put_bits(&to, model->top, 8);
-    if (model->lanes == MOST_LANES) put_bits(&to, model->depth << 4, 8);
-    else put_bits(&to, model->depth | (model->lanes == MANY_LANES) << 4, 5);
+    if (model->is_bundled) put_bits(&to, 0, 8);
+    put_bits(&to, model->depth, 4);
+    put_bits(&to, model->lanes == (model->is_bundled ? MOST_LANES : MANY_LANES), 1);
     put_row(&to, model->shifts, CLASSES);
     for (int r = 0; r < model->depth; r++) put_row(&to, model->levels[r], levels_in(r));
     for (size_t lane = 0; lane < model->lanes; lane++) {
@@ -109,10 +115,17 @@ static byte *write_header(const Model *model, const Coder *coder, byte *at) {
 /* Reads fewer than SLACK bytes, whatever they are. */
 static bool read_header(BitReader *from, Model *model, Coder *coder) {
     model->top = take_bits(from, 8);
-    model->depth = take_bits(from, 4);
-    if (model->depth == 0) model->depth = take_bits(from, 4), model->lanes = MOST_LANES;
-    else model->lanes = take_bits(from, 1) ? MANY_LANES : FEW_LANES;
-    coder->lanes = model->lanes;
+    model->is_bundled = false;
+    if ((model->depth = take_bits(from, 4))) {
+        model->lanes = take_bits(from, 1) ? MANY_LANES : FEW_LANES;
+    } else if ((model->depth = take_bits(from, 4))) {
+        model->lanes = MOST_LANES;
+    } else {
+        model->depth = take_bits(from, 4);
+        model->lanes = take_bits(from, 1) ? MOST_LANES : MANY_LANES;
+        model->is_bundled = true;
+    }
+    coder->lanes = model->lanes, coder->is_bundled = model->is_bundled;
     take_row(from, model->shifts, CLASSES);
     for (int r = 0; r < model->depth; r++) take_row(from, model->levels[r], levels_in(r));
     for (size_t lane = 0; lane < model->lanes; lane++) {
@@ -126,11 +139,16 @@ static bool read_header(BitReader *from, Model *model, Coder *coder) {
 
 /* ---- Fitting the model, from samples ---- */
 
+#define TOP_SAMPLE 256
+#define LEVELS_SAMPLE 4096
+
 /* The least exponent that has at most one word in 32 above it. */
 static int fit_top(Base base) {
     uint32_t counts[256] = {0}, sampled = 0;
-    for (size_t i = 0; i < base.count; i += stride_for(base.count, 256), sampled++)
-        counts[(base.words[i] & 0x7FFF) >> base.mantissa_bits]++;
+    byte sample[2 * TOP_SAMPLE]; /* Its loads miss the cache, so none may wait for another. */
+    for (size_t i = 0; i < base.count; i += stride_for(base.count, TOP_SAMPLE))
+        sample[sampled++] = (base.words[i] & 0x7FFF) >> base.mantissa_bits;
+    for (size_t i = 0; i < sampled; i++) counts[sample[i]]++;
     int top = 255;
     for (uint32_t above = 0; top > 0 && 32 * (above += counts[top]) <= sampled;) top--;
     return top;
@@ -163,10 +181,15 @@ static int nearest_level(uint64_t yeses, uint64_t nos) {
 /* Returns the entropy of the depths, in bits. */
 static double fit_levels(const Round *rounds, Model *model) {
     const Round *all = &rounds[0], *changed = &rounds[1];
-    size_t strides[2] = {stride_for(all->count, 4096), stride_for(changed->count, 4096)};
+    size_t strides[2] = {stride_for(all->count, LEVELS_SAMPLE),
+                         stride_for(changed->count, LEVELS_SAMPLE)};
     uint32_t counts[256] = {0}; /* by tag */
+    Tag sample[2 * LEVELS_SAMPLE]; /* Its loads miss the cache, so none may wait for another. */
+    size_t sampled = 0;
     for (size_t i = 0; i < all->count; i += strides[0])
-        counts[all->tags[i]] += !(all->masks[i / GROUP] >> i % GROUP & 1);
+        sample[sampled++] = all->tags[i] | (all->masks[i / GROUP] >> i % GROUP & 1) << 4;
+    while (sampled) counts[sample[--sampled]]++;
+    memset(counts + CLASSES, 0, CLASSES * sizeof *counts); /* Those have their own sample. */
     for (size_t i = 0; i < changed->count; i += strides[1]) counts[changed->tags[i]]++;
 
     double bits = 0;
@@ -194,32 +217,43 @@ static double fit_levels(const Round *rounds, Model *model) {
 /* ---- Encoding ---- */
 
 void begin_classes(Classes *work, Base base) {
-    work->model.top = fit_top(base), work->steps_done = 0;
+    size_t groups = groups_in(base.count);
+    work->model.top = fit_top(base);
+    begin_rounds(work, base.count);
+    work->rounds[1] = (Round){work->tags + groups * GROUP, work->masks + groups, 0};
 }
 
-/* Fills round 0 and the steps. */
-void compare_words(Classes *work, Base base, size_t start, size_t count, const Word *new) {
-    int top = work->model.top;
-    size_t whole = (start + count) / GROUP;
-    for (size_t g = start / GROUP; g < whole; g += BLOCK_GROUPS) {
-        size_t groups = whole - g < BLOCK_GROUPS ? whole - g : BLOCK_GROUPS, i = g * GROUP;
-        work->steps_done += loops()->differ(new + i, base.words + i, groups, work->masks + g,
-                                            work->steps + work->steps_done);
-        loops()->classify(base.words + i, groups, base.mantissa_bits, top, work->tags + i);
-    }
-    if (count % GROUP == 0) return;
-    Tail old = tail_of(base.words, base.count), now = tail_of(new, base.count);
-    loops()->classify(old.words, 1, base.mantissa_bits, top, work->tags + whole * GROUP);
-    work->steps_done += loops()->differ(now.words, old.words, 1, work->masks + whole,
-                                        work->steps + work->steps_done);
+/* Fills round 0, round 1's tags, and the steps. */
+static void compare_groups(Classes *work, Base base, size_t first, const Word *new) {
+    Round *changed = &work->rounds[1];
+    Tag *tags = work->tags + first * GROUP;
+    size_t groups = base.count / GROUP, done = changed->count;
+    loops()->classify(base.words, groups, base.mantissa_bits, work->model.top, tags);
+    changed->count += loops()->differ(new, base.words, tags, groups, work->masks + first,
+                                      work->steps + done, changed->tags + done);
 }
 
-size_t plan_classes(Classes *work, Base base, double *bytes) {
+void compare_part(Classes *work, Base part, size_t start, const Word *new) {
+    work->changes_before[start / PART_WORDS] = work->rounds[1].count;
+    compare_groups(work, part, start / GROUP, new);
+    if (part.count % GROUP == 0) return;
+    Tail old = tail_of(part.words, part.count), now = tail_of(new, part.count);
+    compare_groups(work, (Base){old.words, GROUP, part.mantissa_bits},
+                   (start + part.count) / GROUP, now.words);
+}
+
+const Word *steps_from(const Classes *work, size_t start) {
+    size_t before = work->changes_before[start / PART_WORDS];
+    for (size_t g = (start - start % PART_WORDS) / GROUP; g < start / GROUP; g++)
+        before += __builtin_popcountll(work->masks[g]);
+    return work->steps + before;
+}
+
+size_t plan_classes(Classes *work, double *bytes) {
     Model *model = &work->model;
     Round *rounds = work->rounds;
-    if (work->steps_done == 0) return 0;
-    begin_rounds(work, base.count);
-    size_t changes = next_round(&rounds[0]);
+    size_t count = rounds[0].count, changes = rounds[1].count;
+    if (changes == 0) return 0;
 
     Buckets buckets;
     BitWriter extras = {work->extras, 0, 0};
@@ -234,8 +268,10 @@ size_t plan_classes(Classes *work, Base base, double *bytes) {
         if (next_round(round) == 0) break;
     }
     /* More lanes are quicker, but each wastes 4 bits, and 15 more if there are no extras for it. */
-    model->lanes = changes < 1024 && base.count <= MAX_WORDS / 2 ? FEW_LANES : MANY_LANES;
+    model->lanes = changes < 1024 && count <= MAX_WORDS / 2 ? FEW_LANES : MANY_LANES;
     if (changes >= 4096) model->lanes = MOST_LANES;
+    /* Where changes are rarer, a bundle's reserved slots would cost over half a percent. */
+    model->is_bundled = model->lanes > FEW_LANES && changes >= count / 256;
     size_t carried = model->lanes * CARRIED_BITS / 8;
     *bytes = fit_levels(rounds, model) / 8 + 48 + model->lanes / 2 +
              (work->extra_bytes > carried ? work->extra_bytes : carried);
@@ -248,13 +284,15 @@ static void push_round(Coder *coder, const Round *round, const byte *levels) {
     for (size_t i = round->count; i-- > whole * GROUP;)
         push_one(&coder->states[i % coder->lanes], &coder->at, chances.no[round->tags[i] % CLASSES],
                  round->masks[whole] >> i % GROUP & 1);
-    loops()->push(coder, round->tags, whole, round->masks, &chances);
+    size_t most = bundled(coder, whole);
+    loops()->push(coder, round->tags + most * GROUP, whole - most, round->masks + most, &chances);
+    if (most) loops()->push_bundles(coder, round->tags, most, round->masks, &chances);
 }
 
 size_t write_classes(Classes *work, byte *to, size_t room) {
     const Model *model = &work->model;
     Word *end = work->spills + sizeof work->spills / sizeof *end;
-    Coder coder = {.lanes = model->lanes, .at = end};
+    Coder coder = {.lanes = model->lanes, .is_bundled = model->is_bundled, .at = end};
     /* The decoder ends up with each state's first value, so those carry the first extras. */
     size_t carried = model->lanes * CARRIED_BITS / 8;
     memset(work->extras + work->extra_bytes, 0, carried + 8);
@@ -276,12 +314,20 @@ size_t write_classes(Classes *work, byte *to, size_t room) {
 
 /* ---- Decoding ---- */
 
+static bool pop_groups(Coder *coder, const Tag *tags, size_t groups, uint64_t *masks,
+                       const Chances *chances, const Word *end) {
+    size_t most = bundled(coder, groups);
+    if (most && !loops()->pop_bundles(coder, tags, most, masks, chances, end)) return false;
+    if (most == groups) return coder->at <= end;
+    return loops()->pop(coder, tags + most * GROUP, groups - most, masks + most, chances, end);
+}
+
 /* Decodes all but the first `done` groups of a round, and lists the words for the next. */
 static bool finish_round(Coder *coder, Round *round, size_t done, const Chances *chances,
                          const Word *end) {
     size_t whole = round->count / GROUP;
     const Tag *tags = round->tags;
-    if (!loops()->pop(coder, tags + done * GROUP, whole - done, round->masks + done, chances, end))
+    if (!pop_groups(coder, tags + done * GROUP, whole - done, round->masks + done, chances, end))
         return false;
     uint64_t mask = 0;
     for (size_t i = whole * GROUP; i < round->count; i++) {
@@ -306,7 +352,7 @@ static bool read_changes(Classes *work, Base base, Coder *coder, const Word *end
         loops()->classify(base.words + i, groups, base.mantissa_bits, top, work->tags + i);
         coder->wanted[0] = base.words + i + groups * GROUP;
         coder->wanted[1] = wanted ? wanted + i : NULL;
-        if (!loops()->pop(coder, work->tags + i, groups, work->masks + g, &chances, end))
+        if (!pop_groups(coder, work->tags + i, groups, work->masks + g, &chances, end))
             return false;
     }
     coder->wanted[0] = NULL;

@@ -11,6 +11,7 @@
 #include "groups.h"
 
 #define MAX_WORDS (1 << 19)
+#define PART_WORDS 2048 /* So many, with their base and a copy, fit in the first cache. */
 #define SLACK 1024 /* for a header, a group's overrun, or the extras that the states carry */
 
 typedef struct {
@@ -23,6 +24,7 @@ typedef struct {
 typedef struct {
     int top, depth; /* the greatest, and so the number of rounds */
     size_t lanes;
+    bool is_bundled;
     byte shifts[CLASSES];
     byte levels[MAX_DEPTH][CLASSES];
 } Model;
@@ -32,6 +34,7 @@ typedef struct {
     _Alignas(64) Tag tags[(MAX_DEPTH + 2) * (MAX_WORDS + 2 * GROUP)];
     uint64_t masks[(MAX_DEPTH + 2) * (MAX_WORDS / GROUP + 2)];
     Word steps[MAX_WORDS + GROUP];
+    uint32_t changes_before[MAX_WORDS / PART_WORDS]; /* each part */
     byte extras[2 * MAX_WORDS + SLACK];
     Word spills[MAX_DEPTH * MAX_WORDS + SLACK];
     Round rounds[MAX_DEPTH + 2];
@@ -45,14 +48,17 @@ typedef struct {
     int mantissa_bits;
 } Base;
 
-/* Encoding has three parts. The first is `begin_classes`, and `compare_words` on each stretch of the
- * chunk, in order. Only the last may end within a group. */
+/* Encoding has three stages. The first is `begin_classes`, and `compare_part` on each part of the
+ * chunk, in order. `part` and `new` hold only that part. Nothing reads the base again. */
 void begin_classes(Classes *, Base);
-void compare_words(Classes *, Base, size_t start, size_t count, const Word *new);
+void compare_part(Classes *, Base part, size_t start, const Word *new);
+
+/* The steps of the changed words from this one on, which starts a group. */
+const Word *steps_from(const Classes *, size_t start);
 
 /* The second. Returns how many words changed. If any did, `bytes` is about how long the coding will
  * be. */
-size_t plan_classes(Classes *, Base, double *bytes);
+size_t plan_classes(Classes *, double *bytes);
 
 /* The third. Returns how much it wrote, or 0 if that would have been more than `room`. */
 size_t write_classes(Classes *, byte *to, size_t room);
@@ -61,6 +67,6 @@ size_t write_classes(Classes *, byte *to, size_t room);
  * meanwhile, unless that is NULL. */
 bool read_classes(Classes *, Base, Reader coded, const Word *wanted);
 
-/* The second can't fail. It takes stretches as `compare_words` does. `out` is where this stretch
- * goes, which may be where it lies in the base. */
+/* The second can't fail. It takes stretches in order, and only the last may end within a group.
+ * `out` is where this stretch goes, which may be where it lies in the base. */
 void step_words(Classes *, Base, size_t start, size_t count, Word *out);

@@ -24,10 +24,19 @@ typedef uint16_t Word __attribute__((aligned(1), may_alias));
 /* A word's class in the low 4 bits, and its depth in the high 4. */
 typedef byte Tag;
 
-/* Binary rANS. Item `i` of a round uses state `i % lanes`, and all share one stream of spills. */
+/* A step of rANS costs several times as much as dividing a range in two. So a lane may take its next
+ * four answers as one symbol, a *bundle*. Each answer picks its part of the range that the one
+ * before left. One slot is reserved for every outcome, so that no part is empty, and only the rest,
+ * the *shared* slots, are divided by the chance. See journal/bundles.md. */
+#define BUNDLE 4
+#define OUTCOMES (1 << BUNDLE)
+#define EACH_ANSWER(k) _Pragma("GCC unroll 4") for (size_t k = 0; k < BUNDLE; k++)
+
+/* rANS. Item `i` of a round uses state `i % lanes`, and all share one stream of spills. */
 typedef struct {
     uint32_t states[MOST_LANES];
     size_t lanes;
+    bool is_bundled;
     Word *at;
     const Word *wanted[2]; /* where set, as many words as are being decoded will soon be needed */
 } Coder;
@@ -47,9 +56,9 @@ typedef struct {
 
 typedef struct {
     void (*classify)(const Word *base, size_t groups, int mantissa_bits, int top, Tag *tags);
-    /* Marks the changed words, packs their steps, and returns how many. */
-    size_t (*differ)(const Word *new, const Word *base, size_t groups, uint64_t *masks,
-                     Word *steps);
+    /* Marks the changed words, packs their steps and their tags, and returns how many. */
+    size_t (*differ)(const Word *new, const Word *base, const Tag *tags, size_t groups,
+                     uint64_t *masks, Word *steps, Tag *kept);
     /* The reverse. `out` may be `base`. */
     size_t (*step)(const Word *base, size_t groups, const uint64_t *masks, const Word *steps,
                    Word *out);
@@ -64,6 +73,11 @@ typedef struct {
     /* Decodes them. False once it has read past `end`, which it does by two groups at most. */
     bool (*pop)(Coder *, const Tag *tags, size_t groups, uint64_t *masks, const Chances *,
                 const Word *end);
+    /* The same by bundles, for a whole number of `turn_groups`. They need MANY_LANES or more. */
+    void (*push_bundles)(Coder *, const Tag *tags, size_t groups, const uint64_t *masks,
+                         const Chances *);
+    bool (*pop_bundles)(Coder *, const Tag *tags, size_t groups, uint64_t *masks, const Chances *,
+                        const Word *end);
     /* `split_steps` and `join_steps`, below, which count items and not groups. */
     void (*split)(const Word *steps, size_t count, const Buckets *, Tag *tags, BitWriter *extras);
     void (*join)(const Tag *tags, size_t count, const Buckets *, BitReader *extras, Word *steps);
@@ -83,6 +97,14 @@ extern Shuffles shuffles;
 /* ---- One item at a time: the definition, which the vectors must match ---- */
 
 #define INLINE static inline __attribute__((always_inline))
+
+/* In a loop that packs, each store's address is known late, and a load may be held back behind it.
+ * So the loop loads a batch before it stores any of it. */
+#define BATCH 4
+#define EACH_OF_BATCH(k) _Pragma("GCC unroll 8") for (size_t k = 0; k < BATCH; k++)
+
+/* How many groups make one bundle for each lane. */
+INLINE size_t turn_groups(const Coder *coder) { return BUNDLE * coder->lanes / GROUP; }
 
 /* Decoding is all arithmetic, so memory may as well be on its way meanwhile. */
 INLINE void warm(const Coder *coder, size_t group) {

@@ -3,24 +3,25 @@
 #if HAS_X86
 #include <x86intrin.h>
 
+#define TARGET FOR_AVX2
+#define COUNT_MARKS _mm_popcnt_u64
+#include "eights.h"
+
 #define LOAD(at) _mm256_loadu_si256((const __m256i *)(at))
 #define STORE(at, vector) _mm256_storeu_si256((__m256i *)(at), vector)
 #define ALL8(value) _mm256_set1_epi8(value)
 #define ALL16(value) _mm256_set1_epi16(value)
 
-/* AVX2 can't pack or unpack by a mask, but pext and pdep can, 8 bytes or 4 words at a time. */
 FOR_AVX2 INLINE uint64_t byte_mask(byte bits) { return _pdep_u64(bits, 0x0101010101010101) * 0xFF; }
 
-FOR_AVX2 INLINE uint64_t word_mask(uint64_t bits) {
-    return _pdep_u64(bits, 0x0001000100010001) * 0xFFFF;
-}
-
-/* Below this many marks in a group, visiting each is quicker. The first few visits are made whether
- * or not there are marks for them, which costs less than guessing wrong how many there are. */
-#define FEW_MARKS 16
-#define BLIND_VISITS 4
-
 typedef uint64_t Eight __attribute__((aligned(1), may_alias));
+typedef uint32_t Four __attribute__((may_alias));
+
+#define EACH_OF_FOUR(v) _Pragma("GCC unroll 4") for (int v = 0; v < 4; v++)
+
+FOR_AVX2 INLINE __m256i pick(__m256i flags, __m256i flagged, __m256i others) {
+    return _mm256_blendv_epi8(others, flagged, flags);
+}
 
 FOR_AVX2 INLINE __m256i load_halves(const void *low, const void *high) {
     return _mm256_loadu2_m128i(high, low);
@@ -46,33 +47,16 @@ FOR_AVX2 static void classify(const Word *base, size_t groups, int mantissa_bits
     }
 }
 
-FOR_AVX2 static size_t differ(const Word *new, const Word *base, size_t groups, uint64_t *masks,
-                              Word *steps) {
-    Word *to = steps;
-    for (size_t g = 0; g < groups; g++, new += GROUP, base += GROUP) {
-        Word all[GROUP];
-        uint64_t mask = 0;
-        for (int i = 0; i < GROUP; i += 32) {
-            __m256i low = _mm256_sub_epi16(LOAD(new + i), LOAD(base + i));
-            __m256i high = _mm256_sub_epi16(LOAD(new + i + 16), LOAD(base + i + 16));
-            STORE(all + i, low), STORE(all + i + 16, high);
-            __m256i bytes = _mm256_permute4x64_epi64(_mm256_packs_epi16(low, high), 0xD8);
-            uint32_t same = _mm256_movemask_epi8(_mm256_cmpeq_epi8(bytes, _mm256_setzero_si256()));
-            mask |= (uint64_t)~same << i;
-        }
-        masks[g] = mask;
-        size_t count = _mm_popcnt_u64(mask);
-        if (count < FEW_MARKS) {
-            size_t k = 0;
-            for (; k < BLIND_VISITS; k++, mask &= mask - 1) to[k] = all[_tzcnt_u64(mask) % GROUP];
-            EACH_MARKED(i, mask) to[k++] = all[i];
-            to += count;
-            continue;
-        }
-        for (int i = 0; i < GROUP; i += 4, to += _mm_popcnt_u32(mask & 15), mask >>= 4)
-            *(Eight *)to = _pext_u64(*(Eight *)(all + i), word_mask(mask));
-    }
-    return to - steps;
+/* One bit for each word of two vectors. */
+FOR_AVX2 INLINE uint32_t mask_of(__m256i first, __m256i second) {
+    return _mm256_movemask_epi8(_mm256_permute4x64_epi64(_mm256_packs_epi16(first, second), 0xD8));
+}
+
+FOR_AVX2 static void mark_changed(const Word *new, const Word *base, size_t groups,
+                                  uint64_t *masks) {
+    for (size_t half = 0; half < 2 * groups; half++, new += 32, base += 32)
+        ((Four *)masks)[half] = ~mask_of(_mm256_cmpeq_epi16(LOAD(new), LOAD(base)),
+                                         _mm256_cmpeq_epi16(LOAD(new + 16), LOAD(base + 16)));
 }
 
 FOR_AVX2 static size_t step(const Word *base, size_t groups, const uint64_t *masks,
@@ -92,25 +76,8 @@ FOR_AVX2 static void mark(const Tag *tags, size_t groups, Tag least, uint64_t *m
     for (size_t half = 0; half < 2 * groups; half++) {
         __m256i some = LOAD(tags + 32 * half);
         __m256i reach = _mm256_cmpeq_epi8(_mm256_max_epu8(some, _mm256_set1_epi8(least)), some);
-        memcpy((byte *)masks + 4 * half, &(uint32_t){_mm256_movemask_epi8(reach)}, 4);
+        ((Four *)masks)[half] = _mm256_movemask_epi8(reach);
     }
-}
-
-FOR_AVX2 static size_t keep(const Tag *tags, size_t groups, const uint64_t *masks, Tag *kept) {
-    Tag *to = kept;
-    for (size_t g = 0; g < groups; g++, tags += GROUP) {
-        uint64_t mask = masks[g];
-        size_t count = _mm_popcnt_u64(mask);
-        if (count <= BLIND_VISITS) {
-            for (int k = 0; k < BLIND_VISITS; k++, mask &= mask - 1)
-                to[k] = tags[_tzcnt_u64(mask) % GROUP];
-            to += count;
-            continue;
-        }
-        for (int i = 0; i < GROUP; i += 8, to += _mm_popcnt_u32((byte)mask), mask >>= 8)
-            *(Eight *)to = _pext_u64(*(const Eight *)(tags + i), byte_mask(mask));
-    }
-    return to - kept;
 }
 
 FOR_AVX2 static void restore(Tag *tags, size_t groups, const uint64_t *masks, const Tag *kept,
@@ -137,16 +104,11 @@ FOR_AVX2 INLINE Table table_of(const Chances *chances, int scale) {
     return (Table){load_halves(low, low), load_halves(high, high)};
 }
 
-FOR_AVX2 INLINE void look_up(Table table, __m256i classes, __m256i *two) {
+FOR_AVX2 INLINE void find_in(Table table, __m256i classes, __m256i *two) {
     classes = _mm256_permute4x64_epi64(classes, 0xD8);
     __m256i low = _mm256_shuffle_epi8(table.low, classes);
     __m256i high = _mm256_shuffle_epi8(table.high, classes);
     two[0] = _mm256_unpacklo_epi8(low, high), two[1] = _mm256_unpackhi_epi8(low, high);
-}
-
-/* One bit for each word of two vectors. */
-FOR_AVX2 INLINE uint32_t bits_of(__m256i first, __m256i second) {
-    return _mm256_movemask_epi8(_mm256_permute4x64_epi64(_mm256_packs_epi16(first, second), 0xD8));
 }
 
 typedef struct {
@@ -172,22 +134,33 @@ FOR_AVX2 INLINE __m256i quotients(__m256i x, __m256i chance) {
     return _mm256_cvttps_epi32(_mm256_mul_ps(_mm256_cvtepi32_ps(x), inverse));
 }
 
-FOR_AVX2 INLINE States push_16(States x, __m256i no, __m256i yes, Word **at) {
-    const __m256i zero = _mm256_setzero_si256();
-    __m256i chance =
-        _mm256_and_si256(_mm256_sub_epi16(_mm256_xor_si256(no, yes), yes), ALL16(CERTAIN - 1));
-    __m256i stays = _mm256_cmpgt_epi16(chance, x.high);
-    uint32_t spills = ~_mm256_movemask_epi8(_mm256_packs_epi16(stays, stays));
-    byte first = spills, second = spills >> 16;
-    /* Each half ends at `at`. What is stored before it will be written over. */
-    __m256i words = _mm256_shuffle_epi8(
-        x.low, load_halves(shuffles.pack_last[first], shuffles.pack_last[second]));
-    _mm_storeu_si128((__m128i *)(*at - 8), _mm256_extracti128_si256(words, 1));
-    *at -= _mm_popcnt_u32(second);
-    _mm_storeu_si128((__m128i *)(*at - 8), _mm256_castsi256_si128(words));
-    *at -= _mm_popcnt_u32(first);
-    x = (States){_mm256_and_si256(x.high, stays), _mm256_blendv_epi8(x.high, x.low, stays)};
+/* Of the first `count` vectors, which is a constant, and the last first. */
+FOR_AVX2 INLINE void spill(int count, States *x, const __m256i *chance, Word **at) {
+    __m256i words[4];
+    size_t firsts[4], seconds[4];
+    EACH_OF_FOUR(v) {
+        if (v >= count) continue;
+        __m256i stays = _mm256_cmpgt_epi16(chance[v], x[v].high);
+        size_t spills = (uint32_t)~_mm256_movemask_epi8(_mm256_packs_epi16(stays, stays));
+        size_t first = spills % 256, second = spills >> 24;
+        words[v] = _mm256_shuffle_epi8(
+            x[v].low, load_halves(shuffles.pack_last[first], shuffles.pack_last[second]));
+        firsts[v] = _mm_popcnt_u64(first), seconds[v] = _mm_popcnt_u64(second);
+        x[v] = (States){_mm256_and_si256(x[v].high, stays), pick(stays, x[v].low, x[v].high)};
+    }
+    EACH_OF_FOUR(back) {
+        int v = 3 - back;
+        if (v >= count) continue;
+        /* Each half ends at `at`. What is stored before it will be written over. */
+        _mm_storeu_si128((__m128i *)(*at - 8), _mm256_extracti128_si256(words[v], 1));
+        *at -= seconds[v];
+        _mm_storeu_si128((__m128i *)(*at - 8), _mm256_castsi256_si128(words[v]));
+        *at -= firsts[v];
+    }
+}
 
+FOR_AVX2 INLINE States pushed(States x, __m256i chance, __m256i start) {
+    const __m256i zero = _mm256_setzero_si256();
     __m256i whole = _mm256_packus_epi32(
         quotients(_mm256_unpacklo_epi16(x.low, x.high), _mm256_unpacklo_epi16(chance, zero)),
         quotients(_mm256_unpackhi_epi16(x.low, x.high), _mm256_unpackhi_epi16(chance, zero)));
@@ -195,17 +168,22 @@ FOR_AVX2 INLINE States push_16(States x, __m256i no, __m256i yes, Word **at) {
     __m256i less = _mm256_sub_epi16(rest, chance);
     rest = _mm256_min_epu16(rest, less);
     whole = _mm256_sub_epi16(whole, _mm256_cmpeq_epi16(rest, less));
-    rest = _mm256_add_epi16(rest, _mm256_and_si256(no, yes));
+    rest = _mm256_add_epi16(rest, start);
     return (States){_mm256_srli_epi16(whole, 1),
                     _mm256_or_si256(_mm256_slli_epi16(whole, 15), rest)};
+}
+
+/* All ones in each of the group's words from 16 `v` on that `mask` marks. */
+FOR_AVX2 INLINE __m256i flags_of(const uint64_t *mask, int v) {
+    const __m256i own_bit = _mm256_setr_epi16(1, 2, 4, 8, 16, 32, 64, 128, 1 << 8, 1 << 9, 1 << 10,
+                                              1 << 11, 1 << 12, 1 << 13, 1 << 14, INT16_MIN);
+    return _mm256_cmpeq_epi16(_mm256_and_si256(ALL16(((const Word *)mask)[v]), own_bit), own_bit);
 }
 
 /* `vectors` is a constant in each use, which keeps the states in registers where they fit. */
 FOR_AVX2 INLINE void push_with(size_t vectors, Coder *coder, const Tag *tags, size_t groups,
                                const uint64_t *masks, const Chances *chances) {
     const Table table = table_of(chances, 1);
-    const __m256i own_bit = _mm256_setr_epi16(1, 2, 4, 8, 16, 32, 64, 128, 1 << 8, 1 << 9, 1 << 10,
-                                              1 << 11, 1 << 12, 1 << 13, 1 << 14, INT16_MIN);
     States states[MOST_LANES / 16];
     load_states(coder, 1, vectors, states);
     size_t last = vectors - 1;
@@ -214,14 +192,16 @@ FOR_AVX2 INLINE void push_with(size_t vectors, Coder *coder, const Tag *tags, si
         __m256i nos[4];
         for (int v = 0; v < 4; v += 2) {
             __m256i classes = _mm256_and_si256(LOAD(tags + g * GROUP + 16 * v), ALL8(CLASSES - 1));
-            look_up(table, classes, nos + v);
+            find_in(table, classes, nos + v);
         }
 #pragma GCC unroll 4
         for (int v = 3; v >= 0; v--) {
-            __m256i bits = _mm256_and_si256(ALL16(((const Word *)masks)[4 * g + v]), own_bit);
-            __m256i yes = _mm256_cmpeq_epi16(bits, own_bit);
+            __m256i yes = flags_of(masks + g, v);
+            __m256i chance = _mm256_sub_epi16(_mm256_xor_si256(nos[v], yes), yes);
             States *x = &states[(4 * g + v) & last];
-            *x = push_16(*x, nos[v], yes, &at);
+            chance = _mm256_and_si256(chance, ALL16(CERTAIN - 1));
+            spill(1, x, &chance, &at);
+            *x = pushed(*x, chance, _mm256_and_si256(nos[v], yes));
         }
     }
     store_states(states, 1, vectors, coder);
@@ -235,11 +215,44 @@ FOR_AVX2 static void push(Coder *coder, const Tag *tags, size_t groups, const ui
     else push_with(8, coder, tags, groups, masks, chances);
 }
 
+FOR_AVX2 static void push_bundles(Coder *coder, const Tag *tags, size_t groups,
+                                  const uint64_t *masks, const Chances *chances) {
+    const Table table = table_of(chances, 2);
+    const size_t apart = coder->lanes / GROUP, turn = turn_groups(coder);
+    States states[MOST_LANES / 16];
+    load_states(coder, 1, 4 * apart, states);
+    Word *at = coder->at;
+    for (size_t end = groups; end; end -= turn) {
+        for (size_t side = apart; side--;) {
+            __m256i shared[4], start[4], reserved = ALL16(OUTCOMES), nos[2];
+            EACH_OF_FOUR(v) shared[v] = ALL16(CERTAIN - OUTCOMES), start[v] = ALL16(0);
+            EACH_ANSWER(k) {
+                size_t g = end - turn + side + k * apart;
+                reserved = _mm256_srli_epi16(reserved, 1);
+                EACH_OF_FOUR(v) {
+                    if (v % 2 == 0)
+                        find_in(table, LOAD(tags + g * GROUP + 16 * v) & ALL8(CLASSES - 1), nos);
+                    __m256i yes = flags_of(masks + g, v);
+                    __m256i of_no = _mm256_mulhi_epu16(shared[v], nos[v % 2]);
+                    start[v] = _mm256_add_epi16(start[v], _mm256_add_epi16(of_no, reserved) & yes);
+                    shared[v] = pick(yes, _mm256_sub_epi16(shared[v], of_no), of_no);
+                }
+            }
+            States x[4];
+            __m256i chance[4];
+            EACH_OF_FOUR(v) {
+                x[v] = states[4 * side + v], chance[v] = _mm256_add_epi16(shared[v], ALL16(1));
+            }
+            spill(4, x, chance, &at);
+            EACH_OF_FOUR(v) states[4 * side + v] = pushed(x[v], chance[v], start[v]);
+        }
+    }
+    store_states(states, 1, 4 * apart, coder);
+    coder->at = at;
+}
+
 /* States and chances are doubled here, which makes the low half the slot, and the high the rest. */
-FOR_AVX2 INLINE States pop_16(States x, __m256i no, __m256i *yes, const Word **at) {
-    __m256i past = _mm256_sub_epi16(x.low, no), slot = _mm256_min_epu16(x.low, past);
-    *yes = _mm256_cmpeq_epi16(slot, past);
-    __m256i chance = _mm256_sub_epi16(_mm256_xor_si256(no, *yes), *yes);
+FOR_AVX2 INLINE States advance(States x, __m256i chance, __m256i slot, const Word **at) {
     __m256i product = _mm256_mullo_epi16(x.high, chance), low = _mm256_add_epi16(product, slot);
     __m256i no_carry = _mm256_cmpeq_epi16(_mm256_adds_epu16(product, slot), low);
     __m256i high =
@@ -251,6 +264,17 @@ FOR_AVX2 INLINE States pop_16(States x, __m256i no, __m256i *yes, const Word **a
     __m256i raised = _mm256_and_si256(low, is_low);
     return (States){_mm256_or_si256(_mm256_or_si256(high, raised), _mm256_srli_epi16(words, 15)),
                     _mm256_or_si256(_mm256_xor_si256(low, raised), _mm256_add_epi16(words, words))};
+}
+
+/* Takes `edge` from each slot that is at least as large, and flags those. */
+FOR_AVX2 INLINE __m256i pass_edge(__m256i *slot, __m256i edge) {
+    __m256i past = _mm256_sub_epi16(*slot, edge);
+    return _mm256_cmpeq_epi16(*slot = _mm256_min_epu16(*slot, past), past);
+}
+
+FOR_AVX2 INLINE States pop_16(States x, __m256i no, __m256i *yes, const Word **at) {
+    *yes = pass_edge(&x.low, no);
+    return advance(x, _mm256_sub_epi16(_mm256_xor_si256(no, *yes), *yes), x.low, at);
 }
 
 FOR_AVX2 INLINE bool pop_with(size_t vectors, Coder *coder, const Tag *tags, size_t groups,
@@ -265,11 +289,11 @@ FOR_AVX2 INLINE bool pop_with(size_t vectors, Coder *coder, const Tag *tags, siz
 #pragma GCC unroll 2
         for (int v = 0; v < 4; v += 2) {
             __m256i nos[2], yes[2];
-            look_up(table, LOAD(tags + g * GROUP + 16 * v), nos);
+            find_in(table, LOAD(tags + g * GROUP + 16 * v), nos);
             States *x = &states[(4 * g + v) & last], *next = &states[(4 * g + v + 1) & last];
             *x = pop_16(*x, nos[0], &yes[0], &at);
             *next = pop_16(*next, nos[1], &yes[1], &at);
-            memcpy((byte *)(masks + g) + 2 * v, &(uint32_t){bits_of(yes[0], yes[1])}, 4);
+            ((Four *)(masks + g))[v / 2] = mask_of(yes[0], yes[1]);
         }
     }
     store_states(states, 2, vectors, coder);
@@ -282,6 +306,44 @@ FOR_AVX2 static bool pop(Coder *coder, const Tag *tags, size_t groups, uint64_t 
     if (coder->lanes == FEW_LANES) return pop_with(1, coder, tags, groups, masks, chances, end);
     if (coder->lanes == MANY_LANES) return pop_with(4, coder, tags, groups, masks, chances, end);
     return pop_with(8, coder, tags, groups, masks, chances, end);
+}
+
+FOR_AVX2 static bool pop_bundles(Coder *coder, const Tag *tags, size_t groups, uint64_t *masks,
+                                 const Chances *chances, const Word *end) {
+    const Table table = table_of(chances, 2);
+    const size_t apart = coder->lanes / GROUP, turn = turn_groups(coder);
+    States states[MOST_LANES / 16];
+    load_states(coder, 2, 4 * apart, states);
+    const Word *at = coder->at;
+    for (size_t first = 0; first < groups && at <= end; first += turn) {
+        for (size_t side = 0; side < apart; side++) {
+            States *x = states + 4 * side;
+            __m256i shared[4], slot[4], reserved = ALL16(OUTCOMES), nos[2], yes[2];
+            EACH_OF_FOUR(v) {
+                shared[v] = ALL16(CERTAIN - OUTCOMES), slot[v] = _mm256_srli_epi16(x[v].low, 1);
+            }
+            EACH_ANSWER(k) {
+                size_t g = first + side + k * apart;
+                warm(coder, g);
+                reserved = _mm256_srli_epi16(reserved, 1);
+                EACH_OF_FOUR(v) {
+                    if (v % 2 == 0) find_in(table, LOAD(tags + g * GROUP + 16 * v), nos);
+                    __m256i of_no = _mm256_mulhi_epu16(shared[v], nos[v % 2]);
+                    yes[v % 2] = pass_edge(&slot[v], _mm256_add_epi16(of_no, reserved));
+                    shared[v] = pick(yes[v % 2], _mm256_sub_epi16(shared[v], of_no), of_no);
+                    if (v % 2) ((Four *)(masks + g))[v / 2] = mask_of(yes[0], yes[1]);
+                }
+            }
+            EACH_OF_FOUR(v) {
+                __m256i chance = _mm256_add_epi16(shared[v], ALL16(1));
+                x[v] = advance(x[v], _mm256_add_epi16(chance, chance),
+                               _mm256_add_epi16(slot[v], slot[v]), &at);
+            }
+        }
+    }
+    store_states(states, 2, 4 * apart, coder);
+    coder->at = (Word *)at;
+    return at <= end;
 }
 
 /* ---- Extras ---- */
@@ -355,7 +417,8 @@ FOR_AVX2 static void split(const Word *steps, size_t count, const Buckets *bucke
 
         uint64_t words[4], masks[4];
         STORE(words, folded), STORE(masks, _mm256_sub_epi16(bucket_sizes(shift, depth), ALL16(1)));
-        for (int i = 0; i < 4; i++) put_four(&to, words[i], masks[i]);
+        EACH_OF_FOUR(i) __asm__("" : "+r"(masks[i])); /* a batch: see groups.h */
+        EACH_OF_FOUR(i) put_four(&to, words[i], masks[i]);
     }
     *extras = to;
     split_steps(steps, count, buckets, tags, extras);
@@ -394,5 +457,6 @@ FOR_AVX2 static void join(const Tag *tags, size_t count, const Buckets *buckets,
     join_steps(tags, count, buckets, extras, steps);
 }
 
-const Groups avx2_groups = {classify, differ, step, mark, keep, restore, push, pop, split, join};
+const Groups avx2_groups = {
+    classify, differ, step, mark, keep, restore, push, pop, push_bundles, pop_bundles, split, join};
 #endif

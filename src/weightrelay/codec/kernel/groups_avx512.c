@@ -24,16 +24,23 @@ FOR_AVX512 static void classify(const Word *base, size_t groups, int mantissa_bi
     }
 }
 
-FOR_AVX512 static size_t differ(const Word *new, const Word *base, size_t groups, uint64_t *masks,
-                                Word *steps) {
-    Word *to = steps;
-    for (size_t half = 0; half < 2 * groups; half++, new += 32, base += 32) {
-        __m512i all = _mm512_sub_epi16(LOAD(new), LOAD(base));
-        __mmask32 changed = ((Mask32 *)masks)[half] = _mm512_test_epi16_mask(all, all);
-        STORE(to, _mm512_mask_compress_epi16(all, changed, all));
-        to += _mm_popcnt_u32(changed);
+/* The masks come first, so that no store has to wait long for its address. */
+FOR_AVX512 static size_t differ(const Word *new, const Word *base, const Tag *tags, size_t groups,
+                                uint64_t *masks, Word *steps, Tag *kept) {
+    for (size_t i = 0; i < groups * GROUP; i += 32)
+        ((Mask32 *)masks)[i / 32] = _mm512_cmpneq_epi16_mask(LOAD(new + i), LOAD(base + i));
+    size_t done = 0;
+    for (size_t g = 0; g < groups; g++, new += GROUP, base += GROUP, tags += GROUP) {
+        uint64_t mask = masks[g];
+        __m512i own = LOAD(tags), low = _mm512_sub_epi16(LOAD(new), LOAD(base));
+        __m512i high = _mm512_sub_epi16(LOAD(new + 32), LOAD(base + 32));
+        STORE(kept + done, _mm512_mask_compress_epi8(own, mask, own));
+        STORE(steps + done, _mm512_mask_compress_epi16(low, mask, low));
+        STORE(steps + done + _mm_popcnt_u32(mask),
+              _mm512_mask_compress_epi16(high, mask >> 32, high));
+        done += _mm_popcnt_u64(mask);
     }
-    return to - steps;
+    return done;
 }
 
 FOR_AVX512 static size_t step(const Word *base, size_t groups, const uint64_t *masks,
@@ -186,16 +193,73 @@ FOR_AVX512 static void push(Coder *coder, const Tag *tags, size_t groups, const 
     coder->at = at;
 }
 
+FOR_AVX512 INLINE __m512i divide(__m512i x, __m512i chance) {
+    __m512 inverse = _mm512_div_ps(_mm512_set1_ps(JUST_UNDER_ONE), _mm512_cvtepi32_ps(chance));
+    return times(x, _mm512_castps_si512(inverse));
+}
+
+/* Twice over, so that a lookup may ignore a tag's depth. */
+FOR_AVX512 INLINE __m512i doubled_nos(const Chances *chances) {
+    return _mm512_broadcast_i64x4(_mm512_cvtepi32_epi16(_mm512_slli_epi32(LOAD(chances->no), 1)));
+}
+
+FOR_AVX512 INLINE void push_bundles_with(int vectors, Coder *coder, const Tag *tags, size_t groups,
+                                         const uint64_t *masks, __m512i nos) {
+    const size_t turn = turn_groups(coder);
+    States x[4];
+    load_states(coder, 1, x);
+    Word *at = coder->at;
+    for (size_t end = groups; end; end -= turn) {
+        __m512i shared[4], start[4], chance[4], reserved = ALL16(OUTCOMES);
+        EACH_VECTOR(v, vectors) shared[v] = ALL16(CERTAIN - OUTCOMES), start[v] = ALL16(0);
+        EACH_ANSWER(k) {
+            size_t g = end - turn + k * vectors / 2;
+            reserved = _mm512_srli_epi16(reserved, 1);
+            EACH_VECTOR(v, vectors) {
+                __mmask32 yes = ((const Mask32 *)(masks + g))[v];
+                __m512i no = _mm512_permutexvar_epi16(load_tags(tags + g * GROUP + 32 * v), nos);
+                __m512i of_no = _mm512_mulhi_epu16(shared[v], no);
+                __m512i edge = _mm512_add_epi16(of_no, reserved);
+                start[v] = _mm512_mask_add_epi16(start[v], yes, start[v], edge);
+                shared[v] = _mm512_mask_sub_epi16(of_no, yes, shared[v], of_no);
+            }
+        }
+        EACH_VECTOR(back, vectors) {
+            int v = vectors - 1 - back;
+            x[v] = spill(x[v], chance[v] = _mm512_add_epi16(shared[v], ALL16(1)), &at);
+        }
+        EACH_VECTOR(v, vectors) {
+            __m512i first = divide(_mm512_unpacklo_epi16(x[v].low, x[v].high),
+                                   _mm512_unpacklo_epi16(chance[v], ALL16(0)));
+            __m512i second = divide(_mm512_unpackhi_epi16(x[v].low, x[v].high),
+                                    _mm512_unpackhi_epi16(chance[v], ALL16(0)));
+            x[v] = pushed(x[v], _mm512_packus_epi32(first, second), chance[v], start[v]);
+        }
+    }
+    store_states(x, 1, coder);
+    coder->at = at;
+}
+
+FOR_AVX512 static void push_bundles(Coder *coder, const Tag *tags, size_t groups,
+                                    const uint64_t *masks, const Chances *chances) {
+    const __m512i nos = doubled_nos(chances);
+    if (coder->lanes == MANY_LANES) push_bundles_with(2, coder, tags, groups, masks, nos);
+    else push_bundles_with(4, coder, tags, groups, masks, nos);
+}
+
 /* States and chances are doubled here, which makes the low half the slot, and the high the rest. */
-FOR_AVX512 INLINE States popped(States x, __m512i no, Mask32 *yes) {
-    __mmask32 is_yes = *yes = _mm512_cmpge_epu16_mask(x.low, no);
-    __m512i slot = _mm512_min_epu16(x.low, _mm512_sub_epi16(x.low, no));
-    __m512i chance = _mm512_mask_sub_epi16(no, is_yes, ALL16(0), no);
+FOR_AVX512 INLINE States advance(States x, __m512i chance, __m512i slot) {
     __m512i product = _mm512_mullo_epi16(x.high, chance);
     /* Both terms are even, so their sum is odd only if it saturates. */
     __m512i carry = _mm512_and_si512(_mm512_adds_epu16(product, slot), ALL16(1));
     return (States){_mm512_add_epi16(_mm512_mulhi_epu16(x.high, chance), carry),
                     _mm512_add_epi16(product, slot)};
+}
+
+FOR_AVX512 INLINE States popped(States x, __m512i no, Mask32 *yes) {
+    __mmask32 is_yes = *yes = _mm512_cmpge_epu16_mask(x.low, no);
+    __m512i slot = _mm512_min_epu16(x.low, _mm512_sub_epi16(x.low, no));
+    return advance(x, _mm512_mask_sub_epi16(no, is_yes, ALL16(0), no), slot);
 }
 
 FOR_AVX512 INLINE States refill(States x, const Word **at) {
@@ -246,8 +310,7 @@ FOR_AVX512 static bool pop_few(Coder *coder, const Tag *tags, size_t groups, uin
 FOR_AVX512 static bool pop(Coder *coder, const Tag *tags, size_t groups, uint64_t *masks,
                            const Chances *chances, const Word *end) {
     if (coder->lanes == FEW_LANES) return pop_few(coder, tags, groups, masks, chances, end);
-    const __m512i nos =
-        _mm512_zextsi256_si512(_mm512_cvtepi32_epi16(_mm512_slli_epi32(LOAD(chances->no), 1)));
+    const __m512i nos = doubled_nos(chances);
     States x[4];
     load_states(coder, 2, x);
     const Word *at = coder->at;
@@ -259,6 +322,48 @@ FOR_AVX512 static bool pop(Coder *coder, const Tag *tags, size_t groups, uint64_
     store_states(x, 2, coder);
     coder->at = (Word *)at;
     return at <= end;
+}
+
+FOR_AVX512 INLINE bool pop_bundles_with(int vectors, Coder *coder, const Tag *tags, size_t groups,
+                                        uint64_t *masks, __m512i nos, const Word *end) {
+    const size_t turn = turn_groups(coder);
+    States x[4];
+    load_states(coder, 2, x);
+    const Word *at = coder->at;
+    for (size_t first = 0; first < groups && at <= end; first += turn) {
+        __m512i shared[4], slot[4], reserved = ALL16(OUTCOMES);
+        EACH_VECTOR(v, vectors) {
+            shared[v] = ALL16(CERTAIN - OUTCOMES), slot[v] = _mm512_srli_epi16(x[v].low, 1);
+        }
+        EACH_ANSWER(k) {
+            size_t g = first + k * vectors / 2;
+            reserved = _mm512_srli_epi16(reserved, 1);
+            EACH_VECTOR(v, vectors) {
+                if (v % 2 == 0) warm(coder, g + v / 2);
+                __m512i no = _mm512_permutexvar_epi16(load_tags(tags + g * GROUP + 32 * v), nos);
+                __m512i of_no = _mm512_mulhi_epu16(shared[v], no);
+                __m512i past = _mm512_sub_epi16(slot[v], reserved);
+                __mmask32 yes = ((Mask32 *)(masks + g))[v] = _mm512_cmpge_epi16_mask(past, of_no);
+                slot[v] = _mm512_mask_sub_epi16(slot[v], yes, past, of_no);
+                shared[v] = _mm512_mask_sub_epi16(of_no, yes, shared[v], of_no);
+            }
+        }
+        EACH_VECTOR(v, vectors) {
+            __m512i chance = _mm512_add_epi16(shared[v], ALL16(1));
+            x[v] = advance(x[v], _mm512_slli_epi16(chance, 1), _mm512_slli_epi16(slot[v], 1));
+        }
+        EACH_VECTOR(v, vectors) x[v] = refill(x[v], &at);
+    }
+    store_states(x, 2, coder);
+    coder->at = (Word *)at;
+    return at <= end;
+}
+
+FOR_AVX512 static bool pop_bundles(Coder *coder, const Tag *tags, size_t groups, uint64_t *masks,
+                                   const Chances *chances, const Word *end) {
+    const __m512i nos = doubled_nos(chances);
+    if (coder->lanes == MANY_LANES) return pop_bundles_with(2, coder, tags, groups, masks, nos, end);
+    return pop_bundles_with(4, coder, tags, groups, masks, nos, end);
 }
 
 /* ---- Extras ---- */
@@ -365,5 +470,6 @@ FOR_AVX512 static void join(const Tag *tags, size_t count, const Buckets *bucket
     join_steps(tags, count, buckets, extras, steps);
 }
 
-const Groups avx512_groups = {classify, differ, step, mark, keep, restore, push, pop, split, join};
+const Groups avx512_groups = {
+    classify, differ, step, mark, keep, restore, push, pop, push_bundles, pop_bundles, split, join};
 #endif

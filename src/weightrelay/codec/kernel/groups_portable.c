@@ -1,8 +1,9 @@
 /* The loops of groups.h on vectors of 128 bits. No branch depends on which words changed, since a
  * wrong guess costs as much as a whole group. */
 
-#include "groups.h"
-#include "vectors.h"
+#define TARGET FOR_PORTABLE
+#define COUNT_MARKS(mask) shuffles.counts[mask]
+#include "eights.h"
 
 #define UNROLLED _Pragma("GCC unroll 8")
 
@@ -10,7 +11,6 @@ typedef int8_t SignedBytes __attribute__((vector_size(16)));
 typedef int16_t SignedShorts __attribute__((vector_size(16)));
 typedef int32_t Ints __attribute__((vector_size(16)));
 typedef float Floats __attribute__((vector_size(16)));
-typedef uint64_t Halves __attribute__((vector_size(16)));
 
 Shuffles shuffles;
 
@@ -30,34 +30,6 @@ __attribute__((constructor)) static void make_shuffles(void) {
     }
 }
 
-VECTOR_INLINE Bytes load_bytes(const void *at) {
-    Bytes bytes;
-    memcpy(&bytes, at, sizeof bytes);
-    return bytes;
-}
-
-VECTOR_INLINE Bytes load_eight(const byte *at) {
-    uint64_t eight;
-    memcpy(&eight, at, sizeof eight);
-    return (Bytes)(Halves){eight, 0};
-}
-
-VECTOR_INLINE Shorts load(const Word *at) { return (Shorts)load_bytes(at); }
-VECTOR_INLINE void store(Word *at, Shorts words) { memcpy(at, &words, sizeof words); }
-VECTOR_INLINE void store_bytes(byte *at, Bytes bytes) { memcpy(at, &bytes, sizeof bytes); }
-VECTOR_INLINE void store_eight(byte *at, Bytes bytes) { memcpy(at, &bytes, 8); }
-
-VECTOR_INLINE Shorts shuffle(Shorts words, const byte *places) {
-    return (Shorts)look_up((Bytes)words, load_bytes(places));
-}
-
-/* The next words of `from`, in the places that `mask` marks, and zeros elsewhere. */
-VECTOR_INLINE Shorts take_spread(const Word **from, byte mask) {
-    Shorts words = load(*from);
-    *from += shuffles.counts[mask];
-    return shuffle(words, shuffles.spread[mask]);
-}
-
 FOR_PORTABLE static void classify(const Word *base, size_t groups, int mantissa_bits, int top,
                                   Tag *tags) {
     for (size_t i = 0; i < groups * GROUP; i += 16) {
@@ -71,19 +43,22 @@ FOR_PORTABLE static void classify(const Word *base, size_t groups, int mantissa_
     }
 }
 
-FOR_PORTABLE static size_t differ(const Word *new, const Word *base, size_t groups, uint64_t *masks,
-                                  Word *steps) {
-    Word *to = steps;
+FOR_PORTABLE static void mark_changed(const Word *new, const Word *base, size_t groups,
+                                      uint64_t *masks) {
     for (size_t i = 0; i < groups * GROUP; i += 16) {
-        Shorts all[2] = {load(new + i) - load(base + i), load(new + i + 8) - load(base + i + 8)};
-        unsigned mask = ~bits_of(narrow((Shorts)(all[0] == 0), (Shorts)(all[1] == 0)));
-        ((Word *)masks)[i / 16] = mask;
-        UNROLLED for (int v = 0; v < 2; v++, mask >>= 8) {
-            store(to, shuffle(all[v], shuffles.pack[(byte)mask]));
-            to += shuffles.counts[(byte)mask];
+        Shorts same[2];
+        UNROLLED for (int v = 0; v < 2; v++) {
+            same[v] = (Shorts)(load(new + i + 8 * v) == load(base + i + 8 * v));
         }
+        ((Word *)masks)[i / 16] = ~bits_of(narrow(same[0], same[1]));
     }
-    return to - steps;
+}
+
+/* The next words of `from`, in the places that `mask` marks, and zeros elsewhere. */
+VECTOR_INLINE Shorts take_spread(const Word **from, byte mask) {
+    Shorts words = load(*from);
+    *from += shuffles.counts[mask];
+    return shuffle(words, shuffles.spread[mask]);
 }
 
 FOR_PORTABLE static size_t step(const Word *base, size_t groups, const uint64_t *masks,
@@ -95,19 +70,9 @@ FOR_PORTABLE static size_t step(const Word *base, size_t groups, const uint64_t 
     return from - steps;
 }
 
-FOR_PORTABLE static void mark(const Tag *tags, size_t groups, Tag least, uint64_t *masks) {
+FOR_PORTABLE static void mark(const Tag *tags, size_t groups, Tag lowest, uint64_t *masks) {
     for (size_t i = 0; i < 4 * groups; i++)
-        ((Word *)masks)[i] = bits_of((Bytes)(load_bytes(tags + 16 * i) >= least));
-}
-
-FOR_PORTABLE static size_t keep(const Tag *tags, size_t groups, const uint64_t *masks, Tag *kept) {
-    Tag *to = kept;
-    UNROLLED for (size_t i = 0; i < 8 * groups; i++) {
-        byte mask = ((const byte *)masks)[i];
-        store_eight(to, look_up(load_eight(tags + 8 * i), load_eight(shuffles.pack_bytes[mask])));
-        to += shuffles.counts[mask];
-    }
-    return to - kept;
+        ((Word *)masks)[i] = bits_of((Bytes)(load_bytes(tags + 16 * i) >= lowest));
 }
 
 FOR_PORTABLE static void restore(Tag *tags, size_t groups, const uint64_t *masks, const Tag *kept,
@@ -137,9 +102,7 @@ VECTOR_INLINE Table table_of(const Chances *chances, int scale) {
 
 VECTOR_INLINE void look_up_words(Table table, Bytes classes, Shorts *two) {
     Bytes low = look_up(table.low, classes), high = look_up(table.high, classes);
-    two[0] = (Shorts)SHUFFLE(low, high, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
-    two[1] =
-        (Shorts)SHUFFLE(low, high, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
+    two[0] = (Shorts)interleave_low(low, high), two[1] = (Shorts)interleave_high(low, high);
 }
 
 typedef struct {
@@ -176,52 +139,107 @@ VECTOR_INLINE Shorts quotients(States x, Shorts chance) {
     return SHUFFLE(first, second, 0, 2, 4, 6, 8, 10, 12, 14);
 }
 
-VECTOR_INLINE States push_8(States x, Shorts no, Shorts yes, Word **at) {
-    Shorts chance = ((no ^ yes) - yes) & (CERTAIN - 1);
-    Shorts stays = (Shorts)((SignedShorts)x.high < (SignedShorts)chance);
-    byte spills = ~bits_of(narrow(stays, stays));
-    /* They end at `at`. What is stored before them will be written over. */
-    store(*at - 8, shuffle(x.low, shuffles.pack_last[spills]));
-    *at -= shuffles.counts[spills];
-    x = (States){x.high & stays, (x.low & stays) | (x.high & ~stays)};
+/* All ones in each of the 8 words from 8 `v` on that a mask of 16 marks. */
+VECTOR_INLINE Shorts flags_of(uint16_t mask, int v) {
+    const Shorts own_bit = (Shorts){1, 2, 4, 8, 16, 32, 64, 128} << 8 * v;
+    return (Shorts)((mask & own_bit) == own_bit);
+}
 
+/* Of the first `count` vectors, which is 2 or 4, and the last first. */
+VECTOR_INLINE void spill(int count, States *x, const Shorts *chance, Word **at) {
+    Shorts stays[4], words[4];
+    size_t counts[4];
+    UNROLLED for (int v = 0; v < count; v++) {
+        stays[v] = (Shorts)((SignedShorts)x[v].high < (SignedShorts)chance[v]);
+    }
+    UNROLLED for (int v = 0; v < count; v++) {
+        size_t spills = ~bits_of(narrow(stays[v & 2], stays[v | 1])) >> v % 2 * 8 & 255;
+        words[v] = shuffle(x[v].low, shuffles.pack_last[spills]), counts[v] = COUNT_MARKS(spills);
+        x[v] = (States){x[v].high & stays[v], (x[v].low & stays[v]) | (x[v].high & ~stays[v])};
+    }
+    /* They end at `at`. What is stored before them will be written over. */
+    UNROLLED for (int v = count - 1; v >= 0; v--) store(*at - 8, words[v]), *at -= counts[v];
+}
+
+VECTOR_INLINE States pushed(States x, Shorts chance, Shorts start) {
     Shorts whole = quotients(x, chance), rest = x.low - whole * chance;
     Shorts is_short = (Shorts)(rest >= chance);
-    whole -= is_short, rest += (no & yes) - (chance & is_short);
+    whole -= is_short, rest += start - (chance & is_short);
     return (States){whole >> 1, whole << 15 | rest};
 }
 
 FOR_PORTABLE static void push(Coder *coder, const Tag *tags, size_t groups, const uint64_t *masks,
                               const Chances *chances) {
     const Table table = table_of(chances, 1);
-    const Shorts own_bits[2] = {{1, 2, 4, 8, 16, 32, 64, 128},
-                                (Shorts){1, 2, 4, 8, 16, 32, 64, 128} << 8};
     States states[MOST_LANES / 8];
     load_states(coder, 1, states);
     size_t last = coder->lanes / 8 - 1;
     Word *at = coder->at;
     for (size_t i = 4 * groups; i--;) {
-        Shorts nos[2], mask = (Shorts){0} + ((const Word *)masks)[i];
+        Shorts nos[2], yes[2], chance[2];
         States *x = states + (2 * i & last);
         look_up_words(table, load_bytes(tags + 16 * i) % CLASSES, nos);
-        UNROLLED for (int v = 1; v >= 0; v--) {
-            x[v] = push_8(x[v], nos[v], (Shorts)((mask & own_bits[v]) == own_bits[v]), &at);
+        UNROLLED for (int v = 0; v < 2; v++) {
+            yes[v] = flags_of(((const Word *)masks)[i], v);
+            chance[v] = ((nos[v] ^ yes[v]) - yes[v]) & (CERTAIN - 1);
+        }
+        spill(2, x, chance, &at);
+        UNROLLED for (int v = 0; v < 2; v++) x[v] = pushed(x[v], chance[v], nos[v] & yes[v]);
+    }
+    store_states(states, 1, coder);
+    coder->at = at;
+}
+
+#define SIDE_LANES 32 /* So many lanes' bundles fit in the registers together. */
+
+FOR_PORTABLE static void push_bundles(Coder *coder, const Tag *tags, size_t groups,
+                                      const uint64_t *masks, const Chances *chances) {
+    const Table table = table_of(chances, 2);
+    const size_t lanes = coder->lanes, turn = turn_groups(coder) * GROUP;
+    const Shorts outcomes = (Shorts){0} + OUTCOMES;
+    States states[MOST_LANES / 8];
+    load_states(coder, 1, states);
+    Word *at = coder->at;
+    for (size_t end = groups * GROUP; end; end -= turn) {
+        for (size_t side = lanes / SIDE_LANES; side--;) {
+            States *x = states + 4 * side;
+            Shorts shared[4], start[4] = {{0}}, reserved = outcomes, nos[2];
+            UNROLLED for (int v = 0; v < 4; v++) shared[v] = CERTAIN - outcomes;
+            EACH_ANSWER(k) {
+                size_t i = end - turn + side * SIDE_LANES + k * lanes;
+                reserved >>= 1;
+                UNROLLED for (int v = 0; v < 4; v++) {
+                    if (v % 2 == 0)
+                        look_up_words(table, load_bytes(tags + i + 8 * v) % CLASSES, nos);
+                    Shorts yes = flags_of(((const Word *)masks)[i / 16 + v / 2], v % 2);
+                    Shorts of_no = multiply_high(shared[v], nos[v % 2]);
+                    start[v] += (of_no + reserved) & yes;
+                    shared[v] = distance(shared[v] & yes, of_no);
+                }
+            }
+            Shorts chance[4] = {shared[0] + 1, shared[1] + 1, shared[2] + 1, shared[3] + 1};
+            spill(4, x, chance, &at);
+            UNROLLED for (int v = 0; v < 4; v++) x[v] = pushed(x[v], chance[v], start[v]);
         }
     }
     store_states(states, 1, coder);
     coder->at = at;
 }
 
-/* States and chances are doubled here, which makes the low half the slot, and the high the rest. */
-VECTOR_INLINE States pop_8(States x, Shorts no, Shorts *yes) {
-    *yes = (Shorts)(x.low >= no);
-    Shorts chance = (no ^ *yes) - *yes, slot = x.low - (no & *yes), low = x.high * chance + slot;
-    return (States){multiply_high(x.high, chance) + 1 + (Shorts)(low >= slot), low};
-}
-
-VECTOR_INLINE States refill(States x, Shorts is_low, Shorts words) {
-    Shorts raised = x.low & is_low;
-    return (States){x.high | raised | words >> 15, (x.low ^ raised) | words << 1};
+/* For two vectors. States and chances are doubled here, which makes the low half the slot, and the
+ * high the rest. */
+VECTOR_INLINE void advance(States *x, const Shorts *chance, const Shorts *slot, const Word **at) {
+    Shorts high[2], low[2], is_low[2];
+    UNROLLED for (int v = 0; v < 2; v++) {
+        low[v] = x[v].high * chance[v] + slot[v];
+        high[v] = multiply_high(x[v].high, chance[v]) + 1 + (Shorts)(low[v] >= slot[v]);
+        is_low[v] = (Shorts)(high[v] == 0);
+    }
+    unsigned refills = bits_of(narrow(is_low[0], is_low[1]));
+    UNROLLED for (int v = 0; v < 2; v++) {
+        Shorts raised = low[v] & is_low[v], words = take_spread(at, refills >> 8 * v);
+        x[v] = (States){high[v] | raised | words >> 15, (low[v] ^ raised) | words << 1};
+    }
 }
 
 FOR_PORTABLE static bool pop(Coder *coder, const Tag *tags, size_t groups, uint64_t *masks,
@@ -234,18 +252,52 @@ FOR_PORTABLE static bool pop(Coder *coder, const Tag *tags, size_t groups, uint6
     for (size_t g = 0; g < groups && at <= end; g++) {
         warm(coder, g);
         UNROLLED for (size_t i = 0; i < 4; i++) {
-            Shorts nos[2], yes[2], is_low[2];
-            States *x = states + ((8 * g + 2 * i) & last), popped[2];
+            Shorts nos[2], yes[2], chance[2], slot[2];
+            States *x = states + ((8 * g + 2 * i) & last);
             look_up_words(table, load_bytes(tags + g * GROUP + 16 * i), nos);
             UNROLLED for (int v = 0; v < 2; v++) {
-                popped[v] = pop_8(x[v], nos[v], &yes[v]);
-                is_low[v] = (Shorts)(popped[v].high == 0);
+                yes[v] = (Shorts)(x[v].low >= nos[v]);
+                chance[v] = (nos[v] ^ yes[v]) - yes[v], slot[v] = x[v].low - (nos[v] & yes[v]);
             }
             ((Word *)masks)[4 * g + i] = bits_of(narrow(yes[0], yes[1]));
-            unsigned refills = bits_of(narrow(is_low[0], is_low[1]));
-            UNROLLED for (int v = 0; v < 2; v++) {
-                x[v] = refill(popped[v], is_low[v], take_spread(&at, refills >> 8 * v));
+            advance(x, chance, slot, &at);
+        }
+    }
+    store_states(states, 2, coder);
+    coder->at = (Word *)at;
+    return at <= end;
+}
+
+FOR_PORTABLE static bool pop_bundles(Coder *coder, const Tag *tags, size_t groups, uint64_t *masks,
+                                     const Chances *chances, const Word *end) {
+    const Table table = table_of(chances, 2);
+    const size_t lanes = coder->lanes, turn = turn_groups(coder) * GROUP;
+    const Shorts outcomes = (Shorts){0} + OUTCOMES;
+    States states[MOST_LANES / 8];
+    load_states(coder, 2, states);
+    const Word *at = coder->at;
+    for (size_t first = 0; first < groups * GROUP && at <= end; first += turn) {
+        for (size_t i = first; i < first + turn; i += GROUP) warm(coder, i / GROUP);
+        for (size_t side = 0; side < lanes / SIDE_LANES; side++) {
+            States *x = states + 4 * side;
+            Shorts shared[4], slot[4], chance[4], reserved = outcomes, nos[2], yes[2];
+            UNROLLED for (int v = 0; v < 4; v++) {
+                shared[v] = CERTAIN - outcomes, slot[v] = x[v].low >> 1;
             }
+            EACH_ANSWER(k) {
+                size_t i = first + side * SIDE_LANES + k * lanes;
+                reserved >>= 1;
+                UNROLLED for (int v = 0; v < 4; v++) {
+                    if (v % 2 == 0) look_up_words(table, load_bytes(tags + i + 8 * v), nos);
+                    Shorts of_no = multiply_high(shared[v], nos[v % 2]);
+                    Shorts past = slot[v] - reserved - of_no;
+                    slot[v] = least(slot[v], past), yes[v % 2] = (Shorts)(slot[v] == past);
+                    shared[v] = distance(shared[v] & yes[v % 2], of_no);
+                    if (v % 2) ((Word *)masks)[i / 16 + v / 2] = bits_of(narrow(yes[0], yes[1]));
+                }
+            }
+            UNROLLED for (int v = 0; v < 4; v++) chance[v] = 2 * shared[v] + 2, slot[v] *= 2;
+            UNROLLED for (int v = 0; v < 4; v += 2) advance(x + v, chance + v, slot + v, &at);
         }
     }
     store_states(states, 2, coder);
@@ -265,5 +317,5 @@ static void join(const Tag *tags, size_t count, const Buckets *buckets, BitReade
     join_steps(tags, count, buckets, extras, steps);
 }
 
-const Groups portable_groups = {classify, differ, step, mark,  keep,
-                                restore,  push,   pop,  split, join};
+const Groups portable_groups = {
+    classify, differ, step, mark, keep, restore, push, pop, push_bundles, pop_bundles, split, join};

@@ -33,7 +33,7 @@ typedef size_t Encoder(const Chunk *, const void *new);
 typedef bool Decoder(const Chunk *, Reader coded, void *out);
 
 static PyObject *encode(Encoder *encoder, PyObject *args) {
-    Chunk chunk;
+    Chunk chunk = {0};
     Py_ssize_t plane_count, size;
     Py_buffer new, base, scratch;
     PyObject *result = NULL;
@@ -50,7 +50,7 @@ static PyObject *encode(Encoder *encoder, PyObject *args) {
 }
 
 static PyObject *decode(Decoder *decoder, PyObject *args) {
-    Chunk chunk;
+    Chunk chunk = {0};
     Py_ssize_t plane_count;
     Py_buffer coded, base, out, scratch;
     PyObject *result = NULL;
@@ -161,7 +161,7 @@ static Chunk take_row(Table *table, size_t i) {
     const byte *widths = table->widths + (table->verb >= DECODE ? i * WIDTHS_BYTES : 0);
     size_t size = size_of(row[0]);
     return (Chunk){widths + 1, *widths, size, size_of(row[1]) == size ? row[1].at : NULL,
-                   table->scratch};
+                   table->scratch, false};
 }
 
 static bool is_sound(Table *table, size_t i) {

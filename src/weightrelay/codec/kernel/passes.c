@@ -24,9 +24,11 @@ typedef struct {
     Check check;
 } Rebuild;
 
-static void digest_stretches(const byte *make(void *, size_t, size_t), Rebuild *it, Digest *digest) {
-    const byte *base = it->chunk.base;
-    digests()->hash(&(Stretches){make, it, {base, base}}, it->chunk.size_bytes, digest->hash);
+/* `wanted` is fetched meanwhile, beside the base. */
+static void digest_stretches(const byte *make(void *, size_t, size_t), Rebuild *it,
+                             const byte *wanted, Digest *digest) {
+    Stretches stretches = {make, it, {it->chunk.base, wanted}};
+    digests()->hash(&stretches, it->chunk.size_bytes, digest->hash);
     finish_check(&it->check, digest->check);
 }
 
@@ -57,7 +59,7 @@ static const byte *step_stretch(void *context, size_t start, size_t size) {
 
 void digest_chunk(const byte *bytes, size_t size, Scratch *scratch, Digest *digest) {
     Rebuild it = {.chunk = {.size_bytes = size, .base = bytes, .scratch = scratch}};
-    digest_stretches(read_stretch, &it, digest);
+    digest_stretches(read_stretch, &it, bytes, digest);
 }
 
 bool rebuild_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte *out,
@@ -70,13 +72,16 @@ bool rebuild_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte
         if (!first) continue;
         if (*first == BY_CLASS && i == count - 1) {
             if (!read_by_class(&it.chunk, rest, NULL)) return false;
-            return digest_stretches(step_stretch, &it, digest), true;
+            /* Decoding is quicker than memory, and the next chunk's base usually follows. */
+            const byte *next = (const byte *)it.chunk.base + chunk->size_bytes;
+            return digest_stretches(step_stretch, &it, next, digest), true;
         }
         if (!decode_chunk(&it.chunk, codings[i], chunk->scratch->chunk)) return false;
         it.chunk.base = chunk->scratch->chunk;
     }
     if (!it.chunk.base) return false;
-    return digest_stretches(it.chunk.base == out ? read_stretch : copy_stretch, &it, digest), true;
+    const byte *from = it.chunk.base;
+    return digest_stretches(from == out ? read_stretch : copy_stretch, &it, from, digest), true;
 }
 
 /* ---- The publisher's pass ---- */
@@ -88,15 +93,21 @@ typedef struct {
     Check of_new, of_base;
 } Capture;
 
+#define PART_BYTES (2 * PART_WORDS)
+
+/* A part of the base is set aside before it is overwritten. If it is compared at once, the next can
+ * take its place. */
 static const byte *capture_stretch(void *context, size_t start, size_t size) {
     Capture *it = context;
-    /* So much of a source, its copy and its base fit in the first cache together. */
-    for (size_t at = start, end = start + size; at < end; at += CHECK_BLOCK_BYTES) {
-        size = end - at < CHECK_BLOCK_BYTES ? end - at : CHECK_BLOCK_BYTES;
-        if (it->chunk.base)
-            digests()->check(&it->of_base, it->kept + at, size, it->chunk.scratch->chunk + at);
-        digests()->check(&it->of_new, it->source + at, size, it->kept + at);
-        compare(&it->chunk, at, size, it->kept);
+    Scratch *scratch = it->chunk.scratch;
+    for (size_t at = start, end = start + size; at < end; at += PART_BYTES) {
+        Chunk part = it->chunk;
+        byte *aside = scratch->chunk + (part.is_compared ? 0 : at);
+        part.base = aside, part.size_bytes = end - at < PART_BYTES ? end - at : PART_BYTES;
+        if (it->chunk.base) digests()->check(&it->of_base, it->kept + at, part.size_bytes, aside);
+        digests()->check(&it->of_new, it->source + at, part.size_bytes, it->kept + at);
+        if (part.is_compared)
+            compare_part(&scratch->classes, base_of(&part), at / 2, (const Word *)(it->kept + at));
     }
     return it->kept + start;
 }
@@ -104,14 +115,14 @@ static const byte *capture_stretch(void *context, size_t start, size_t size) {
 Captured capture_chunk(const Chunk *chunk, const byte *source, byte *kept, const byte *base_check,
                        Digest *digest) {
     Capture it = {*chunk, source, kept, {.is_short = true}, {.is_short = true}};
-    it.chunk.base = base_check ? kept : NULL;
-    begin_comparing(&it.chunk);
-    if (base_check) it.chunk.base = chunk->scratch->chunk;
+    it.chunk.base = kept, it.chunk.is_compared = base_check && is_short_float(chunk);
+    if (it.chunk.is_compared) begin_classes(&chunk->scratch->classes, base_of(&it.chunk));
+    it.chunk.base = base_check ? chunk->scratch->chunk : NULL;
     digests()->hash(&(Stretches){capture_stretch, &it, {source, kept}}, chunk->size_bytes,
                     digest->hash);
     byte found[CHECK_BYTES];
     finish_check(&it.of_new, digest->check), finish_check(&it.of_base, found);
     if (base_check && memcmp(found, base_check, SHORT_CHECK_BYTES)) it.chunk.base = NULL;
     size_t changed = changed_bytes(&it.chunk, kept);
-    return (Captured){encode_compared(&it.chunk, kept), changed};
+    return (Captured){encode_chunk(&it.chunk, kept), changed};
 }

@@ -53,6 +53,11 @@ typedef struct {
     uint32_t count, gap_bytes;
 } Changes;
 
+static inline void add_gap(size_t gap, byte *gaps, Changes *found) {
+    for (; gap >= SKIP; gap -= SKIP) gaps[found->gap_bytes++] = SKIP;
+    gaps[found->gap_bytes++] = gap;
+}
+
 typedef struct {
     size_t word_bytes;
     void (*extract)(const void *words, size_t count, int shift, int width, byte *plane);
@@ -96,6 +101,25 @@ size_t count_changes(const Chunk *chunk, const void *new) {
     return loops->count(new, chunk->base, chunk->size_bytes / loops->word_bytes);
 }
 
+/* Of `count` words from `start`, which begins a group, as does their end unless the chunk ends. */
+static Changes gather(const Chunk *chunk, const byte *new, size_t start, size_t count, byte *gaps,
+                      void *steps) {
+    if (!chunk->is_compared) {
+        size_t at = start * word_bytes(chunk);
+        return loops_for(chunk)->gather(new + at, (const byte *)chunk->base + at, count, gaps, steps);
+    }
+    const Classes *classes = &chunk->scratch->classes;
+    const Word *from = steps_from(classes, start);
+    Changes found = {0, 0};
+    for (size_t first = 0, next = 0; first < count; first += GROUP) {
+        EACH_MARKED(i, classes->masks[(start + first) / GROUP]) {
+            add_gap(first + i - next, gaps, &found), next = first + i + 1;
+            ((Word *)steps)[found.count++] = zigzag16(*from++);
+        }
+    }
+    return found;
+}
+
 /* ---- Estimating ---- */
 
 #define SAMPLE_BLOCK 256 /* words */
@@ -130,9 +154,7 @@ static Changes take_sample(const Chunk *chunk, const byte *new, size_t stride, s
         byte *to = chunk->scratch->words + found.count * size;
         Changes more = {words, 0};
         if (!chunk->base) memcpy(to, new + i * size, words * size);
-        else
-            more = loops->gather(new + i * size, (const byte *)chunk->base + i * size, words,
-                                 chunk->scratch->gaps + found.gap_bytes, to);
+        else more = gather(chunk, new, i, words, chunk->scratch->gaps + found.gap_bytes, to);
         *sampled += words, found.count += more.count, found.gap_bytes += more.gap_bytes;
     }
     return found;
@@ -194,7 +216,7 @@ size_t encode_planes(const Chunk *chunk, const void *new, byte *start) {
     size_t count = chunk->size_bytes / loops->word_bytes;
     byte *to = start;
     if (chunk->base) {
-        Changes changes = loops->gather(new, chunk->base, count, scratch->gaps, scratch->words);
+        Changes changes = gather(chunk, new, 0, count, scratch->gaps, scratch->words);
         if (changes.count == 0) return 0;
         to = put_u32(put_u32(to, changes.count), changes.gap_bytes);
         to = write_stream(scratch->gaps, changes.gap_bytes, to);
@@ -258,12 +280,6 @@ bool decode_planes(const Chunk *chunk, Reader coded, void *out) {
 }
 
 /* ---- The same changes, with no tables ---- */
-
-static Changes gather(const Chunk *chunk, const byte *new, size_t start, size_t count, byte *gaps,
-                      void *steps) {
-    size_t at = start * word_bytes(chunk);
-    return loops_for(chunk)->gather(new + at, (const byte *)chunk->base + at, count, gaps, steps);
-}
 
 static Sparse no_changes(const Chunk *chunk) {
     size_t size = word_bytes(chunk);

@@ -27,6 +27,7 @@ typedef struct {
     size_t size_bytes;
     const void *base; /* NULL in a keyframe */
     Scratch *scratch;
+    bool is_compared; /* The scratch's classes hold every change, so encoding reads no base. */
 } Chunk;
 
 /* The others rely on this. */

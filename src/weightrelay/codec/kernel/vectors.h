@@ -1,5 +1,5 @@
 /* Vectors of 128 bits, for processors without AVX2. Compilers know how to add, compare and
- * interleave them. The four other operations are spelled out for SSE, for NEON, and in plain C. */
+ * interleave them. The few other operations are spelled out for SSE, for NEON, and in plain C. */
 
 #pragma once
 
@@ -47,8 +47,21 @@ VECTOR_INLINE Bytes narrow(Shorts first, Shorts second);
 /* The upper half of each product. */
 VECTOR_INLINE Shorts multiply_high(Shorts a, Shorts b);
 
+VECTOR_INLINE Shorts least(Shorts a, Shorts b);
+
+/* Of words below 32,768. */
+VECTOR_INLINE Shorts distance(Shorts a, Shorts b);
+
 #if HAS_X86
-#include <tmmintrin.h>
+#include <smmintrin.h>
+
+VECTOR_INLINE Shorts least(Shorts a, Shorts b) {
+    return (Shorts)_mm_min_epu16((__m128i)a, (__m128i)b);
+}
+
+VECTOR_INLINE Shorts distance(Shorts a, Shorts b) {
+    return (Shorts)_mm_abs_epi16((__m128i)(a - b));
+}
 
 VECTOR_INLINE Bytes look_up(Bytes table, Bytes places) {
     return (Bytes)_mm_shuffle_epi8((__m128i)table, (__m128i)places);
@@ -66,6 +79,10 @@ VECTOR_INLINE Shorts multiply_high(Shorts a, Shorts b) {
 
 #elif HAS_NEON
 #include <arm_neon.h>
+
+VECTOR_INLINE Shorts least(Shorts a, Shorts b) { return vminq_u16(a, b); }
+
+VECTOR_INLINE Shorts distance(Shorts a, Shorts b) { return vabdq_u16(a, b); }
 
 VECTOR_INLINE Bytes look_up(Bytes table, Bytes places) { return vqtbl1q_u8(table, places); }
 
@@ -85,6 +102,10 @@ VECTOR_INLINE Shorts multiply_high(Shorts a, Shorts b) {
 }
 
 #else
+
+VECTOR_INLINE Shorts least(Shorts a, Shorts b) { return a - ((a - b) & (Shorts)(a > b)); }
+
+VECTOR_INLINE Shorts distance(Shorts a, Shorts b) { return a + b - 2 * least(a, b); }
 
 VECTOR_INLINE Bytes look_up(Bytes table, Bytes places) {
     for (int i = 0; i < 16; i++) places[i] = places[i] < 16 ? table[places[i]] : 0;

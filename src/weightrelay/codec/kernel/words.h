@@ -45,9 +45,8 @@ static Changes NAME(gather)(const void *new_, const void *base_, size_t count, b
         uint64_t bits = left >= 64 ? NAME(changed)(new + start, base + start, 64)
                                    : NAME(changed)(new + start, base + start, left);
         for (; bits; bits &= bits - 1) {
-            size_t i = start + __builtin_ctzll(bits), gap = i - next;
-            for (; gap >= SKIP; gap -= SKIP) gaps[found.gap_bytes++] = SKIP;
-            gaps[found.gap_bytes++] = gap;
+            size_t i = start + __builtin_ctzll(bits);
+            add_gap(i - next, gaps, &found);
             steps[found.count++] = NAME(zigzag)(new[i] - base[i]);
             next = i + 1;
         }
