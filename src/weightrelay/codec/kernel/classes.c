@@ -195,7 +195,7 @@ static double fit_levels(const Round *rounds, Model *model) {
     double bits = 0;
     for (int class = 0; class < CLASSES; class ++) {
         uint32_t scaled[MAX_DEPTH + 1], deeper = 0;
-        for (int r = MAX_DEPTH; r >= 0; r--) {
+        for (int r = model->depth; r >= 0; r--) {
             uint32_t here = counts[r << 4 | class];
             scaled[r] = here * strides[r > 0];
             if (r < model->depth) {
@@ -209,7 +209,7 @@ static double fit_levels(const Round *rounds, Model *model) {
             }
             deeper += here;
         }
-        bits += entropy_bits(scaled, MAX_DEPTH + 1);
+        bits += entropy_bits(scaled, model->depth + 1);
     }
     return bits;
 }

@@ -125,11 +125,16 @@ static Changes gather(const Chunk *chunk, const byte *new, size_t start, size_t 
 #define SAMPLE_BLOCK 256 /* words */
 #define MIN_BLOCKS 32
 
+static bool is_zeros(const byte *plain, size_t size) {
+    return size == 0 || (plain[0] == 0 && memcmp(plain, plain + 1, size - 1) == 0);
+}
+
 /* For a stream `scale` times as long as this sample of it. */
 static double estimate_stream(const byte *plain, size_t size, double scale) {
+    if (is_zeros(plain, size)) return 4;
+    if (size * scale <= RANS_OVERHEAD) return 4 + size * scale;
     uint32_t counts[256] = {0}, symbols = 0;
     for (size_t i = 0; i < size; i++) counts[plain[i]]++;
-    if (counts[0] == size) return 4;
     for (int symbol = 0; symbol < 256; symbol++) symbols += counts[symbol] > 0;
     double coded = entropy_bits(counts, 256) / 8 * scale + RANS_OVERHEAD + symbols;
     return 4 + (coded < size * scale ? coded : size * scale);
@@ -185,10 +190,6 @@ double estimate_planes(const Chunk *chunk, const void *new, size_t stride, size_
 }
 
 /* ---- Streams: a size, then nothing (all zeros), the plain bytes, or fewer coded ones ---- */
-
-static bool is_zeros(const byte *plain, size_t size) {
-    return size == 0 || (plain[0] == 0 && memcmp(plain, plain + 1, size - 1) == 0);
-}
 
 static byte *write_stream(const byte *plain, size_t size, byte *to) {
     if (is_zeros(plain, size)) return put_u32(to, 0);

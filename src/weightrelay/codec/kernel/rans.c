@@ -1,5 +1,7 @@
 #include "rans.h"
 
+#include "entropy.h"
+
 #define SCALE_BITS 12
 #define SCALE (1u << SCALE_BITS) /* what the frequencies add up to */
 #define FLOOR (1u << 15)         /* a state stays in [FLOOR, FLOOR << 16) */
@@ -20,6 +22,10 @@ static bool looks_random(const byte *plain, size_t size) {
 }
 
 static void count_symbols(const byte *plain, size_t size, uint32_t *counts) {
+    if (size < SAMPLE) {
+        while (size) counts[plain[--size]]++;
+        return;
+    }
     /* With one table, each of a run of equal bytes would wait for the one before. */
     uint32_t tables[8][256] = {{0}};
     size_t i = 0;
@@ -28,6 +34,17 @@ static void count_symbols(const byte *plain, size_t size, uint32_t *counts) {
     for (; i < size; i++) counts[plain[i]]++;
     for (int table = 0; table < 8; table++)
         for (int symbol = 0; symbol < 256; symbol++) counts[symbol] += tables[table][symbol];
+}
+
+/* A short stream seldom pays for its table. Renyi's entropy is quick to find and never above
+ * Shannon's, and the states hold at most two bytes of it each. */
+static bool cannot_shrink(const uint32_t *counts, size_t size) {
+    if (size >= 8 * SAMPLE) return false;
+    uint32_t squares = 0, symbols = 0;
+    for (int symbol = 0; symbol < 256; symbol++)
+        squares += counts[symbol] * counts[symbol], symbols += counts[symbol] > 0;
+    double bytes = size * (2 * log2_of(size) - log2_of(squares)) / 8;
+    return bytes + BITMAP_BYTES + symbols + 2 * LANES >= size;
 }
 
 /* Each symbol that occurs gets at least 1, and the common ones share the rest in proportion. */
@@ -116,11 +133,12 @@ static inline uint32_t push(uint32_t state, const Symbol *symbol, byte **at) {
 }
 
 size_t rans_encode(const byte *plain, size_t size, byte *to) {
-    if (size <= BITMAP_BYTES || looks_random(plain, size)) return size;
+    if (size <= RANS_OVERHEAD || looks_random(plain, size)) return size;
     uint32_t frequencies[256] = {0}, states[LANES];
     for (int lane = 0; lane < LANES; lane++) states[lane] = FLOOR;
     Symbol symbols[256];
     count_symbols(plain, size, frequencies);
+    if (cannot_shrink(frequencies, size)) return size;
     scale_counts(frequencies, size);
     describe_symbols(frequencies, symbols);
 
