@@ -16,6 +16,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [sparse](sparse.md): a coding with no tables, for tiny tensors
 - [threads](threads.md): many threads, and the GIL
 - [kernel-speed](kernel-speed.md): a faster kernel, and one for arm64
+- [fused-passes](fused-passes.md): one call for a piece, one trip to memory for a chunk, and a keyed check
+- [bundles](bundles.md): four answers in one step of rANS, and what else we tried with AVX2
 
 **Publishing, and keeping it safe**
 

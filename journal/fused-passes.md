@@ -1,0 +1,38 @@
+# One call for a piece, and one trip to memory for a chunk
+
+**The problem.** For a host that holds 140 GB, a worker's two passes took 9.8 s on 16 Zen 3 threads in C, and 19.3 s from Python. Memory allows 3.9 s: one streamed copy and one read.
+Python also made several objects for each chunk, so a model of 140,000 small tensors was slow whatever its size.
+
+## The roofline
+
+Spikes measured these on an idle 32-core Zen 3 VM, in GB/s.
+
+| Threads | 1 | 8 | 16 | 32 |
+|---|---|---|---|---|
+| Reading | 17 | 80 | 97 | 107 |
+| Copying, streamed past the caches | 13 | 52 | 56 | 57 |
+| Copying with plain stores | 9.5 | 30 | 36 | 38 |
+| BLAKE3 | 3.2 | 25 | 40 | 72 |
+| XXH3-128 | 17 | 75 | 89 | 102 |
+| POLYVAL's multiplications | 11 | 64 | 98 | 101 |
+| NH, four passes | 17 | 77 | 92 | 110 |
+
+## The design
+
+- **Tables.** One call takes arrays of places, and returns arrays (`codec/tables.py`). It looks only at the buffers that its rows name, and checks every bound before it writes.
+- **The worker** makes 16 or 32 KiB at a time in its scratch, hashes and checks them there, and streams them out. It hashes what it sends, so only the pass after the commit can see a lost store, a
+  stray write or rot. That pass stays, and verifies the check.
+- **The check is NH** under a key that each process draws. It runs as fast as reading, needs only 32-bit products, and has a proof, which XXH3 lacks. Multiply-shift hashing joins its blocks into 16 bytes,
+  and it misses a change with a chance of 2^-126.
+- **The publisher works in place.** It sets 4 KiB of the base aside, copies the new bytes over them, checks both on the way, and compares them. So its base needs no spare chunks. It computes only half of the
+  check, which misses with 2^-63. The old checksum had lanes of 32 bits, and no proof.
+
+| Not built | What the spikes showed | Why not |
+|---|---|---|
+| The trainer's NH in place of the worker's BLAKE3 | 36.9 GB/s on 16 threads, against 24.5 | A worker would no longer compute the hash that it vouches for |
+| Patching one buffer in place | At most 12% quicker | The buffer is a mixture meanwhile, and no good copy is left |
+| A publisher that writes only changed cache lines | 12 to 23% slower on one core | At 3% changed, 57% of the lines change |
+
+**Fusing gains nothing on one core.** With AVX2 the passes took 2.06 and 1.53 s for 2.8 GB before, and about 1.99 and 1.57 after, on slightly denser data. The check costs what streaming saves.
+Streaming gains once memory is the limit: in the spikes, 35.9 GB/s against 23.7 on 32 threads. The check makes the second pass four times as quick on one core, 0.18 s against 0.72.
+[Bundles](bundles.md) made the first pass quicker.
