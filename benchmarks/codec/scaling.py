@@ -19,7 +19,7 @@ from benchmarks.codec.pairs import BF16, Pair, chunks_of
 from benchmarks.codec.race import WrongBytes
 from benchmarks.codec.results import Scaling
 from weightrelay.codec.chunk import encode_chunk
-from weightrelay.codec.piece import MAX_SPAN_BYTES
+from weightrelay.codec.placement import MAX_SPAN_BYTES
 from weightrelay.codec.tables import Places
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.extents import Extents

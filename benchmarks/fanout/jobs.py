@@ -6,14 +6,8 @@ from dataclasses import dataclass, replace
 from functools import cache
 from typing import Literal, NamedTuple
 
-from weightrelay.codec.piece import (
-    Attempt,
-    Item,
-    PieceName,
-    all_spans,
-    cut_range,
-    plan_delta_pieces,
-)
+from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.codec.placement import all_spans, cut_range, plan_delta_pieces
 from weightrelay.local.synth_model import model_layout
 from weightrelay.weights.hashing import HASH_BYTES
 

@@ -12,7 +12,8 @@ from typing import Annotated
 
 import typer
 
-from weightrelay.codec.piece import PIECES_PER_RANGE, Attempt, Item, PieceName
+from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.codec.placement import PIECES_PER_RANGE
 from weightrelay.protocol.announcements import ALL, ItemSet, Series, unpack
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import ACROSS_LINK, PEER, SERVER, Kind

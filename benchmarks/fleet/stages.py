@@ -22,7 +22,8 @@ from benchmarks.fleet.cores import borrowing
 from benchmarks.fleet.report import Figures
 from benchmarks.fleet.weights import SharedWeights, tensors_of
 from weightrelay.codec.chunk import Decoding
-from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
+from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
+from weightrelay.codec.placement import plan_spans
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Network

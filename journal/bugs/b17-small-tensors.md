@@ -1,6 +1,6 @@
 # B17: a delta of many small tensors is larger than promised
 
-Found by a tester of the core, with the audit's `small_tensors`. It is open: `test_a_delta_is_no_larger_than_its_xor_in_byte_planes`.
+Found by a tester of the core, with the audit's `small_tensors`. [A coding with no tables](../sparse.md) has since cured it, but for the 32 bytes of hash that a cluster sends with each changed chunk.
 
 **Cause.** Each chunk is coded alone, and its tables and its size cost 50 to 170 bytes. That outweighs the coder's gain over XOR where a chunk has
 under a few hundred changes, and passes the promise's 64 kB with some thousand such chunks.

@@ -9,19 +9,21 @@ from hypothesis import strategies as st
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import (
     MAX_PIECE_BYTES,
+    Attempt,
+    Piece,
+    PieceName,
+    decode_piece,
+    encode_piece,
+    join_slices,
+    slice_payload,
+)
+from weightrelay.codec.placement import (
     MAX_PIECES,
     MAX_RANGE_BYTES,
     MAX_SPAN_BYTES,
     MAX_SPAN_CHUNKS,
     PIECES_PER_RANGE,
-    Attempt,
-    Piece,
-    PieceName,
     cut_range,
-    cut_slices,
-    decode_piece,
-    encode_piece,
-    join_slices,
 )
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.catchup import Step
@@ -80,9 +82,11 @@ def test_however_changes_are_spread_no_piece_is_large(
 
 
 def sliced(coded: list[bytes], indexes: range, first_chunk: int = 0) -> list[Piece]:
+    shares = slice_payload(b"".join(coded), list(map(len, coded)), len(indexes))
+    names = (PieceName(ATTEMPT, index) for index in indexes)
     return [
-        decode_piece(encode_piece(PieceName(ATTEMPT, index), first_chunk, parts, slices=indexes))
-        for index, parts in zip(indexes, cut_slices(coded, len(indexes)), strict=True)
+        decode_piece(encode_piece(name, first_chunk, parts, slices=indexes, sizes_bytes=sizes))
+        for name, (parts, sizes) in zip(names, shares, strict=True)
     ]
 
 

@@ -23,7 +23,8 @@ from tests.fuzz.metered import Metered
 from tests.fuzz.values import largest
 from tests.net.stand_in import as_a_node
 from tests.ports import reserved_port
-from weightrelay.codec.piece import MAX_PIECES, Attempt
+from weightrelay.codec.piece import Attempt
+from weightrelay.codec.placement import MAX_PIECES
 from weightrelay.config import Settings, split_address
 from weightrelay.errors import Forbidden, Unavailable, WeightRelayError
 from weightrelay.net.channel import MAX_FRAME_BYTES, Channel

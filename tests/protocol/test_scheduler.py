@@ -4,7 +4,8 @@ from collections import Counter
 
 import pytest
 
-from weightrelay.codec.piece import MAX_PIECES, Attempt
+from weightrelay.codec.piece import Attempt
+from weightrelay.codec.placement import MAX_PIECES
 from weightrelay.protocol.announcements import ALL, Announcement, Series, locate, pack
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import ACROSS_LINK, PEER, SERVER, Kind, State

@@ -6,7 +6,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Attempt, PieceName
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.placement import MAX_PIECES, PIECES_PER_RANGE
 from weightrelay.protocol.announcements import ALL, Series, locate
 from weightrelay.protocol.tracker import OWNER_SEEDS, Tracker, owned_by
 

@@ -6,8 +6,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from benchmarks.ranks import layer_shapes
-from weightrelay.codec.piece import MAX_SPAN_BYTES, plan_delta_pieces, plan_spans
-from weightrelay.codec.placement import MAX_RANGE_BYTES, all_spans
+from weightrelay.codec.placement import (
+    MAX_RANGE_BYTES,
+    MAX_SPAN_BYTES,
+    all_spans,
+    plan_delta_pieces,
+    plan_spans,
+)
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.ranks.ownership import Holding, Plan, make_plan
 

@@ -9,7 +9,8 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 
 from weightrelay.codec import packing
-from weightrelay.codec.piece import MAX_PIECES, Attempt, PieceName
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.placement import MAX_PIECES
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.protocol import messages

@@ -10,7 +10,8 @@ from unittest.mock import AsyncMock, MagicMock, Mock, call, patch
 import pytest
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import MAX_PIECES, Attempt, PieceName
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.placement import MAX_PIECES
 from weightrelay.config import Settings
 from weightrelay.protocol.announcements import ItemSet, PendingVersion, Series
 from weightrelay.protocol.catchup import Step

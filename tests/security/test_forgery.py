@@ -20,7 +20,8 @@ from tests.security.impostor import Exchange, Impostor, honesty, running, take_o
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import Coding, encode_chunk
-from weightrelay.codec.piece import Attempt, Item, PieceName, decode_piece, encode_piece, plan_spans
+from weightrelay.codec.piece import Attempt, Item, PieceName, decode_piece, encode_piece
+from weightrelay.codec.placement import plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, Missing
 from weightrelay.local.launcher import LocalCluster

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from tests.simulation.disks import flipped
 from tests.simulation.fleet import MEMBERS, STORES, Fleet
 from tests.simulation.wire import Socket
-from weightrelay.codec.piece import PIECES_PER_RANGE, Attempt, Item
+from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.placement import PIECES_PER_RANGE
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import (
     Announcement,

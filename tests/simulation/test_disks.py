@@ -97,18 +97,18 @@ def test_a_restarted_store_claims_no_older_version_until_it_has_found_that() -> 
 
 
 def _cut_the_stores_off_while_the_base_is_fetched(fleet: RealFleet) -> bool:
-    world, fill, troubles = fleet.world, Rebuilder.fill, fleet.network.troubles
+    world, make, troubles = fleet.world, Rebuilder.make, fleet.network.troubles
     cut = Trouble(frozenset(TRAINERS), frozenset(STORES))
 
     async def cut_first(*arguments: Any) -> object:
         if world.current.name in TRAINERS and not troubles:
             troubles.append(cut)
-        return await fill(*arguments)
+        return await make(*arguments)
 
     with _asking_for_no_keyframe():
         _restart_the_trainer(fleet)
         head = fleet.ledger.head
-        with patch.object(Rebuilder, "fill", cut_first):
+        with patch.object(Rebuilder, "make", cut_first):
             assert world.run_until(lambda: troubles, 60)
         world.run(50)  # That is longer than `publish_timeout_s`.
         troubles.clear()

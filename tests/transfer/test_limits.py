@@ -10,7 +10,8 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
-from weightrelay.codec.piece import MAX_PIECES, Attempt, PieceName
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.placement import MAX_PIECES
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages

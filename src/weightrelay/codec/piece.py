@@ -12,15 +12,11 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from weightrelay.codec import envelope, packing
-from weightrelay.codec.placement import MAX_PIECES as MAX_PIECES
-from weightrelay.codec.placement import MAX_RANGE_BYTES as MAX_RANGE_BYTES
-from weightrelay.codec.placement import MAX_SPAN_BYTES as MAX_SPAN_BYTES
-from weightrelay.codec.placement import MAX_SPAN_CHUNKS as MAX_SPAN_CHUNKS
-from weightrelay.codec.placement import PIECES_PER_RANGE as PIECES_PER_RANGE
-from weightrelay.codec.placement import all_spans as all_spans
-from weightrelay.codec.placement import cut_range as cut_range
-from weightrelay.codec.placement import plan_delta_pieces as plan_delta_pieces
-from weightrelay.codec.placement import plan_spans as plan_spans
+from weightrelay.codec.placement import (
+    MAX_SPAN_BYTES,
+    MAX_SPAN_CHUNKS,
+    PIECES_PER_RANGE,
+)
 from weightrelay.codec.tables import Places
 from weightrelay.errors import Corrupt
 from weightrelay.weights.hashing import HASH_BYTES
@@ -222,14 +218,6 @@ def piece_named_by(start: bytes) -> PieceName | None:
         return None
     _, version, fence, nonce, index, compacted, _, _ = _HEADER.unpack_from(start)
     return PieceName(Attempt(version, fence, nonce), index, bool(compacted))
-
-
-def cut_slices(coded: Sequence[bytes | memoryview], count: int) -> list[list[memoryview]]:
-    """For each of `count` slices, its part of each chunk's coding."""
-    return [
-        [memoryview(it)[len(it) * part // count : len(it) * (part + 1) // count] for it in coded]
-        for part in range(count)
-    ]
 
 
 def slice_payload(

@@ -173,7 +173,7 @@ def _find_blocks(layout: Layout) -> Iterator[tuple[int, bool]]:
     too if it is of another module than the last, which parts attention from MLP.
     """
     firsts = layout.tensor_chunk_edges.tolist()
-    large_bytes = max(_range_bytes(layout) // 8, CHUNK_BYTES)
+    large_bytes = min(max(_range_bytes(layout) // 8, CHUNK_BYTES), MAX_SPAN_BYTES // 2)
     are_large = (np.diff(layout.tensor_edges_bytes) >= large_bytes).tolist()
     prefix: str | None = None
     module: str | None = None

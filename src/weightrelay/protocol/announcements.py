@@ -20,7 +20,8 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Attempt, Item, PieceName
+from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.codec.placement import MAX_PIECES, PIECES_PER_RANGE
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_SEAL_BYTES

@@ -28,7 +28,8 @@ from functools import lru_cache, reduce
 from itertools import filterfalse, islice, product
 from operator import and_
 
-from weightrelay.codec.piece import PIECES_PER_RANGE, Item
+from weightrelay.codec.piece import Item
+from weightrelay.codec.placement import PIECES_PER_RANGE
 from weightrelay.protocol.announcements import (
     Announcement,
     ItemSet,

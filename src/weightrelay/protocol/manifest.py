@@ -187,10 +187,7 @@ class Manifest:
         return range(first := self._firsts.item(run), first + self._slices.item(run))
 
     def chunk_hash(self, index: int) -> bytes:
-        return self.span_hashes(range(index, index + 1))
-
-    def span_hashes(self, span: range) -> bytes:
-        return bytes(self.chunk_hashes[span.start * HASH_BYTES : span.stop * HASH_BYTES])
+        return bytes(self.chunk_hashes[index * HASH_BYTES : (index + 1) * HASH_BYTES])
 
     def hash_at(self, key: ChunkKey) -> bytes | None:
         """The hash of the chunk with this key, if this version has one."""

@@ -23,7 +23,8 @@ from functools import lru_cache
 from itertools import chain, zip_longest
 from typing import Generic, TypeVar
 
-from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Item, attempt_of
+from weightrelay.codec.piece import Item, attempt_of
+from weightrelay.codec.placement import MAX_PIECES, PIECES_PER_RANGE
 from weightrelay.protocol.announcements import ALL, ItemSet, Series
 
 T = TypeVar("T")

@@ -6,7 +6,8 @@ compare replicas -> check against the last version -> plan who codes what -> rec
 
 import contextlib
 
-from weightrelay.codec.piece import Attempt, plan_delta_pieces
+from weightrelay.codec.piece import Attempt
+from weightrelay.codec.placement import plan_delta_pieces
 from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain, WeightRelayError
 from weightrelay.net.client import Client

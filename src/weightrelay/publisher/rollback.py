@@ -7,8 +7,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from weightrelay.codec import envelope
-from weightrelay.codec.chunk import UNCHANGED, encode_chunk
-from weightrelay.codec.piece import Attempt, plan_delta_pieces
+from weightrelay.codec.piece import Attempt, fresh_places
+from weightrelay.codec.placement import plan_delta_pieces
+from weightrelay.codec.tables import Places, encode_rows
 from weightrelay.config import Cluster
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
@@ -25,9 +26,9 @@ from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_kept, find_route
-from weightrelay.storage.rebuild import Rebuilder, Slot
+from weightrelay.storage.rebuild import Held, Rebuilder
 from weightrelay.storage.stores import Stores
-from weightrelay.weights.layout import Chunk
+from weightrelay.weights.layout import as_column
 
 ROLLED_BACK_TO = "rolled_back_to"  # a label of the version that a rollback makes
 
@@ -104,31 +105,30 @@ class _Undo:
         manifest = Manifest.make(
             attempt, head.entry, good.layout, good.chunk_hashes, pieces, labels, self.sign
         )
+        if pending_base:
+            self.stores.announce(
+                PendingVersion(attempt, pending_base, len(runs), seal=manifest.seal)
+            )
         await self.stores.put(attempt, manifest.encoded)
         return manifest
 
     async def _code(self, run: range, pool: ThreadPoolExecutor) -> Codings:
         good, head, rebuilder = self.good, self.head, Rebuilder(self.stores.supply, pool)
-        chunks = good.layout.chunks[run.start : run.stop]
-        wanted = [_slot(it) for it in chunks if head.hash_at(it.key) != good.chunk_hash(it.index)]
-        await rebuilder.fill(self.to_good, good, wanted)
-        bases = {
-            base.key: _slot(base, {good.chunk_hash(slot.chunk.index): slot.out})
-            for slot in wanted
-            if (base := head.layout.find(slot.chunk.key))
-        }
-        await rebuilder.fill(self.to_head, head, list(bases.values()))
+        there = good.layout.chunks_in(head.layout)[run.start : run.stop]
+        is_kept = there >= 0
+        own_hashes = good.hashes[run.start : run.stop]
+        is_kept[there >= 0] = (head.hashes[there[is_kept]] == own_hashes[is_kept]).all(axis=1)
+        wanted, there = as_column(run)[~is_kept], there[~is_kept]
+        sizes_bytes, has_base = good.layout.chunk_sizes_bytes[wanted], there >= 0
+        (_, new), (_, old) = fresh_places(sizes_bytes), fresh_places(sizes_bytes)
 
-        def encode() -> Codings:
-            coded = dict.fromkeys(run, UNCHANGED)
-            for slot in wanted:
-                base, dtype = bases.get(slot.chunk.key), slot.chunk.tensor.dtype
-                coded[slot.chunk.index] = encode_chunk(slot.out, base.out if base else None, dtype)
-            body, sizes = b"".join(coded.values()), np.array(list(map(len, coded.values())))
-            return Codings.of(run.start, body, sizes, bytes(good.span_hashes(run)))
+        def with_base(bits: Places) -> Places:
+            return Places(bits.buffers, np.asarray(bits.starts)[has_base], sizes_bytes[has_base])
 
-        return await in_thread(pool, encode)
-
-
-def _slot(chunk: Chunk, held: dict[bytes, memoryview] | None = None) -> Slot:
-    return Slot(chunk, memoryview(bytearray(chunk.size_bytes)), held or {})
+        await rebuilder.make(self.to_good, good, wanted, new)
+        held = Held(with_base(new), good.hashes[wanted[has_base]])
+        await rebuilder.make(self.to_head, head, there[has_base], with_base(old), [held])
+        bases, dtypes = old._replace(numbers=np.minimum(there, 0)), good.layout.chunk_dtypes[wanted]
+        coded_bytes = np.zeros(len(run), np.int64)
+        body, coded_bytes[~is_kept] = await in_thread(pool, encode_rows, new, bases, dtypes)
+        return Codings.of(run.start, body, coded_bytes, own_hashes.tobytes())

@@ -7,7 +7,6 @@ planned, decoded and hashed at one go, because threads queue for the GIL (journa
 
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Executor
-from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
@@ -23,7 +22,7 @@ from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage.chain import Supply
-from weightrelay.weights.layout import Chunk, Column, Layout, as_column
+from weightrelay.weights.layout import Column, Layout, as_column
 
 _PIECES_PER_THREAD_BYTES = 24 << 20  # a span of a keyframe, and of each delta after it
 _LEAST_THREADS = 4  # Even one thread needs several spans on their way.
@@ -40,15 +39,6 @@ class Held(NamedTuple):
 class Made(NamedTuple):
     checks: ByteRows
     repaired: list[int]  # the chunks that the route didn't give, and that were fetched alone
-
-
-@dataclass(slots=True)
-class Slot:
-    """Where one chunk is to be made, and the bits at hand to make it from."""
-
-    chunk: Chunk
-    out: memoryview
-    held: dict[bytes, memoryview] = field(default_factory=dict)  # by hash; may include `out`
 
 
 def encode_span(name: PieceName, layout: Layout, span: range, bits: Places) -> bytes:
@@ -95,18 +85,6 @@ class Rebuilder:
         for row in wrong.tolist():
             made.checks[row] = await self._repair(target, indexes.item(row), _row_of(out, row))
         return Made(made.checks, indexes[wrong].tolist())
-
-    async def fill(self, route: Route, target: Manifest, slots: Sequence[Slot]) -> list[Slot]:
-        """`make`, for slots. Returns those that had to be fetched alone."""
-        held = []
-        for turn in range(max((len(slot.held) for slot in slots), default=0)):
-            hashes = [next(islice(slot.held, turn, None), bytes(32)) for slot in slots]
-            bits = [slot.held.get(it) for slot, it in zip(slots, hashes, strict=True)]
-            rows = np.frombuffer(b"".join(hashes), np.uint8).reshape(-1, 32)
-            held.append(Held(Places.whole(bits), rows))
-        chunks = np.array([slot.chunk.index for slot in slots], np.int64)
-        made = await self.make(route, target, chunks, Places.whole([it.out for it in slots]), held)
-        return [slot for slot in slots if slot.chunk.index in made.repaired]
 
     async def _follow(
         self, route: Route, layout: Layout, chunks: Column, out: Places, held: Sequence[Held]

@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from weightrelay.codec.envelope import Sign
-from weightrelay.codec.piece import MAX_SPAN_BYTES, Item
+from weightrelay.codec.piece import Item
+from weightrelay.codec.placement import MAX_SPAN_BYTES
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
 from weightrelay.runtime.clock import now_s

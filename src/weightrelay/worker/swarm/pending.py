@@ -14,14 +14,8 @@ from functools import lru_cache
 from itertools import islice
 
 from weightrelay.codec.envelope import Verify
-from weightrelay.codec.piece import (
-    PIECES_PER_RANGE,
-    Attempt,
-    Piece,
-    PieceName,
-    all_spans,
-    plan_delta_pieces,
-)
+from weightrelay.codec.piece import Attempt, Piece, PieceName
+from weightrelay.codec.placement import PIECES_PER_RANGE, all_spans, plan_delta_pieces
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.announcements import (
     ALL,
