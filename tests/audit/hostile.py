@@ -24,7 +24,7 @@ REFUSALS = (WeightRelayError, aiohttp.ClientError, OSError, TimeoutError)
 async def _send(r, role, node, path, frame, hold_s=2):
     async with Client(r.c.cluster, Keyring(r.c.cluster, role)) as client:
         with contextlib.suppress(*REFUSALS):
-            async with client.connect(r.c.address(node), path, 10) as channel:
+            async with client.connect(r.c.address(node), path, 10, data_bytes=1 << 30) as channel:
                 await channel.send(frame)
                 await asyncio.sleep(hold_s)
 

@@ -30,6 +30,7 @@ from msgspec.structs import replace
 import weightrelay
 from tests.audit import weights
 from tests.audit.clients import Record
+from tests.net.by_hand import status_of
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
@@ -640,6 +641,8 @@ class Rig:
                 code = reply.status
         except (aiohttp.ClientError, OSError, TimeoutError):
             code = 0
+        if path.startswith("/subscribe/"):
+            code = await asyncio.to_thread(status_of, self.c.address(node), tls, path)
         self.log("door", who=who, node=node, path=path, may=may, code=code)
 
     # Gauges.

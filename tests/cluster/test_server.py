@@ -18,7 +18,7 @@ from weightrelay.net.access import ANYONE
 from weightrelay.net.authority import Authority
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.server import serving
-from weightrelay.net.transport import bind, listening
+from weightrelay.net.transport import listening
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.unexpected import report_loop_error
 
@@ -114,20 +114,17 @@ def test_a_request_that_ends_just_as_a_stop_gives_up_on_it_is_no_crash(
     assert not [record for record in caplog.records if record.exc_info]
 
 
-def test_a_node_sends_with_bbr_whatever_its_hosts_default() -> None:
+def test_what_may_cross_the_link_is_sent_with_bbr_whatever_the_host_s_default() -> None:
     sysctl = Path("/proc/sys/net/ipv4")
     private = ["unshare", "--map-root-user", "--net", "sh", "-c"]
     with_reno = f"echo reno > {sysctl}/tcp_congestion_control"
     is_allowed = "bbr" in (sysctl / "tcp_allowed_congestion_control").read_text()
     if not is_allowed or subprocess.run([*private, with_reno], capture_output=True).returncode:
         pytest.skip("this needs BBR, and a network namespace")
-    script = (
-        f"import contextlib, socket; from {bind.__module__} import bind;"
-        "[it] = bind('0.0.0.0:7400', contextlib.ExitStack());"
-        "print(it.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 3))"
-    )
-    command = [*private, f'{with_reno} && exec "$0" -c "$1"', sys.executable, script]
-    assert subprocess.check_output(command, text=True).strip() == "b'bbr'"
+    script = "from tests.net.congestion import main; main()"
+    command = [*private, f'{with_reno} && ip link set lo up && exec "$0" -c "$1"']
+    used = subprocess.check_output([*command, sys.executable, script], text=True)
+    assert used.split() == ["http=bbr", "channel=reno", "link=bbr"]
 
 
 def test_a_caller_that_comes_just_as_a_node_stops_is_no_crash() -> None:

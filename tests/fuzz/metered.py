@@ -22,6 +22,7 @@ from tests.waiting import wait_until
 from weightrelay.cli import main as run_node
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.topology import MONITOR
+from weightrelay.net.channel import Channel
 from weightrelay.protocol.timing import TIMING
 
 LONGEST_TURN_S = TIMING.link_deadline_s  # after which a store or a relay is taken for down
@@ -110,10 +111,17 @@ def main() -> None:
         await node
         meter.cancel()
 
+    receive = Channel.receive
+
+    async def echoing(channel: Channel, kind: Any) -> Any:
+        """So a test learns that its frames have been handled."""
+        if not (batch := await receive(channel, kind)):
+            await channel.send([])
+        return batch
+
     with (
         patch.object(uvloop, "run", lambda node: run(beside_the_meter(node))),
-        # A test learns that its frames were handled by a WebSocket's ping, which no node takes.
-        patch("weightrelay.net.framing._WholeMessages", lambda parser, _: parser),
+        patch.object(Channel, "receive", echoing),
     ):
         run_node()
 

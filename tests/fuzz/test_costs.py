@@ -13,7 +13,6 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, get_args
 
-import aiohttp
 import pytest
 from aiohttp import web
 from msgspec.structs import replace
@@ -21,13 +20,13 @@ from msgspec.structs import replace
 from tests.cluster.kit import Trainer, files_of
 from tests.fuzz.metered import Metered
 from tests.fuzz.values import largest
-from tests.net.stand_in import as_a_node
+from tests.net.stand_in import send_raw, standing_in
 from tests.ports import reserved_port
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt
 from weightrelay.codec.placement import MAX_PIECES
-from weightrelay.config import Settings, split_address
+from weightrelay.config import Settings
 from weightrelay.errors import Forbidden, Unavailable, WeightRelayError
-from weightrelay.net.channel import MAX_FRAME_BYTES, Channel
+from weightrelay.net.channel import MAX_FRAME_BYTES, Channel, ChannelRoute
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
@@ -156,10 +155,10 @@ def test_a_subscriber_costs_little(fleet: Fleet, name: str, role: Role) -> None:
             async def send(frame: bytes) -> bool:
                 nonlocal channel
                 channel = channel or await stack.enter_async_context(
-                    client.connect(address, f"/subscribe/{role}", 30)
+                    client.connect(address, f"/subscribe/{role}", 30, data_bytes=MAX_PIECE_BYTES)
                 )
                 try:
-                    await channel._connection.send_bytes(frame)
+                    await send_raw(channel, frame)
                     await channel.send([last])
                     while refusal not in (told := await channel.receive(list[FromSource])):
                         if Leaving() in told:
@@ -176,35 +175,30 @@ def test_a_subscriber_costs_little(fleet: Fleet, name: str, role: Role) -> None:
 @contextlib.asynccontextmanager
 async def listening(
     fleet: Fleet, address: str, role: Role, subscriber: str
-) -> AsyncIterator[asyncio.Queue[web.WebSocketResponse]]:
+) -> AsyncIterator[asyncio.Queue[Channel]]:
     """As a source in that role. It gives the subscriptions of nodes of the subscriber's role."""
-    opened = asyncio.Queue[web.WebSocketResponse]()
+    opened = asyncio.Queue[Channel]()
 
     async def handle(request: web.BaseRequest) -> web.StreamResponse:
-        if request.path != f"/subscribe/{fleet.local.hosts[subscriber].role}":
-            return web.Response(status=200 if request.path == "/readyz" else 503)
-        await (connection := web.WebSocketResponse(autoping=False)).prepare(request)
+        return web.Response(status=200 if request.path == "/readyz" else 503)
+
+    async def keep_open(connection: Channel) -> None:
         opened.put_nowait(connection)
-        return await asyncio.Future[web.StreamResponse]()
+        await asyncio.Future()
 
-    server = web.Server(as_a_node(handle), handler_cancellation=True, access_log=None)
-    await (runner := web.ServerRunner(server, shutdown_timeout=0.1)).setup()
-    tls = Keyring(fleet.local.cluster, role).server_context()
-    await web.TCPSite(runner, *split_address(address), ssl_context=tls).start()
-    try:
+    route = ChannelRoute(f"/subscribe/{fleet.local.hosts[subscriber].role}", keep_open)
+    async with standing_in(address, Keyring(fleet.local.cluster, role), handle, route):
         yield opened
-    finally:
-        await runner.cleanup()
 
 
-async def is_handled(frame: bytes, connection: web.WebSocketResponse) -> bool:
-    """A node answers a WebSocket's ping once it is done with the frames before it."""
-    with contextlib.suppress(ConnectionError):
-        await connection.send_bytes(frame)
-        await connection.ping()
-        async for answer in connection:
-            if answer.type is aiohttp.WSMsgType.PONG:
-                return True
+async def is_handled(frame: bytes, connection: Channel) -> bool:
+    """A metered node sends an empty batch back once it is done with the frames before it."""
+    with contextlib.suppress(Unavailable):
+        await send_raw(connection, frame)
+        await connection.send([])
+        while await connection.receive(list[object]):
+            pass
+        return True
     return False
 
 
@@ -228,7 +222,7 @@ def test_a_source_costs_little(fleet: Fleet, name: str, role: Role) -> None:
             fleet.client(Role.WORKER) as client,
             contextlib.AsyncExitStack() as greeting,
         ):
-            connections: list[web.WebSocketResponse] = []
+            connections: list[Channel] = []
 
             async def send(frame: bytes) -> bool:
                 while len(connections) < (2 if name == STORE else 1):  # Both stores subscribe.

@@ -26,10 +26,10 @@ from tests.fuzz.metered import Metered
 from tests.fuzz.mutator import Mutator
 from tests.fuzz.targets import LAYOUT, REPORT, forged_manifest, in_json, packed
 from tests.fuzz.values import distort
-from tests.net.stand_in import NUMBER_LINE
+from tests.net.stand_in import NUMBER_LINE, send_raw
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, Settings, StoreNode, split_address
 from weightrelay.errors import PinRevoked, Stale, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
@@ -229,11 +229,13 @@ def test_no_subscriber_harms_a_node(fleet: Fleet, name: str, role: Role) -> None
     async def subscribe(fuzz: Mutator) -> None:
         async with (
             Client(cluster, Keyring(cluster, role)) as client,
-            client.connect(fleet.local.address(name), f"/subscribe/{role}", 30) as channel,
+            client.connect(
+                fleet.local.address(name), f"/subscribe/{role}", 30, data_bytes=MAX_PIECE_BYTES
+            ) as channel,
         ):
             with contextlib.suppress(Unavailable):  # It hangs up on what is malformed.
                 for _ in range(3):
-                    await channel._connection.send_bytes(batch_from_subscriber(fuzz, fleet))
+                    await send_raw(channel, batch_from_subscriber(fuzz, fleet))
                 await channel.send(
                     [last := Request(Series(Attempt(99, 99, 99), compacted=True), 99)]
                 )

@@ -11,12 +11,12 @@ from typing import Any, TypeVar
 
 from aiohttp import web
 
-from tests.net.stand_in import as_a_node
+from tests.net.stand_in import standing_in
 from weightrelay.codec.piece import Item, PieceName
-from weightrelay.config import addresses_of, split_address
+from weightrelay.config import addresses_of
 from weightrelay.errors import WeightRelayError
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.net.channel import Channel
+from weightrelay.net.channel import Channel, ChannelRoute
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
@@ -70,7 +70,7 @@ class _LivelyUploader(Uploader):
                 await asyncio.sleep(TIMING.announce_s)
                 self.has_queued_pieces |= any(isinstance(it, PieceName) for it in subscriber.deltas)
                 if subscriber.outbox:
-                    await connection.send(subscriber.take_outbox())
+                    await connection.send_ahead(subscriber.take_outbox())
 
         await gather_or_cancel(super()._answer(connection, subscriber), keep_talking())
 
@@ -103,12 +103,14 @@ class Impostor:
         client = Client(cluster, Keyring(cluster, Role.RELAY))
         self._client = await resources.enter_async_context(client)
         resources.push_async_callback(cancel, [asyncio.create_task(self._mirror_the_stores())])
-        server = web.Server(as_a_node(self._handle), handler_cancellation=True, access_log=None)
-        runner = web.ServerRunner(server, shutdown_timeout=0.1)
-        await runner.setup()
-        resources.push_async_callback(runner.cleanup)
-        tls = self._shown.server_context()
-        await web.TCPSite(runner, *split_address(self.address), ssl_context=tls).start()
+        routes = [ChannelRoute(f"/subscribe/{role}", self._serve) for role in Role]
+        await resources.enter_async_context(
+            standing_in(self.address, self._shown, self._handle, *routes)
+        )
+
+    async def _serve(self, channel: Channel) -> None:
+        self.requests += 1
+        await self._uploader.handle(channel)
 
     async def _mirror_the_stores(self) -> None:
         async def accept(*_: object) -> None:
@@ -141,8 +143,6 @@ class Impostor:
         self.requests += 1
         if request.path == "/readyz":
             return web.Response()
-        if request.path.startswith("/subscribe/"):
-            return await self._uploader.handle(request)
         try:
             return web.Response(body=await self._answer(request.path, await request.read()))
         except WeightRelayError:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tests.cluster.kit import Trainer, files_of, send
 from tests.conftest import Launch
+from tests.net.by_hand import status_of
 from weightrelay import Publisher
 from weightrelay.codec.piece import decode_piece, encode_piece
 from weightrelay.config import (
@@ -54,6 +55,7 @@ WRITES = [
 AMONG_HOSTS = ["GET /replica/follow", "POST /replica/read", "POST /replica/rollout"]
 REPORTS = ["GET /report", "GET /history/1/1"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
+CHANNELS = [*SUBSCRIBE.values(), "GET /replica/follow"]
 ROUTES = [
     *(*READS, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
@@ -61,12 +63,6 @@ ROUTES = [
     *("POST /confirm", "GET /mark", "POST /forget"),
     *(*AMONG_HOSTS, "POST /replica"),
 ]
-UPGRADE = {
-    "Connection": "upgrade",
-    "Upgrade": "websocket",
-    "Sec-WebSocket-Version": "13",
-    "Sec-WebSocket-Key": "A" * 22 + "==",
-}
 
 
 def grant(routes: list[str], *callers: str) -> set[tuple[str, str]]:
@@ -143,19 +139,18 @@ def reached(local: LocalCluster, address: str, caller: str, routes: list[str]) -
     with closing(Probe(address, tls).connect(30)) as connection:
         for route in routes:
             method, path = route.split()
-            sent = headers | UPGRADE if route in SUBSCRIBE.values() else headers
+            if route in CHANNELS and status_of(address, tls, path) in (200, 503):
+                found.add(route)
             try:
-                connection.request(method, path, None if method == "GET" else b"{}", sent)
+                connection.request(method, path, None if method == "GET" else b"{}", headers)
                 reply = connection.getresponse()
                 reply.read()
             except (OSError, http.client.HTTPException):
                 connection.close()
                 continue
             is_ours = reply.headers.get_content_type() == "application/json"
-            if reply.status in (101, 200) or (is_ours and reply.status not in (401, 403)):
+            if reply.status == 200 or (is_ours and reply.status not in (401, 403)):
                 found.add(route)
-            if "Upgrade" in sent:
-                connection.close()
     return found
 
 

@@ -4,7 +4,6 @@ import asyncio
 from pathlib import Path
 
 import pytest
-from aiohttp import web
 
 from weightrelay.config import Cluster, Node, Security, StoreNode
 from weightrelay.errors import Unavailable
@@ -18,7 +17,7 @@ from weightrelay.net.server import serving
 
 class Echo:
     def routes(self) -> Routes:
-        return {(Role.RELAY,): [web.get("/echo", self._echo)]}
+        return {(Role.RELAY,): [channel.ChannelRoute("/echo", self._echo)]}
 
     def status(self, ready: bool) -> dict[str, object]:
         return {}
@@ -26,13 +25,9 @@ class Echo:
     async def check_ready(self) -> None:
         pass
 
-    async def _echo(self, request: web.Request) -> web.WebSocketResponse:
-        async with channel.accept(request, response := channel.new_response()) as end:
-            try:
-                while True:
-                    await end.send(await end.receive(list[bytes]))
-            except Unavailable:
-                return response
+    async def _echo(self, end: channel.Channel) -> None:
+        while True:
+            await end.send(await end.receive(list[bytes]))
 
 
 @pytest.mark.parametrize("ending", ["the client is idle", "the server is idle", "retired"])

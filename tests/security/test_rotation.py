@@ -1,6 +1,5 @@
 """From `init` through a whole rotation, with the trainer publishing and rollouts running."""
 
-import asyncio
 import http.client
 import json
 import shutil
@@ -12,12 +11,12 @@ from functools import partial
 from itertools import islice
 from pathlib import Path
 
-import aiohttp
 import numpy as np
 import numpy.typing as npt
 import pytest
 
 from tests.cluster.kit import Reply, assert_one_clear_line, cli, send
+from tests.net.by_hand import frame, greeted
 from tests.security.lab import Lab, client_tls, open_lab, repeating, rollout_credentials
 from tests.waiting import wait_until
 from weightrelay import Publisher
@@ -26,10 +25,11 @@ from weightrelay.config import Settings, load_cluster
 from weightrelay.errors import Corrupt
 from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
-from weightrelay.net.compatibility import HEADERS
 from weightrelay.net.keyring import Keyring, Role, tls_context
+from weightrelay.net.opening import Greeting
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Ping
+from weightrelay.release import PROTOCOL
 from weightrelay.worker.standin import generate
 
 
@@ -80,22 +80,18 @@ def subscribed(address: str, tls: ssl.SSLContext) -> Iterator[threading.Event]:
     """A subscription that never falls silent. The event is set when the source ends it."""
     began, ended, stop = threading.Event(), threading.Event(), threading.Event()
 
-    async def keep_pinging() -> None:
-        url = f"wss://{address}/subscribe/worker"
-        async with (
-            aiohttp.ClientSession(headers=HEADERS) as session,
-            session.ws_connect(url, ssl=tls) as socket,
-        ):
-            with suppress(aiohttp.ClientError, OSError):
-                while (await socket.receive()).type is aiohttp.WSMsgType.BINARY:
+    def keep_pinging() -> None:
+        greeting = Greeting(PROTOCOL, "/subscribe/worker")
+        with greeted(address, tls, greeting) as (connection, _):
+            with suppress(ConnectionError, ssl.SSLError):
+                while connection.recv(1 << 16):
                     began.set()
-                    if stop.is_set():
+                    if stop.wait(0.1):
                         return
-                    await asyncio.sleep(0.1)
-                    await socket.send_bytes(messages.encode([Ping()]))
+                    connection.sendall(frame(messages.encode([Ping()])))
             ended.set()
 
-    thread = threading.Thread(target=asyncio.run, args=[keep_pinging()])
+    thread = threading.Thread(target=keep_pinging)
     thread.start()
     try:
         wait_until(began.is_set, "the subscription")

@@ -34,7 +34,7 @@ from tests.simulation.fleet import AMPLE_BYTES, MEMBERS, OPERATOR, STORES, TRAIN
 from tests.simulation.forger import Forger, item_in
 from tests.simulation.lies import false_head
 from tests.simulation.loop import Loop
-from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, accept, serve
+from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, serve
 from tests.simulation.world import World
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName
@@ -186,8 +186,6 @@ class RealFleet(Fleet):
             "weightrelay.net.framing.connector": lambda sockets, _: sockets,
             f"{web.__name__}.StreamResponse": Reply,
             "weightrelay.net.client.Client.connect": self._wire.connect,
-            "weightrelay.net.channel.new_response": Reply,
-            "weightrelay.net.channel.accept": accept,
             "os.fsync": self._disks.fsync,
             "os.unlink": self._disks.forgetting(os.unlink),
             "os.rename": self._disks.forgetting(os.rename),

@@ -1,5 +1,5 @@
-"""HTTP and WebSockets over the simulated network. They stand in for aiohttp under the real client
-and handlers."""
+"""HTTP and channels over the simulated network. They stand in for aiohttp and the pump, under
+the real client and handlers."""
 
 import asyncio
 import contextlib
@@ -17,7 +17,8 @@ from aiohttp import web
 from tests.simulation.fleet import MEMBERS, Fleet
 from tests.simulation.loop import Loop, settle
 from tests.simulation.world import Process
-from weightrelay.errors import Unavailable
+from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.net.channel import Channel, ChannelRoute
 from weightrelay.net.compatibility import HEADERS
 from weightrelay.net.server import Service, _errors_as_statuses
 from weightrelay.protocol import messages
@@ -36,7 +37,7 @@ class Request:
     query: dict[str, str]
     body: bytes
     match_info: dict[str, str] = field(default_factory=dict)
-    socket: "Socket | None" = None  # the receiver's end, if it asks for a WebSocket
+    socket: "Socket | None" = None  # the receiver's end, if it opens a channel
 
     @property
     def remote(self) -> str:
@@ -98,30 +99,38 @@ def serve(service: Service) -> Server:
     async def status(_: web.Request) -> web.Response:
         return web.json_response(service.status(ready=True))
 
-    groups: Iterable[Iterable[web.RouteDef]] = service.routes().values()
+    own = [route for group in service.routes().values() for route in group]
+    channels = {route.path: route for route in own if isinstance(route, ChannelRoute)}
     routes = [web.get("/readyz", readyz), web.get("/healthz", healthz), web.get("/status", status)]
-    routes += [route for group in groups for route in group]
+    routes += [route for route in own if isinstance(route, web.RouteDef)]
     patterns = [re.sub(r"\{(\w+)[^/]*\}", r"(?P<\1>[^/]+)", route.path) for route in routes]
 
     async def handle(request: Request) -> Reply:
+        if request.socket:
+            if channel := channels.get(request.path):  # A lie may name any node as a peer.
+                with contextlib.suppress(WeightRelayError, OSError):
+                    channel.check()
+                    request.socket.write(b"accepted")
+                    await channel.handler(cast(Channel, request.socket))
+            return Reply()
         for route, pattern in zip(routes, patterns, strict=True):
             if route.method == request.method and (match := re.fullmatch(pattern, request.path)):
                 request.match_info = match.groupdict()
                 reply: Any = await _errors_as_statuses(cast(Any, request), cast(Any, route.handler))
                 return Reply(reply.status, bytes(reply.body or b""))
-        assert request.socket, f"no route for {request.path}"  # A lie may name any node as a peer.
-        return Reply(404)
+        raise AssertionError(f"no route for {request.path}")
 
     return handle
 
 
 class Socket:
-    """One end of a WebSocket, in the place of a `Channel`.
+    """One end of a connection, in the place of a `Channel`.
 
     Frames arrive in order. When one is lost, those behind it wait until it has been resent.
     """
 
     other: "Socket"
+    width, sockets = 1, ()
 
     def __init__(self, wire: "Wire", process: Process, *, is_server: bool) -> None:
         self.process, self.name, self.is_server = process, process.name, is_server
@@ -139,11 +148,25 @@ class Socket:
             raise Unavailable("the connection was lost")
         self.say([told for message in batch for told in self._wire.tamper(self, message)])
 
+    async def send_ahead(self, batch: Sequence[object]) -> None:
+        await self.send(batch)
+
     async def receive(self, kind: type[T]) -> T:
         return messages.decode(await self.read(), kind)
 
     def is_outdated(self) -> bool:
         return False
+
+    @property
+    def host(self) -> str:
+        return self.other.name
+
+    def use_for_link(self) -> None: ...
+
+    def set_pace(self, bytes_per_s: float) -> None: ...
+
+    def pending_bytes(self) -> int:
+        return 0  # A frame arrives whole.
 
     def arrived_bytes(self) -> int:
         return self._arrived_bytes
@@ -209,13 +232,6 @@ class Socket:
 Tamper = Callable[[Socket, object], Iterable[object]]
 
 
-@contextlib.asynccontextmanager
-async def accept(request: Request, _response: Reply) -> AsyncIterator[Socket]:
-    assert request.socket is not None
-    request.socket.write(b"accepted")
-    yield request.socket
-
-
 class Wire:
     """Like TCP, it resends what is lost, and resets the connections of a process that dies."""
 
@@ -235,7 +251,9 @@ class Wire:
             end.close()
 
     @contextlib.asynccontextmanager
-    async def connect(self, address: str, path: str, timeout_s: float) -> AsyncIterator[Socket]:
+    async def connect(
+        self, address: str, path: str, timeout_s: float, **_: int
+    ) -> AsyncIterator[Socket]:
         """In the place of `Client.connect`."""
         if (name := address.split(":")[0]) not in self._fleet.processes:
             await asyncio.sleep(timeout_s)

@@ -9,17 +9,16 @@ from typing import Any
 from unittest.mock import patch
 
 import pytest
-from aiohttp import web
 from msgspec.structs import replace
 
-from tests.net.stand_in import as_a_node
+from tests.net.stand_in import say_ok, standing_in
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, Security, StoreNode
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.net.authority import Authority
+from weightrelay.net.channel import Channel, ChannelRoute
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.net.transport import listening
 from weightrelay.protocol.announcements import ItemSet
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import ACROSS_LINK
@@ -45,15 +44,19 @@ class Store:
         self.is_up = True
         self.held = ItemSet(PIECES)
         self.requested: list[Item] = []
-        self.connections: list[asyncio.Transport] = []
+        self.connections: list[Channel] = []
         self.uploader = Uploader(self.held, self._read)
 
-    async def handle(self, request: Any) -> web.StreamResponse:
-        self.connections.append(request.transport)
-        return await self.uploader.handle(request) if self.is_up else web.Response(status=503)
+    def check_is_up(self) -> None:
+        if not self.is_up:
+            raise Unavailable("it is down")
+
+    async def handle(self, channel: Channel) -> None:
+        self.connections.append(channel)
+        await self.uploader.handle(channel)
 
     def hang_up(self) -> None:
-        self.connections[-1].abort()
+        self.connections[-1].close()
 
     def _read(self, item: Item) -> Blocks:
         self.requested.append(item)
@@ -102,8 +105,8 @@ async def two_stores(folder: Path) -> AsyncIterator[tuple[Fetcher[None], list[St
     stores, addresses = [Store(), Store()], []
     async with asyncio.timeout(60), contextlib.AsyncExitStack() as stack:
         for store in stores:
-            server = web.Server(as_a_node(store.handle), handler_cancellation=True)
-            listener = listening("127.0.0.1:0", Keyring(cluster, Role.STORE), server)
+            route = ChannelRoute("/subscribe/relay", store.handle, check=store.check_is_up)
+            listener = standing_in("127.0.0.1:0", Keyring(cluster, Role.STORE), say_ok, route)
             addresses.append(f"127.0.0.1:{await stack.enter_async_context(listener)}")
         nodes = [StoreNode(name=f"s{n}", address=address) for n, address in enumerate(addresses)]
         cluster = replace(cluster, stores=nodes)
@@ -115,6 +118,9 @@ async def two_stores(folder: Path) -> AsyncIterator[tuple[Fetcher[None], list[St
             *(forever("announce", store.uploader.send_announcements) for store in stores),
         ]
         stack.push_async_callback(cancel, list(map(asyncio.create_task, loops)))
+        stores[1].is_up = False  # Of two equals, the scheduler asks the one that it reached first.
+        await fetcher.changes.until(lambda: fetcher.sources)
+        stores[1].is_up = True
         await fetcher.changes.until(lambda: {*map(fetcher.presence_of, addresses)} == {Presence.UP})
         yield fetcher, stores
 

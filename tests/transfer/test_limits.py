@@ -42,6 +42,8 @@ FULL = b"\xff" * (MAX_PIECES // 8)
 class Flood:
     """A connection on which all these frames have already arrived, and which then ends."""
 
+    host = "one host"
+
     def __init__(self, *frames: Sequence[object]) -> None:
         self.frames = list(map(messages.encode, frames))
 
@@ -52,6 +54,13 @@ class Flood:
 
     async def send(self, _batch: object) -> None:
         await asyncio.Future()
+
+    send_ahead = send
+
+    def use_for_link(self) -> None: ...
+
+    def pending_bytes(self) -> int:
+        return 0
 
     def is_outdated(self) -> bool:
         return False
@@ -192,13 +201,8 @@ def test_a_source_whose_announcements_all_have_one_hash_is_dropped() -> None:
 
 async def subscribe_many(uploader: Uploader, count: int, frame: Sequence[object]) -> None:
     """All from one host."""
-
-    @contextlib.asynccontextmanager
-    async def accept(*_: object) -> AsyncIterator[Flood]:
-        yield Flood(frame)
-
-    with patch("weightrelay.net.channel.accept", accept):
-        await asyncio.gather(*(uploader.handle(Mock(remote="one host")) for _ in range(count)))
+    floods: list[Any] = [Flood(frame) for _ in range(count)]
+    await asyncio.gather(*map(uploader.handle, floods))
     raise Unavailable("the flood is over")
 
 

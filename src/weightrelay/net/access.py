@@ -7,42 +7,39 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping
 from aiohttp import web
 
 from weightrelay.errors import Forbidden
+from weightrelay.net.channel import ChannelRoute
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.refusals import refusal
 from weightrelay.runtime import metrics
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 # By who may call them: there is no way to add a route without saying.
-Routes = Mapping[tuple[str, ...], Iterable[web.RouteDef]]
+Routes = Mapping[tuple[str, ...], Iterable[web.RouteDef | ChannelRoute]]
 
 # Beside the roles, two more kinds of caller: whoever has an API key, and anyone at all.
 API_KEY = "api key"
 ANYONE = "anyone"
 WATCHERS = (*Role, API_KEY)
 
-# For a handler that lasts: whether the caller's certificate is still good for the route.
-IS_STILL_ALLOWED: web.RequestKey[Callable[[], bool]] = web.RequestKey("is_still_allowed")
-# And whether this node's own certificate is still the one that it had at the request.
-IS_CURRENT: web.RequestKey[Callable[[], bool]] = web.RequestKey("is_current")
-
 
 def guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handler:
     async def guard(request: web.Request) -> web.StreamResponse:
-        role = keys.role_of(certificate := request.get_extra_info("peercert"))
+        role = keys.role_of(request.get_extra_info("peercert"))
         has_key = keys.knows_api_key(_api_key_of(request))
         if role:
             metrics.REQUESTS.labels(role).inc()
         if role in callers or (has_key and API_KEY in callers):
-            request[IS_STILL_ALLOWED] = lambda: keys.role_of(certificate) in callers
-            identity = keys.identity
-            request[IS_CURRENT] = lambda: keys.identity == identity
             return await handler(request)
         if API_KEY in callers:
             return _ask_for_api_key(request, keys)
-        needed = " or ".join(callers)
-        raise Forbidden(f"{role or 'an unknown caller'} may not do this: use the keys of {needed}")
+        raise forbidden(role, callers)
 
     return guard if keys.is_secure and ANYONE not in callers else handler
+
+
+def forbidden(role: str | None, callers: tuple[str, ...]) -> Forbidden:
+    needed = " or ".join(callers)
+    return Forbidden(f"{role or 'an unknown caller'} may not do this: use the keys of {needed}")
 
 
 def _api_key_of(request: web.Request) -> str:

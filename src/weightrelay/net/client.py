@@ -4,21 +4,23 @@ import asyncio
 import contextlib
 import itertools
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import partial
 from typing import Protocol, Self, TypeVar
 
 import aiohttp
+from aiohappyeyeballs import start_connection
 from aiohttp.http import HttpProcessingError
 
 from weightrelay.config import Cluster, Node
-from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.errors import Corrupt, Declined, Unavailable
 from weightrelay.net import framing
-from weightrelay.net.channel import MAX_FRAME_BYTES, Channel, reset_on_close
+from weightrelay.net.channel import Channel
 from weightrelay.net.compatibility import HEADERS, OtherRelease, check_reply
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.liveness import Liveness
 from weightrelay.net.membership import follow
+from weightrelay.net.opening import Unanswered, dial
 from weightrelay.net.refusals import error_in
 from weightrelay.net.resolver import Resolver
 from weightrelay.net.transport import connect, make_control_socket, make_socket
@@ -61,7 +63,6 @@ class Client:
         self._pool = _ConnectionPool(make_socket, resolver)
         self._control_pool = _ConnectionPool(make_control_socket, resolver)
         self._pools = [self._pool, self._control_pool]
-        self._channel_session = _new_session(make_socket, resolver, middlewares=[_check_upgrade])
         probe = partial(self.request, method="GET", path="/readyz" if needs_ready else "/healthz")
         self._liveness = Liveness(self._roles, probe)
         self._idle_connections: dict[str, list[BlockingConnection]] = {}
@@ -81,7 +82,6 @@ class Client:
             connection.close()
         for pool in self._pools:
             await pool.close()
-        await self._channel_session.close()
 
     async def _follow_members(self) -> None:
         async for cluster in follow(self.cluster, self._node):
@@ -248,34 +248,40 @@ class Client:
             )
 
     @contextlib.asynccontextmanager
-    async def connect(self, address: str, path: str, timeout_s: float) -> AsyncIterator[Channel]:
-        """`timeout_s` is for opening it. Closing it doesn't wait for the other node."""
+    async def connect(
+        self,
+        address: str,
+        path: str,
+        timeout_s: float,
+        *,
+        data_bytes: int = 0,
+        connections: int = 1,
+    ) -> AsyncIterator[Channel]:
+        """`timeout_s` is for opening it. Closing it doesn't wait for the other node.
+
+        `data_bytes` is the longest `data` that the other node may send.
+        """
         if self._is_closed:
             raise Unavailable(f"{address}: this client has been closed")
         peer = self.role_at(address)
-        identity, tls = self.keys.identity, self.keys.client_context(peer)
         with self._blaming(address):
             async with asyncio.timeout(timeout_s):
-                connection = await self._channel_session.ws_connect(
-                    self.url(address) + path,
-                    ssl=tls or True,
-                    server_hostname=peer.host_name if tls else None,
-                    timeout=aiohttp.ClientWSTimeout(ws_close=0.001),
-                    autoclose=False,
-                    max_msg_size=MAX_FRAME_BYTES,
+                places = await self._resolver.places_of(address)
+                call = partial(
+                    start_connection, places, happy_eyeballs_delay=0.25, socket_factory=make_socket
                 )
-        try:
-            certificate = connection.get_extra_info("peercert")
-            yield Channel(
-                connection,
-                lambda: tls is None or self.keys.role_of(certificate) is not None,
-                lambda: self.keys.identity == identity,
-            )
-        finally:
-            reset_on_close(connection.get_extra_info("socket"))
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(0.01):
-                    await connection.close()
+                try:
+                    channel = await dial(
+                        call, self.keys, peer, address, path, data_bytes, connections
+                    )
+                except Unanswered:  # HTTP can tell why: any release answers it.
+                    await self.request(address, "GET", "/healthz", timeout_s=None)
+                    raise
+                except Declined:
+                    self._liveness.blame(address)
+                    raise
+        with contextlib.closing(channel):
+            yield channel
 
     def is_suspect(self, address: str) -> bool:
         return self._liveness.is_suspect(address)
@@ -342,27 +348,8 @@ def _roles_in(cluster: Cluster) -> dict[str, Role]:
     }
 
 
-async def _check_upgrade(
-    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
-) -> aiohttp.ClientResponse:
-    """`ws_connect` would follow a redirect, to wherever a hostile node pleases."""
-    response = await send(request)
-    with contextlib.ExitStack() as on_refusal:
-        on_refusal.callback(response.close)
-        if 300 <= response.status < 400:
-            raise ConnectionAbortedError("it redirects to another address")
-        check_reply(request.url.raw_authority, response.headers)
-        on_refusal.pop_all()
-    return response
-
-
-def _new_session(
-    sockets: aiohttp.SocketFactoryType,
-    resolver: Resolver,
-    middlewares: Sequence[aiohttp.ClientMiddlewareType] = (),
-) -> aiohttp.ClientSession:
+def _new_session(sockets: aiohttp.SocketFactoryType, resolver: Resolver) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
-        middlewares=middlewares,
         headers=HEADERS,
         connector=framing.connector(sockets, resolver),
         timeout=aiohttp.ClientTimeout(),

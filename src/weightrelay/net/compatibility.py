@@ -22,18 +22,29 @@ class OtherRelease(Declined):
     """Callers turn to another node or try again, as the one that refused may soon be upgraded."""
 
 
+def check_server(address: str, protocol: int | None) -> None:
+    if protocol != PROTOCOL:
+        raise OtherRelease(f"{address}: {mismatch('the caller', 'the server', protocol)}")
+
+
+def check_caller(host: str | None, protocol: int | None) -> None:
+    if protocol != PROTOCOL:
+        error = OtherRelease(mismatch("the server", "the caller", protocol))
+        logger.warning("refusing %s: %s", host, error)
+        raise error
+
+
 def check_reply(address: str, headers: Mapping[str, str]) -> None:
-    if headers.get(_HEADER) != HEADERS[_HEADER]:
-        raise OtherRelease(f"{address}: {mismatch('the caller', 'the server', _number(headers))}")
+    check_server(address, _number(headers))
 
 
 def for_this_protocol(handler: Handler) -> Handler:
     async def check(request: web.Request) -> web.StreamResponse:
-        if request.headers.get(_HEADER) == HEADERS[_HEADER]:
-            return await handler(request)
-        error = OtherRelease(mismatch("the server", "the caller", _number(request.headers)))
-        logger.warning("refusing %s: %s", request.remote, error)
-        return refusal(request, web.HTTPUpgradeRequired.status_code, error)
+        try:
+            check_caller(request.remote, _number(request.headers))
+        except OtherRelease as error:
+            return refusal(request, web.HTTPUpgradeRequired.status_code, error)
+        return await handler(request)
 
     return check
 

@@ -13,10 +13,6 @@ from aiohttp import web
 from aiohttp.abc import AbstractResolver
 from aiohttp.client_proto import ResponseHandler
 
-_WHOLE_BINARY_FRAME = 0x82
-_IS_MASKED, _MASK_BYTES = 0x80, 4
-_LENGTH_BYTES = {126: 2, 127: 8}  # that follow, by the first length's value
-_LONGEST_HEADER_BYTES = 14
 _TURN_BYTES = 8192  # which take under 1 ms to parse, whatever they are
 
 
@@ -55,10 +51,6 @@ class Caller(web.RequestHandler):
             if not (self._unparsed or self._reading_paused or self._buffer_paused):
                 self._resume_transport_reading()
 
-    def set_parser(self, parser: Any, *args: Any, **kwargs: Any) -> None:
-        checked: Any = _WholeMessages(parser, self.transport)
-        super().set_parser(checked, *args, **kwargs)
-
 
 def connector(
     sockets: aiohttp.SocketFactoryType, resolver: AbstractResolver
@@ -86,54 +78,3 @@ class _Callee(ResponseHandler):
             super().feed_data(data, size)
         else:
             self.abort()
-
-    def set_parser(self, parser: Any, *args: Any, **kwargs: Any) -> None:
-        super().set_parser(_WholeMessages(parser, self.transport), *args, **kwargs)
-
-
-class _WholeMessages:
-    """Stands before a WebSocket's parser, and lets through only frames that are whole messages."""
-
-    def __init__(self, parser: Any, transport: asyncio.Transport | None) -> None:
-        self._parser, self._transport = parser, transport
-        self._header = b""  # as much of the next as has come
-        self._payload_bytes = 0  # still to come before that
-
-    def feed_data(self, data: bytes) -> Any:
-        sound_bytes = self._sound_bytes(data)
-        result = self._parser.feed_data(data[:sound_bytes])
-        if sound_bytes < len(data) and self._transport:
-            self._transport.abort()
-        return result
-
-    def feed_eof(self) -> None:
-        self._parser.feed_eof()
-
-    def _sound_bytes(self, data: bytes) -> int:
-        at = self._payload_bytes
-        while at < len(data):
-            header = self._header + data[at : at + _LONGEST_HEADER_BYTES]
-            if header[0] != _WHOLE_BINARY_FRAME:
-                self._header, self._payload_bytes = header[:1], 0
-                return at
-            frame_bytes = _frame_bytes(header)
-            if frame_bytes is None:
-                self._header, self._payload_bytes = header, 0
-                return len(data)
-            at += frame_bytes - len(self._header)
-            self._header = b""
-        self._payload_bytes = at - len(data)
-        return len(data)
-
-
-def _frame_bytes(header: bytes) -> int | None:
-    """None until enough of the header has come."""
-    if len(header) < 2:
-        return None
-    length = header[1] & ~_IS_MASKED
-    end = 2 + _LENGTH_BYTES.get(length, 0)
-    if len(header) < end:
-        return None
-    if end > 2:
-        length = int.from_bytes(header[2:end])
-    return end + (_MASK_BYTES if header[1] & _IS_MASKED else 0) + length

@@ -19,6 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from weightrelay.codec.envelope import unsigned
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.net import tls
 from weightrelay.runtime.retries import Trouble
 from weightrelay.runtime.threads import DaemonThread
 
@@ -55,6 +56,7 @@ class _Loaded:
         self.server.num_tickets = 0  # A resumed session would outlive the trust that it rested on.
         self.client.minimum_version = self.server.minimum_version = ssl.TLSVersion.TLSv1_3
         self.authorities = [ca["subject"] for ca in self.client.get_ca_certs()]
+        self.channel = tls.Context(own / "tls.pem", trust / "ca.pem")
         self.etcd = self.signing_key = None
         if role in SIGNERS:
             self.etcd = tls_context(
@@ -140,6 +142,15 @@ class Keyring:
     def server_context(self) -> ssl.SSLContext | None:
         loaded = self._loaded
         return loaded.server if loaded else None
+
+    def channel_context(self) -> tls.Context | None:
+        loaded = self._loaded
+        return loaded.channel if loaded else None
+
+    def role_of_peer(self, peer: tls.Peer | None) -> str | None:
+        """Of a channel's other end, unless its authority has been retired since."""
+        context = self.channel_context()
+        return peer.role if context and peer and peer.authority in context.authorities else None
 
     def role_of(self, certificate: Mapping[str, Any] | None) -> str | None:
         """Of a peer whose handshake succeeded. Its connection may outlast its authority."""

@@ -33,12 +33,16 @@ class _Failure(msgspec.Struct):
 
 
 def error_in(address: str, status: int, body: bytes) -> WeightRelayError:
-    return _ERROR_OF.get(status, Declined)(f"{address}: {_reason(body, status)}")
+    return error_of(address, status, _reason(body, status))
+
+
+def error_of(address: str, status: int, reason: str) -> WeightRelayError:
+    return _ERROR_OF.get(status, Declined)(f"{address}: {' '.join(reason.split())}")
 
 
 def _reason(body: bytes, status: int) -> str:
     try:
-        return " ".join(msgspec.json.decode(body, type=_Failure).error.split())
+        return msgspec.json.decode(body, type=_Failure).error
     except (msgspec.DecodeError, UnicodeError, RecursionError):
         return f"HTTP {status}"
 

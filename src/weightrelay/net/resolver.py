@@ -5,12 +5,16 @@ has few threads for them: uvloop's makes two at a time. So workers' names get th
 """
 
 import asyncio
+import ipaddress
 import socket
 from collections.abc import Callable
 
+from aiohappyeyeballs import AddrInfoType
 from aiohttp import ThreadedResolver
 from aiohttp.abc import ResolveResult
 
+from weightrelay.config import split_address
+from weightrelay.runtime.tasks import mark_seen
 from weightrelay.runtime.threads import DaemonThread
 
 _MOST_THREADS = 64
@@ -22,6 +26,19 @@ class Resolver(ThreadedResolver):
         super().__init__()
         self._is_worker = is_worker
         self._turns = asyncio.Semaphore(_MOST_THREADS)
+
+    async def places_of(self, address: str) -> list[AddrInfoType]:
+        """For a connection that aiohttp doesn't make."""
+        host, port = split_address(address)
+        try:
+            hosts = [ipaddress.ip_address(host)]
+        except ValueError:
+            # If the caller gives up, the lookup must keep its turn for as long as its thread.
+            lookup = asyncio.ensure_future(self.resolve(host, port, socket.AF_UNSPEC))
+            lookup.add_done_callback(mark_seen)
+            hosts = [ipaddress.ip_address(it["host"]) for it in await asyncio.shield(lookup)]
+        families = {4: socket.AF_INET, 6: socket.AF_INET6}
+        return [(families[it.version], socket.SOCK_STREAM, 0, "", (str(it), port)) for it in hosts]
 
     async def resolve(
         self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
@@ -35,6 +52,8 @@ class Resolver(ThreadedResolver):
                 found = await thread.call(
                     socket.getaddrinfo, host, port, family, socket.SOCK_STREAM
                 )
+        except UnicodeError:
+            raise socket.gaierror("its name has an empty or overlong label") from None
         finally:
             self._turns.release()
         flags = socket.AI_NUMERICHOST | socket.AI_NUMERICSERV

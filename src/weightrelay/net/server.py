@@ -18,6 +18,7 @@ from weightrelay.net.access import ANYONE, API_KEY, WATCHERS, Handler, Routes, g
 from weightrelay.net.compatibility import add_number, for_this_protocol
 from weightrelay.net.framing import Caller
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.opening import Acceptor
 from weightrelay.net.refusals import STATUS_OF, refusal
 from weightrelay.net.transport import listening
 from weightrelay.runtime import metrics, unexpected
@@ -69,8 +70,9 @@ async def serving(
         access_log=None,  # type: ignore[arg-type]
         auto_decompress=False,
     )
+    channels = Acceptor(keys, service.routes())
     try:
-        async with listening(address, keys, make_protocol) as port:
+        async with listening(address, keys, make_protocol, channels.serve) as port:
             logger.info("listening on %s", address)
             yield port
     finally:
@@ -117,7 +119,7 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
         watchers: [web.get("/status", status), web.get("/metrics", scrape)],
     }
     for callers, routes in [*common.items(), *service.routes().items()]:
-        for route in routes:
+        for route in (it for it in routes if isinstance(it, web.RouteDef)):
             handler = cast(Handler, route.handler)
             if not {ANYONE, API_KEY}.intersection(callers):
                 handler = for_this_protocol(handler)

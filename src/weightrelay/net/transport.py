@@ -5,8 +5,9 @@ import contextlib
 import os
 import socket
 import weakref
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
+from typing import TypeVar
 
 import aiohappyeyeballs
 
@@ -16,7 +17,11 @@ from weightrelay.net.keyring import Keyring
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel
 
+T = TypeVar("T")
+
 CONTROL_TOS = 0x48  # DSCP AF21: low-latency data
+CHANNEL_PREAMBLE = b"\xf7"  # Neither TLS nor HTTP can begin with it.
+HANDSHAKE_S = 60.0  # as long as asyncio gives TLS
 
 _BACKLOG = 2048
 _KEEPALIVE_S = 8
@@ -51,9 +56,16 @@ def make_control_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket
     return made
 
 
+async def _hang_up(connection: socket.socket, _host: str) -> None:
+    connection.close()
+
+
 @contextlib.asynccontextmanager
 async def listening(
-    address: str, keys: Keyring, make_protocol: Callable[[], asyncio.Protocol]
+    address: str,
+    keys: Keyring,
+    make_protocol: Callable[[], asyncio.Protocol],
+    serve_channel: Callable[[socket.socket, str], Awaitable[None]] = _hang_up,
 ) -> AsyncIterator[int]:
     """Gives the port, for an address that left it to the kernel.
 
@@ -63,14 +75,30 @@ async def listening(
     loop = asyncio.get_running_loop()
     tasks: set[asyncio.Task[None]] = set()
 
-    async def shake_hands(connection: socket.socket) -> None:
+    async def serve(connection: socket.socket) -> None:
         with contextlib.suppress(OSError):
-            await loop.connect_accepted_socket(make_protocol, connection, ssl=keys.server_context())
+            with contextlib.ExitStack() as on_failure:
+                on_failure.enter_context(connection)
+                async with asyncio.timeout(HANDSHAKE_S):
+                    peek = partial(connection.recv, 1, socket.MSG_PEEK)
+                    is_channel = await _when_readable(connection, peek) == CHANNEL_PREAMBLE
+                if is_channel:
+                    connection.recv(1)
+                else:
+                    _tune_for_http(connection)
+                host = connection.getpeername()[0]
+                on_failure.pop_all()
+            if is_channel:
+                await serve_channel(connection, host)
+            else:
+                tls = keys.server_context()
+                await loop.connect_accepted_socket(make_protocol, connection, ssl=tls)
 
     async def accept(listener: socket.socket) -> None:
-        connection = await _accept(listener)
-        tasks.add(handshake := asyncio.create_task(shake_hands(connection)))
-        handshake.add_done_callback(tasks.discard)
+        connection, _ = await _when_readable(listener, listener.accept)
+        connection.setblocking(False)
+        tasks.add(serving := asyncio.create_task(serve(connection)))
+        serving.add_done_callback(tasks.discard)
         await asyncio.sleep(0)  # A flood of callers mustn't stop everything else.
 
     with contextlib.ExitStack() as stack:
@@ -83,20 +111,30 @@ async def listening(
             await cancel(tasks)
 
 
-async def _accept(listener: socket.socket) -> socket.socket:
+async def _when_readable(it: socket.socket, read: Callable[[], T]) -> T:
     """The loop's own `sock_accept` crashes if it is cancelled just as a caller comes."""
     loop = asyncio.get_running_loop()
     while True:
         with contextlib.suppress(BlockingIOError):
-            connection, _ = listener.accept()
-            connection.setblocking(False)
-            return connection
-        has_caller = asyncio.Event()
-        loop.add_reader(listener, has_caller.set)
+            return read()
+        is_readable = asyncio.Event()
+        loop.add_reader(it, is_readable.set)
         try:
-            await has_caller.wait()
+            await is_readable.wait()
         finally:
-            loop.remove_reader(listener)
+            loop.remove_reader(it)
+
+
+def _tune_for_http(connection: socket.socket) -> None:
+    """A server can't tell whether the caller is across the link."""
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+    use_bbr(connection)
+
+
+def use_bbr(connection: socket.socket) -> None:
+    """CUBIC, the usual default, all but stops on a long link that loses one packet in 1,000."""
+    with contextlib.suppress(OSError):  # `doctor` says how to allow it.
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
 
 def bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
@@ -114,10 +152,6 @@ def bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
     for listener in listeners:
         _LISTENERS.add(listener)
         listener.setblocking(False)
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
-        # CUBIC, the usual default, all but stops on a long link that loses one packet in 1,000.
-        with contextlib.suppress(OSError):  # `doctor` says how to allow it.
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
     return listeners
 
 

@@ -130,9 +130,9 @@ class Relay:
     def routes(self) -> Routes:
         return {
             (Role.RELAY, Role.WORKER): [*self._cache.routes(), web.post("/head", self._head)],
-            (Role.RELAY,): [web.get("/subscribe/relay", self._for_siblings.handle)],
+            (Role.RELAY,): [self._for_siblings.route("/subscribe/relay")],
             (Role.WORKER,): [
-                web.get("/subscribe/worker", self._seeder.handle),
+                self._seeder.route("/subscribe/worker"),
                 web.post("/goodbye", self._goodbye),
                 web.post("/replica", self._registry.get_replica),
             ],

@@ -309,9 +309,9 @@ class Store:
                 web.post("/confirm", counted(self._head_server.post_confirm)),
                 web.get(r"/room/{size_bytes:[0-9]{1,19}}", self._get_room),
             ],
-            (Role.RELAY,): [web.get("/subscribe/relay", self._for_relays.handle)],
+            (Role.RELAY,): [self._for_relays.route("/subscribe/relay")],
             (Role.STORE,): [
-                web.get("/subscribe/store", self._for_stores.handle),
+                self._for_stores.route("/subscribe/store"),
                 web.get("/mark", self._head_server.get_mark),
                 *(self._bucket.uploads.routes() if self._bucket else []),
             ],

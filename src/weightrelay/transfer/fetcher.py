@@ -10,7 +10,7 @@ from functools import partial
 from itertools import product
 from typing import Any, Generic, NamedTuple, NoReturn, TypeVar
 
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.channel import Channel
@@ -251,7 +251,9 @@ class Fetcher(Generic[T]):
         if kind is PEER and self._client.role_at(address) is not Role.WORKER:
             raise Unavailable(f"{address}: it was named as a peer, but is no worker")
         path = f"/subscribe/{self._client.keys.role}"
-        async with self._client.connect(address, path, TIMING.heartbeat_s) as channel:
+        async with self._client.connect(
+            address, path, TIMING.heartbeat_s, data_bytes=MAX_PIECE_BYTES
+        ) as channel:
             if address in self._subscriptions:
                 raise Unavailable(f"{address}: it is a source already")
             subscription = _Subscription(channel, heartbeat_s, self.clock_s(), list(greeting))
@@ -469,6 +471,7 @@ class Fetcher(Generic[T]):
             await turns.step()
             batch: list[FromSource] = await subscription.channel.receive(SourceFrame)
             subscription.framed_bytes = subscription.channel.arrived_bytes()
+            subscription.framed_bytes -= subscription.channel.pending_bytes()  # which it overtook
             subscription.heard_at_s = self.clock_s()
             for message in batch:
                 match message:

@@ -8,13 +8,10 @@ from collections.abc import AsyncGenerator, Callable, Iterable
 from dataclasses import dataclass
 from itertools import islice
 
-from aiohttp import web
-
-from weightrelay.codec.piece import Attempt, Item, PieceName, is_compacted
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, is_compacted
 from weightrelay.codec.placement import MAX_RANGES, PIECES_PER_RANGE
 from weightrelay.errors import Corrupt, WeightRelayError
-from weightrelay.net import channel
-from weightrelay.net.channel import Channel
+from weightrelay.net.channel import Channel, ChannelRoute
 from weightrelay.protocol.announcements import (
     ALL,
     MAX_FRAME_MESSAGES,
@@ -52,8 +49,6 @@ from weightrelay.runtime.waiting import Notifier, Turns
 # is no longer held.
 Read = Callable[[Item], AsyncGenerator[tuple[memoryview, bool], None]]
 
-# TLS keeps a buffer as large as the largest frame for as long as the connection lasts.
-_FRAME_BYTES = 256 << 10
 # What a store's announcements of a compaction may cost a relay's link, on average, in each batch.
 _COMPACTION_BYTES_PER_BATCH = 200
 # A relay needs an announcement of the pieces that no standing request covers. So a store sends one
@@ -72,9 +67,10 @@ class Subscriber:
         self.outbox: dict[object, FromSource] = {}
         self.deltas, self.snapshots = deque[Item](), deque[Item]()  # as they were requested
         self.has_work = asyncio.Event()
+        self.has_news = asyncio.Event()  # in the outbox
         self.counted_bytes = 0
         self.unacknowledged_bytes = 0  # of blocks, as of the last count
-        self.has_pinged = self.is_leaving = False
+        self.has_pinged = self.is_leaving = self.is_sending = False
         self.standing = ItemSet()  # what is to be sent as soon as it is held
 
     @property
@@ -88,6 +84,7 @@ class Subscriber:
         elif isinstance(message, Note):
             topic = message.relay, message.announcements is None
         self.outbox[topic] = message
+        self.has_news.set()
         self.has_work.set()
 
     def enqueue(self, items: Iterable[Item]) -> None:
@@ -170,30 +167,34 @@ class Uploader:
         self._send_batch()
         await asyncio.sleep(TIMING.announce_s)
 
-    async def handle(self, request: web.Request) -> web.StreamResponse:
+    def route(self, path: str) -> ChannelRoute:
+        return ChannelRoute(path, self.handle, check=self._check_may_subscribe)
+
+    async def handle(self, connection: Channel) -> None:
         """Serves one subscriber until it leaves, falls silent or breaks the protocol."""
-        self.check_is_of_use()
-        response, host = channel.new_response(), request.remote or ""
-        async with channel.accept(request, response) as connection:
-            neighbours = [other for other in self._subscribers if other.host == host]
-            if len(neighbours) >= self.most_per_host:
-                return response
-            subscriber = Subscriber(host, neighbours[0].turns if neighbours else None)
-            self._subscribers[subscriber] = connection
-            try:
-                self._announce_all_to(subscriber)
-                # So even an empty node says something.
-                subscriber.send(self._pending_version or Ping())
-                with contextlib.suppress(WeightRelayError, TimeoutError):
-                    await gather_or_cancel(
-                        self._listen(connection, subscriber), self._answer(connection, subscriber)
-                    )
-            finally:
-                del self._subscribers[subscriber]
-                self._on_leave(subscriber)
-        return response
+        neighbours = [other for other in self._subscribers if other.host == connection.host]
+        if len(neighbours) >= self.most_per_host:
+            return
+        subscriber = Subscriber(connection.host, neighbours[0].turns if neighbours else None)
+        self._subscribers[subscriber] = connection
+        try:
+            self._announce_all_to(subscriber)
+            # So even an empty node says something.
+            subscriber.send(self._pending_version or Ping())
+            with contextlib.suppress(WeightRelayError, TimeoutError):
+                await gather_or_cancel(
+                    self._listen(connection, subscriber),
+                    self._answer(connection, subscriber),
+                    _overtake(connection, subscriber),
+                )
+        finally:
+            del self._subscribers[subscriber]
+            self._on_leave(subscriber)
 
     # For subclasses.
+
+    def _check_may_subscribe(self) -> None:
+        self.check_is_of_use()
 
     def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
         return ALL
@@ -267,18 +268,18 @@ class Uploader:
                 await connection.send([Leaving()])
                 await asyncio.Future()
             elif subscriber.outbox:
-                await connection.send(subscriber.take_outbox())
+                await _send_outbox(connection, subscriber)
             elif queue := subscriber.deltas or subscriber.snapshots:
                 await self._reply(connection, subscriber, queue.popleft())
             else:
                 subscriber.has_work.clear()
 
     async def _reply(self, connection: Channel, subscriber: Subscriber, item: Item) -> None:
-        """Announcements go along with the blocks, so they never wait for a whole piece."""
         series, position = locate(item)
         if not self._shown_to(subscriber, series) >> position & 1:  # It has been choked since.
             self._announce_to(subscriber, series)
-            await connection.send([*subscriber.take_outbox(), Refusal(series, position)])
+            await _send_outbox(connection, subscriber)
+            await connection.send([Refusal(series, position)])
             return
         async with contextlib.aclosing(self._read(item)) as blocks:
             is_last = False
@@ -289,11 +290,32 @@ class Uploader:
                     await connection.send([Refusal(series, position)])
                     return
                 metrics.SENT_BYTES.inc(len(data))
-                for start in range(0, len(data), _FRAME_BYTES):
-                    stop = start + _FRAME_BYTES
+                for start in range(0, len(data), MAX_PIECE_BYTES):  # A manifest may be longer.
+                    stop = start + MAX_PIECE_BYTES
                     block = Block(series, position, data[start:stop], is_last and stop >= len(data))
                     subscriber.unacknowledged_bytes += len(block.data)
-                    await connection.send([*subscriber.take_outbox(), block])
+                    await _send_outbox(connection, subscriber)
+                    subscriber.is_sending = True
+                    await connection.send([block])
+                    subscriber.is_sending = False
+
+
+async def _send_outbox(connection: Channel, subscriber: Subscriber) -> None:
+    """Always ahead, or an old announcement could arrive after a newer one."""
+    if subscriber.outbox:
+        await connection.send_ahead(subscriber.take_outbox())
+
+
+async def _overtake(connection: Channel, subscriber: Subscriber) -> None:
+    """Heartbeats and announcements don't wait for a piece on a slow link. They do wait for a hung
+    disk, so that the subscriber takes this node to be down."""
+    while True:
+        await subscriber.has_news.wait()
+        await subscriber.turns.step()
+        if subscriber.is_sending and subscriber.outbox:
+            await _send_outbox(connection, subscriber)
+        else:
+            subscriber.has_news.clear()
 
 
 @dataclass
@@ -331,6 +353,10 @@ class LinkUploader(Uploader):
         if pending and pending.attempt == piece.attempt and not is_standing:
             self._unrequested_bytes += size_bytes
             self._changes.announce()
+
+    async def handle(self, connection: Channel) -> None:
+        connection.use_for_link()
+        await super().handle(connection)
 
     def count_leaving(self) -> int:
         """The connections that are to be made again with a new certificate, and are still open."""
@@ -427,8 +453,8 @@ class LinkUploader(Uploader):
         subscriber.take_standing(series, bits)
 
 
-async def in_blocks(data: bytes | bytearray) -> AsyncGenerator[tuple[memoryview, bool], None]:
+async def in_blocks(
+    data: bytes | bytearray | memoryview,
+) -> AsyncGenerator[tuple[memoryview, bool], None]:
     """For a `Read` of an item that is in memory."""
-    block_bytes = 1 << 20
-    for start in range(0, len(data), block_bytes):
-        yield memoryview(data)[start : start + block_bytes], start + block_bytes >= len(data)
+    yield memoryview(data), True

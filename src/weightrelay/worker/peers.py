@@ -12,8 +12,6 @@ import zlib
 from collections.abc import Callable
 from typing import Any
 
-from aiohttp import web
-
 from weightrelay.errors import Declined, WeightRelayError
 from weightrelay.protocol.announcements import (
     FromSubscriber,
@@ -102,10 +100,10 @@ class Peers(Uploader):
                 self._drop_one(relay)
         self._pick_from(relay)
 
-    async def handle(self, request: web.Request) -> web.StreamResponse:
+    def _check_may_subscribe(self) -> None:
         if len(self._subscribers) >= _MOST_SUBSCRIBERS:
             raise Declined("this worker has enough peers")
-        return await super().handle(request)
+        super()._check_may_subscribe()
 
     def _is_stranger(self, address: str) -> bool:
         return address not in {*self._subscriptions, *self._relays(), self.hello.address}

@@ -9,13 +9,11 @@ import contextlib
 from collections.abc import Callable, Sequence
 from typing import NoReturn, TypeVar
 
-from aiohttp import web
 from msgspec.structs import replace
 
 from weightrelay.config import Cluster, WorkerNode
-from weightrelay.errors import Corrupt, Declined, Stale, Unavailable, WeightRelayError
-from weightrelay.net import channel
-from weightrelay.net.channel import Channel
+from weightrelay.errors import Declined, Stale, Unavailable, WeightRelayError
+from weightrelay.net.channel import Channel, ChannelRoute
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -97,8 +95,8 @@ class Replica:
                 forever("note the head", self._note_next_head),
             )
 
-    def routes(self) -> list[web.RouteDef]:
-        return [web.get("/replica/follow", self._lead)]
+    def routes(self) -> list[ChannelRoute]:
+        return [ChannelRoute("/replica/follow", self._lead, check=self._check_leads)]
 
     # What the builder asks.
 
@@ -250,16 +248,15 @@ class Replica:
 
     # On the first host.
 
-    async def _lead(self, request: web.Request) -> web.StreamResponse:
+    def _check_leads(self) -> None:
         if not (self.is_split and self.is_first) or len(self._channels) >= MAX_PARTS:
             raise Declined(f"{self.host.name} is not the first host of a replica with room")
-        response = channel.new_response()
-        async with channel.accept(request, response) as link:
-            with contextlib.suppress(WeightRelayError):
-                holding = await _receive(link, Holding)
-                if holding.replica == self.name:
-                    await self._lead_host(link, await self._keep_waiting(link, holding))
-        return response
+
+    async def _lead(self, link: Channel) -> None:
+        with contextlib.suppress(WeightRelayError):
+            holding = await _receive(link, Holding)
+            if holding.replica == self.name:
+                await self._lead_host(link, await self._keep_waiting(link, holding))
 
     async def _keep_waiting(self, link: Channel, holding: Holding) -> Holding:
         """Until it may join. It is told why it may not, and what to build, so that a spare host is
@@ -316,7 +313,7 @@ class Replica:
             try:
                 async with self._client.connect(host.address, "/replica/follow", _SILENCE_S) as to:
                     return await self._follow(host, to)
-            except (Unavailable, Corrupt) as error:
+            except WeightRelayError as error:
                 trouble = str(error)
         raise Unavailable(self._hole or trouble)
 

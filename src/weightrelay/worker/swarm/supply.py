@@ -8,8 +8,6 @@ from collections.abc import AsyncGenerator, Iterator, Sequence
 from itertools import chain
 from weakref import WeakValueDictionary
 
-from aiohttp import web
-
 from weightrelay.codec.piece import (
     Attempt,
     Item,
@@ -19,6 +17,7 @@ from weightrelay.codec.piece import (
 )
 from weightrelay.config import Settings, WorkerNode, addresses_of
 from weightrelay.errors import Corrupt, Missing
+from weightrelay.net.channel import ChannelRoute
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.announcements import (
     Advice,
@@ -152,8 +151,8 @@ class Swarm:
         finally:
             await self._peers.close()
 
-    def routes(self) -> list[web.RouteDef]:
-        return [web.get("/subscribe/worker", self._peers.handle)]
+    def routes(self) -> list[ChannelRoute]:
+        return [self._peers.route("/subscribe/worker")]
 
     @property
     def busy_sources(self) -> list[str]:

@@ -1,0 +1,32 @@
+"""The C in `native/`, whose `pump.h` gives the frames. Only `Pump.run` is for other threads."""
+
+from typing import final
+
+@final
+class Pump:
+    def __new__(cls, openssl_functions: tuple[int, ...], /) -> Pump: ...
+    def run(self) -> None:
+        """Serves the connections, without the GIL, until `stop`."""
+    def stop(self) -> None: ...
+    def news_fd(self) -> int:
+        """It is readable until `next_news` has given -1."""
+    def next_news(self) -> int:
+        """The descriptor of a connection on which something has happened, or -1."""
+    def empty_pool(self) -> None: ...
+
+@final
+class Connection:
+    """Once it has ended, `send` and `backlog` raise ConnectionError. So does `receive`, after
+    it has given what came before the end."""
+
+    def __new__(
+        cls, pump: Pump, owner: object, fd: int, ssl_and_bios: tuple[int, ...], head_bytes: int, /
+    ) -> Connection:
+        """`owner` keeps the socket and the TLS objects alive."""
+    def allow_bodies(self, body_bytes: int, window_bytes: int, /) -> None: ...
+    def send(self, head: bytes, body: bytes | memoryview, is_ahead: bool, /) -> None: ...
+    def backlog(self, is_ahead: bool, /) -> tuple[int, bool]:
+        """The bytes unsent, and whether they are few. It lets go of the bodies that are sent."""
+    def receive(self) -> tuple[bytes, memoryview | None] | None: ...
+    def pending_bytes(self) -> int: ...
+    def detach(self) -> None: ...

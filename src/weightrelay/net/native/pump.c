@@ -1,0 +1,266 @@
+/* Shares connections between their owner and the threads. Each socket is armed for one event at a
+ * time, so the kernel's ready list is the threads' queue, and connections take turns. */
+#include "pump.h"
+
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+enum { MESSAGE_BYTES = 128 }; /* what one costs beside its head and body */
+enum { STRIDES_OF_ROOM = 4, FIRST_WINDOW_BYTES = 64 << 10 };
+
+static void push(Queue *queue, Message *message) {
+    message->next = NULL;
+    *(queue->first ? &queue->last->next : &queue->first) = message;
+    queue->last = message;
+}
+
+static Message *pop(Queue *queue) {
+    Message *message = queue->first;
+    if (message) queue->first = message->next;
+    return message;
+}
+
+static size_t cost_of(const Message *message) {
+    return MESSAGE_BYTES + message->head.size + message->body.size;
+}
+
+/* These four are called with the lock. */
+
+static bool may_read(const Connection *it) { return it->received_bytes < it->window_bytes; }
+
+static bool has_room(const Connection *it, bool is_ahead) {
+    return it->unsent_bytes[is_ahead] <= it->room_bytes;
+}
+
+static void tell_owner(Connection *it) {
+    if (it->has_news) return;
+    if (!it->pump->with_news) eventfd_write(it->pump->news_fd, 1);
+    it->has_news = true;
+    it->next_with_news = it->pump->with_news;
+    it->pump->with_news = it;
+}
+
+static void arm(Connection *it) {
+    if (it->is_served || it->ending) return; /* A turn ends by calling this. */
+    bool has_messages = it->is_established && (it->ahead.first || it->in_order.first);
+    uint32_t events =
+        (may_read(it) ? EPOLLIN : 0) | (it->wants_to_write || has_messages ? EPOLLOUT : 0);
+    struct epoll_event event = {events | EPOLLONESHOT, {.fd = it->fd}};
+    if (events) epoll_ctl(it->pump->poll_fd, EPOLL_CTL_MOD, it->fd, &event);
+}
+
+/* The threads. */
+
+static void serve(Pump *pump, int fd, bool is_readable, char *scratch) {
+    pthread_mutex_lock(&pump->lock);
+    /* The event may be for a connection that has gone. A needless turn harms no other. */
+    Connection *it = pump->by_fd[fd];
+    if (it && !it->is_served && !it->ending) {
+        it->is_served = true;
+        bool has_window = may_read(it), is_blocked = false;
+        pthread_mutex_unlock(&pump->lock);
+
+        Ending ending = has_window && is_readable ? frames_read(it, scratch) : OPEN;
+        if (!ending) {
+            ending = frames_write(it, scratch, &is_blocked);
+            if (ending == LOST && has_window) frames_read(it, scratch); /* its last words */
+        }
+        if (ending) pump->openssl.ERR_clear_error(); /* or the next connection would be blamed */
+
+        pthread_mutex_lock(&pump->lock);
+        it->is_served = false;
+        it->wants_to_write = is_blocked;
+        if ((it->ending = ending)) tell_owner(it);
+        arm(it);
+        pthread_cond_signal(&pump->turn_ended);
+    }
+    pthread_mutex_unlock(&pump->lock);
+}
+
+void pump_run(Pump *pump, char *scratch) {
+    for (struct epoll_event event;;) {
+        if (epoll_wait(pump->poll_fd, &event, 1, -1) < 1) continue; /* a signal */
+        if (event.data.fd == pump->stop_fd) return;
+        serve(pump, event.data.fd, event.events != EPOLLOUT, scratch);
+    }
+}
+
+Message *pump_next_to_send(Connection *it) {
+    pthread_mutex_lock(&it->pump->lock);
+    Message *next = it->in_order.first;
+    /* Nothing may come between a body and its head, or within a head. */
+    bool is_at_head = next && (next->body.size ? next->framed_body_bytes == next->body.size
+                                               : next->framed_head_bytes > 0);
+    if (it->ahead.first && !is_at_head) next = it->ahead.first;
+    pthread_mutex_unlock(&it->pump->lock);
+    return next;
+}
+
+void pump_framed(Connection *it, Message *message, size_t size) {
+    pthread_mutex_lock(&it->pump->lock);
+    bool is_ahead = message == it->ahead.first;
+    bool is_whole = message->framed_head_bytes == message->head.size;
+    bool had_room[] = {has_room(it, false), has_room(it, true)};
+    it->unsent_bytes[is_ahead] -= size + (is_whole ? MESSAGE_BYTES : 0);
+    it->room_bytes = STRIDES_OF_ROOM * it->stride_bytes;
+    if (is_whole) push(&it->sent, pop(is_ahead ? &it->ahead : &it->in_order));
+    bool has_more_room = has_room(it, false) > had_room[0] || has_room(it, true) > had_room[1];
+    if (has_more_room || (is_whole && message->body.size)) tell_owner(it);
+    pthread_mutex_unlock(&it->pump->lock);
+}
+
+bool pump_deliver(Connection *it, Message *message) {
+    pthread_mutex_lock(&it->pump->lock);
+    it->received_bytes += cost_of(message);
+    push(&it->received, message);
+    tell_owner(it);
+    bool has_window = may_read(it);
+    pthread_mutex_unlock(&it->pump->lock);
+    return has_window;
+}
+
+/* The owner. */
+
+bool pump_open(Pump *pump, const OpenSsl *openssl) {
+    *pump = (Pump){
+        .openssl = *openssl,
+        .process = getpid(),
+        .poll_fd = epoll_create1(EPOLL_CLOEXEC),
+        .stop_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK),
+        .news_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK),
+        .lock = PTHREAD_MUTEX_INITIALIZER,
+        .turn_ended = PTHREAD_COND_INITIALIZER,
+    };
+    struct epoll_event stop = {EPOLLIN, {.fd = pump->stop_fd}};
+    return pump->poll_fd >= 0 && pump->stop_fd >= 0 && pump->news_fd >= 0 &&
+           epoll_ctl(pump->poll_fd, EPOLL_CTL_ADD, pump->stop_fd, &stop) == 0;
+}
+
+/* A forked child has no threads, may have the lock held for ever, and shares the parent's epoll. */
+bool pump_is_inherited(const Pump *pump) { return getpid() != pump->process; }
+
+void pump_stop(Pump *pump) {
+    if (!pump_is_inherited(pump)) eventfd_write(pump->stop_fd, 1);
+}
+
+void pump_close(Pump *pump) {
+    if (pump_is_inherited(pump)) return;
+    pool_empty(pump);
+    free(pump->by_fd);
+    close(pump->poll_fd);
+    close(pump->stop_fd);
+    close(pump->news_fd);
+}
+
+int pump_next_news(Pump *pump) {
+    pthread_mutex_lock(&pump->lock);
+    Connection *it = pump->with_news;
+    if (it) {
+        pump->with_news = it->next_with_news;
+        it->has_news = false;
+    } else {
+        eventfd_read(pump->news_fd, &(eventfd_t){0});
+    }
+    pthread_mutex_unlock(&pump->lock);
+    return it ? it->fd : -1;
+}
+
+static bool make_place(Pump *pump, size_t fd) {
+    if (fd < pump->fd_count) return true;
+    size_t count = 2 * fd + 1;
+    Connection **by_fd = realloc(pump->by_fd, count * sizeof *by_fd);
+    if (!by_fd) return false;
+    memset(by_fd + pump->fd_count, 0, (count - pump->fd_count) * sizeof *by_fd);
+    pump->by_fd = by_fd;
+    pump->fd_count = count;
+    return true;
+}
+
+bool pump_attach(Connection *it) {
+    Pump *pump = it->pump;
+    struct epoll_event event = {EPOLLIN | EPOLLOUT | EPOLLONESHOT, {.fd = it->fd}};
+    it->room_bytes = STRIDES_OF_ROOM * FRAME_BYTES;
+    it->window_bytes = FIRST_WINDOW_BYTES;
+    it->wants_to_write = true; /* A client begins the handshake. */
+    pthread_mutex_lock(&pump->lock);
+    bool is_attached =
+        make_place(pump, it->fd) && epoll_ctl(pump->poll_fd, EPOLL_CTL_ADD, it->fd, &event) == 0;
+    if (is_attached) pump->by_fd[it->fd] = it;
+    pthread_mutex_unlock(&pump->lock);
+    return is_attached;
+}
+
+void pump_allow_bodies(Connection *it, size_t most_body_bytes, size_t window_bytes) {
+    pthread_mutex_lock(&it->pump->lock);
+    it->most_body_bytes = most_body_bytes;
+    it->window_bytes = window_bytes;
+    arm(it);
+    pthread_mutex_unlock(&it->pump->lock);
+}
+
+void pump_detach(Connection *it) {
+    Pump *pump = it->pump;
+    pthread_mutex_lock(&pump->lock);
+    pump->by_fd[it->fd] = NULL;
+    while (it->is_served) pthread_cond_wait(&pump->turn_ended, &pump->lock);
+    epoll_ctl(pump->poll_fd, EPOLL_CTL_DEL, it->fd, NULL);
+    if (it->has_news) {
+        Connection **link = &pump->with_news;
+        while (*link != it) link = &(*link)->next_with_news;
+        *link = it->next_with_news;
+    }
+    pthread_mutex_unlock(&pump->lock);
+
+    Message *message;
+    while ((message = pop(&it->ahead)) || (message = pop(&it->in_order))) push(&it->sent, message);
+    while ((message = pop(&it->received))) {
+        pool_give(pump, message->body);
+        free(message->head.bytes);
+        free(message);
+    }
+    free(it->body.bytes);
+    free(it->head.bytes);
+}
+
+void pump_send(Connection *it, Message *message, bool is_ahead) {
+    pthread_mutex_lock(&it->pump->lock);
+    bool was_idle = !it->ahead.first && !it->in_order.first;
+    it->unsent_bytes[is_ahead] += cost_of(message);
+    push(is_ahead ? &it->ahead : &it->in_order, message);
+    if (was_idle) arm(it);
+    pthread_mutex_unlock(&it->pump->lock);
+}
+
+Message *pump_take_sent(Connection *it) {
+    pthread_mutex_lock(&it->pump->lock);
+    Message *sent = it->sent.first;
+    it->sent.first = NULL;
+    pthread_mutex_unlock(&it->pump->lock);
+    return sent;
+}
+
+Ending pump_backlog(Connection *it, bool is_ahead, size_t *unsent_bytes, bool *is_roomy) {
+    pthread_mutex_lock(&it->pump->lock);
+    *unsent_bytes = it->unsent_bytes[is_ahead];
+    *is_roomy = has_room(it, is_ahead);
+    Ending ending = it->ending;
+    pthread_mutex_unlock(&it->pump->lock);
+    return ending;
+}
+
+Message *pump_receive(Connection *it, Ending *ending) {
+    pthread_mutex_lock(&it->pump->lock);
+    Message *message = pop(&it->received);
+    if (message) {
+        bool was_full = !may_read(it);
+        it->received_bytes -= cost_of(message);
+        it->pending_bytes -= message->body.size;
+        if (was_full) arm(it);
+    }
+    *ending = it->ending;
+    pthread_mutex_unlock(&it->pump->lock);
+    return message;
+}
