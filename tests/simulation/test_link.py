@@ -232,15 +232,12 @@ def _keyframe_is_next(fleet: Linked) -> None:
     fleet.is_keyframe_due = True
 
 
-_T27 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T27: the keyframe releases it")
-
-
 @pytest.mark.parametrize(
     "before",
     [
         _rollout_holds_the_standby,
         _build_before_it_is_slow,
-        pytest.param(_keyframe_is_next, marks=_T27),
+        _keyframe_is_next,
     ],
 )
 def test_a_version_does_not_wait_for_a_long_one_after_it(before: Callable[[Linked], None]) -> None:

@@ -115,6 +115,11 @@ class Builder:
             return f"waiting for pieces from {', '.join(sources)}"
         return f"building version {self._watcher.version}{trouble}"
 
+    @property
+    def _due_state(self) -> LogState:
+        assert self._watcher.state is not None
+        return self._swarm.ended_chain.due(self._watcher.state)
+
     async def _hash_leftover(self) -> None:
         """This needs no manifest, so it goes on while the head is first read."""
         buffer, self._unhashed, began_s = self._unhashed, None, now_s()
@@ -128,8 +133,8 @@ class Builder:
         """The manifest is the last item to be announced, so pre-applying goes on until it has
         arrived. Returns the state whose head it describes."""
         await self._watcher.changes.until(self._replica.is_build_due)
-        state = self._watcher.state
-        assert state and state.head
+        state = self._due_state
+        assert state.head
         self._saves.start(None, self._high_water.save)  # So that the swap seldom waits for it.
         entry = self._replica.choose(state.head)  # The other hosts begin at once.
         if entry is None or self._buffers.standby_pins:  # Their time to drain starts now.
@@ -144,12 +149,11 @@ class Builder:
 
     async def _activate(self, awaited: LogState | None) -> None:
         began_s, held, gathered = now_s(), self._buffers.manifest, None
-        assert self._watcher.state is not None
         takes_snapshots = self._swarm.detour.way is Way.SNAPSHOTS
-        if takes_snapshots or choose_keyframe(self._watcher.state, held.entry if held else None):
+        if takes_snapshots or choose_keyframe(self._due_state, held.entry if held else None):
             gathered = await self._bootstrap.fill()
             self._replica.note_bootstrap()
-        state = self._watcher.state
+        state = self._due_state
         assert state.head is not None
         preferred = state.head if gathered else await self._choose_target(state, awaited)
         if (entry := self._replica.choose(preferred)) is None:
