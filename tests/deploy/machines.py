@@ -7,6 +7,7 @@ A machine is a loopback address, with a folder for its root. Only `ssh`, `system
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 from collections.abc import Callable, Iterator, Mapping
@@ -156,6 +157,12 @@ class Site:
             case ["systemctl", host, "start" | "enable", *_, unit]:
                 assert self._roles()[host] in unit
                 self.start(host)
+            case ["systemctl", host, "restart", unit]:
+                if "worker" in unit:  # its RestartKillSignal
+                    os.kill(pid := self._processes.pid(host), signal.SIGUSR1)
+                    os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+                self._serve(["systemctl", host, "stop", unit])
+                self._serve(["systemctl", host, "start", unit])
             case _:
                 raise AssertionError(f"there is no stand-in for {request}")
 

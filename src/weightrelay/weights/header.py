@@ -72,6 +72,16 @@ def decode_header(encoded: bytes) -> Header:
     return Header(encoded, layout, starts)
 
 
+def guess_tensors(encoded: bytes) -> list[Tensor]:
+    """Several times as fast as `decode_header`, since it doesn't check where they lie."""
+    try:
+        rows = msgspec.json.decode(encoded[LENGTH_BYTES:], type=dict[str, msgspec.Raw])
+        rows.pop("__metadata__", None)
+        return [_tensor(name, msgspec.json.decode(it, type=_Row)) for name, it in rows.items()]
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Corrupt(f"its header is malformed ({error})") from None
+
+
 def _parse_rows(text: bytes) -> dict[str, _Row]:
     try:
         # msgspec's parser would let the last of two equal names win.

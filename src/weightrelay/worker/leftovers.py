@@ -9,13 +9,14 @@ change, but a file may not shrink (see `mapping`), and one that has the wrong si
 
 import contextlib
 import shutil
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
 from weightrelay.errors import Corrupt
 from weightrelay.weights.dtypes import DTYPES
-from weightrelay.weights.header import LENGTH_BYTES, decode_header, header_size_bytes
+from weightrelay.weights.header import LENGTH_BYTES, guess_tensors, header_size_bytes
 from weightrelay.weights.layout import FILE_PREFIX, Layout, Tensor
 from weightrelay.worker.mapping import delete_mapped, pins_file, spares_in
 from weightrelay.worker.room import file_bytes
@@ -38,11 +39,16 @@ def mark_newest(path: Path) -> None:
 
 def find_leftovers(folder: Path) -> list[Leftover]:
     """At most two, the newest first."""
+
+    @cache  # The two nearly always have the same.
+    def layout_of(header: bytes, files: frozenset[Tensor]) -> Layout:
+        return Layout([*guess_tensors(header), *files])
+
     newest, found = (folder / _NEWEST).resolve().stem, []
     for path in sorted(folder.glob("*.safetensors"), key=lambda it: (it.stem != newest, it)):
         with contextlib.suppress(Corrupt, OSError):
             if _is_plain_file(path) and _is_plain_file(pins_file(path)):
-                found.append(_read(path))
+                found.append(_read(path, layout_of))
     return found[:2]
 
 
@@ -59,16 +65,16 @@ def empty(folder: Path, but: Iterable[Path] = ()) -> None:
             leftover.unlink(missing_ok=True)
 
 
-def _read(path: Path) -> Leftover:
+def _read(path: Path, layout_of: Callable[[bytes, frozenset[Tensor]], Layout]) -> Leftover:
     with path.open("rb") as file:
         start = file.read(LENGTH_BYTES)
-        header = decode_header(start + file.read(header_size_bytes(start) - LENGTH_BYTES))
+        header = start + file.read(header_size_bytes(start) - LENGTH_BYTES)
     folder = path.with_suffix("")
-    files = (
+    files = frozenset(
         Tensor(f"{FILE_PREFIX}{it.relative_to(folder)}", DTYPES["U8"], (it.stat().st_size,))
         for it in filter(_is_plain_file, folder.rglob("*"))
     )
-    layout = Layout([*header.layout.tensors, *files])
+    layout = layout_of(header, files)
     if path.stat().st_size != file_bytes(layout):
         raise Corrupt(f"{path} does not have the size that its header gives")
     return Leftover(path, layout, [(folder / name).read_bytes() for name in layout.files])
