@@ -55,7 +55,8 @@ class Model:
                 served, own = weights.tensors[name], self.tensors[name]
                 return np.array_equal(served.view(np.uint16), own.view(np.uint16))
 
-            assert weights.version == version and all(pool.map(is_exact, self.tensors))
+            shares = (map(is_exact, list(self.tensors)[first::8]) for first in range(8))
+            assert weights.version == version and all(pool.map(all, shares))
 
 
 class BareKernel:

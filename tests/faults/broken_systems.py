@@ -228,6 +228,7 @@ BROKEN = {
         promises.tagged,
         "no such thing was committed",
         [
+            Patch("worker/building/pre_applier.py", "await self._follow_first_version()", "pass"),
             Patch(
                 "worker/building/pre_applier.py",
                 "await self._passes.apply(join_slices(slices), base, standby)\n",
@@ -241,7 +242,7 @@ BROKEN = {
             Patch(
                 "worker/building/pre_applier.py",
                 "for _ in range(width)",
-                "for _ in range(bool(base))",
+                "for _ in range(1)",
             ),
         ],
     ),
