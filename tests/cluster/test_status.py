@@ -56,6 +56,7 @@ def test_a_pin_that_holds_a_version_up_is_named_at_the_time_and_afterwards(
     local.wait_for_version(3)
     served_s = time.monotonic() - began_s
     wait_until(lambda: asyncio.run(history(local.cluster, 1))[0].time_to_fleet_s, "its account")
+    manifest_bytes = max(it.stat().st_size for it in local.dir.glob("data/*/attempts/3-*/manifest"))
 
     # The history outlasts the version's pieces, and every node that keeps it.
     for name in (node.name for node in [*local.cluster.relays, *local.cluster.stores]):
@@ -67,7 +68,8 @@ def test_a_pin_that_holds_a_version_up_is_named_at_the_time_and_afterwards(
     took_s = {stage["name"]: stage["took_s"] for stage in record["stages"]}
     assert sum(took_s.values()) == pytest.approx(record["time_to_fleet_s"], abs=0.002)
     assert took_s["drain"] > 0 and record["last_worker"] == SECOND
-    assert record["regions"][0]["link_bytes"] == record["size_bytes"]
+    # Relays assemble the manifest, unless the pieces are slow to come.
+    assert record["size_bytes"] - record["regions"][0]["link_bytes"] in (manifest_bytes, 0)
     assert (record["step"], record["changed"]) == ("70", pytest.approx(0.03, abs=0.02))
     assert "keyframe" in cli("log", *config).stdout.splitlines()[3]
     assert_one_clear_line(cli("explain", 4, *config), "no node remembers version 4")

@@ -12,7 +12,7 @@ from weightrelay.protocol.manifest import Manifest
 class Version:
     number: int
     hash: str
-    size_bytes: int  # of its pieces and manifest: what crosses each link
+    size_bytes: int  # of its pieces and manifest. At most that crosses each link.
     raw_bytes: int  # of the weights and files themselves
     keyframe: bool
     changed: float | None = None  # the share of the weights, from a sample; None for a keyframe
