@@ -97,6 +97,7 @@ lint: $(VENV)/.installed-deploy-test
 fuzz: setup
 	@$(INSTALL) atheris
 	$(BIN)/python -m tests.fuzz.kernel $(ARGS)
+	$(BIN)/python -m tests.fuzz.pump $(ARGS)
 	$(BIN)/python -m tests.fuzz.guided $(ARGS)
 	FUZZ_SCALE=30 $(BIN)/python -m pytest -n auto --timeout 1800 tests/fuzz/test_routes.py \
 		tests/fuzz/test_fields.py

@@ -20,6 +20,7 @@ import uvloop
 
 from tests.waiting import wait_until
 from weightrelay.cli import main as run_node
+from weightrelay.config import is_loopback
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.topology import MONITOR
 from weightrelay.net.channel import Channel
@@ -99,7 +100,20 @@ async def _meter(asked: Path) -> None:
             asked.unlink()
 
 
+def _stay_on_loopback(event: str, args: tuple[Any, ...]) -> None:
+    """A damaged address may be anyone's, so it is neither looked up nor called."""
+    if event == "socket.getaddrinfo":
+        host = args[0]
+    elif event == "socket.connect" and isinstance(args[1], tuple):
+        host = args[1][0]
+    else:
+        return
+    if not is_loopback(host):
+        raise ConnectionRefusedError
+
+
 def main() -> None:
+    sys.addaudithook(_stay_on_loopback)
     name = sys.argv[-1] if "--name" in sys.argv else MONITOR
     asked, run = (
         Path(sys.argv[sys.argv.index("--config") + 1]).with_name(f"{name}.asked"),

@@ -183,7 +183,7 @@ class RealFleet(Fleet):
             f"{aiohttp.__name__}.ClientSession": lambda connector, **_: Pool(
                 self._wire, self, connector
             ),
-            "weightrelay.net.framing.connector": lambda sockets, _: sockets,
+            "weightrelay.net.rationing.connector": lambda sockets, _: sockets,
             f"{web.__name__}.StreamResponse": Reply,
             "weightrelay.net.client.Client.connect": self._wire.connect,
             "os.fsync": self._disks.fsync,

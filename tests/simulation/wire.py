@@ -135,7 +135,7 @@ class Socket:
     def __init__(self, wire: "Wire", process: Process, *, is_server: bool) -> None:
         self.process, self.name, self.is_server = process, process.name, is_server
         self.is_closed = False
-        self._wire = wire
+        self._wire, self._generation = wire, wire.generations[-1]
         self._unsent: list[bytes | None] = []  # None is the reset that ends the connection.
         self._sent_segments = self._arrived_segments = self._arrived_bytes = 0
         self._early: dict[int, list[bytes | None]] = {}
@@ -152,10 +152,13 @@ class Socket:
         await self.send(batch)
 
     async def receive(self, kind: type[T]) -> T:
-        return messages.decode(await self.read(), kind)
+        frame = await self.read()
+        if self._generation not in self._wire.generations:
+            raise Unavailable("the keys have changed since the connection was made")
+        return messages.decode(frame, kind)
 
     def is_outdated(self) -> bool:
-        return False
+        return self._generation != self._wire.generations[-1]
 
     @property
     def host(self) -> str:
@@ -239,6 +242,7 @@ class Wire:
         self._fleet, self._world = fleet, fleet.world
         self.network, self.tamper = fleet.network, tamper
         self.sockets: dict[str, dict[Socket, None]] = {name: {} for name in fleet.processes}
+        self.generations = [1]  # of keys: all are trusted, and the last is in use
         self.loops: dict[str, Loop] = {}
         self.servers: dict[str, Server] = {}
         self._resets: dict[str, dict[object, Callable[[], None]]] = {n: {} for n in fleet.processes}

@@ -95,6 +95,7 @@ class Channel:
             while not (message := self._take()):
                 await self._news.next()
         except ConnectionError as error:
+            self.close()  # The other connections end with it.
             raise Unavailable(str(error)) from None
         if not self._is_trusted() or (not self._is_current() and self._is_idle()):
             raise Unavailable("the keys have changed since the connection was made")

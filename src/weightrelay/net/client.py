@@ -14,7 +14,7 @@ from aiohttp.http import HttpProcessingError
 
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Corrupt, Declined, Unavailable
-from weightrelay.net import framing
+from weightrelay.net import rationing
 from weightrelay.net.channel import Channel
 from weightrelay.net.compatibility import HEADERS, OtherRelease, check_reply
 from weightrelay.net.keyring import Keyring, Role
@@ -351,7 +351,7 @@ def _roles_in(cluster: Cluster) -> dict[str, Role]:
 def _new_session(sockets: aiohttp.SocketFactoryType, resolver: Resolver) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         headers=HEADERS,
-        connector=framing.connector(sockets, resolver),
+        connector=rationing.connector(sockets, resolver),
         timeout=aiohttp.ClientTimeout(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
         auto_decompress=False,

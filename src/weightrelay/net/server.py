@@ -5,7 +5,6 @@ import contextlib
 import logging
 import traceback
 from collections.abc import AsyncIterator
-from functools import partial
 from typing import Protocol, cast
 
 import prometheus_client
@@ -16,9 +15,9 @@ from weightrelay.config import Cluster, Node, is_loopback, split_address
 from weightrelay.errors import BadConfig, Corrupt, WeightRelayError
 from weightrelay.net.access import ANYONE, API_KEY, WATCHERS, Handler, Routes, guarded
 from weightrelay.net.compatibility import add_number, for_this_protocol
-from weightrelay.net.framing import Caller
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.opening import Acceptor
+from weightrelay.net.rationing import Caller
 from weightrelay.net.refusals import STATUS_OF, refusal
 from weightrelay.net.transport import listening
 from weightrelay.runtime import metrics, unexpected
@@ -59,17 +58,20 @@ async def serving(
     http_logger = logging.getLogger("aiohttp.server.weightrelay")
     http_logger.addFilter(_is_our_fault)
     app = make_app(node, keys, service)
-    runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.2)
-    await runner.setup()
-    assert runner.server is not None
-    make_protocol = partial(
-        Caller,
-        runner.server,
-        loop=asyncio.get_running_loop(),
+    runner = web.AppRunner(
+        app,
+        handler_cancellation=True,
+        shutdown_timeout=0.2,
         logger=http_logger,
-        access_log=None,  # type: ignore[arg-type]
+        access_log=None,
         auto_decompress=False,
     )
+    await runner.setup()
+
+    def make_protocol() -> Caller:
+        assert runner.server is not None
+        return Caller(runner.server())
+
     channels = Acceptor(keys, service.routes())
     try:
         async with listening(address, keys, make_protocol, channels.serve) as port:
@@ -146,8 +148,8 @@ async def _drop_idle_headers(request: web.Request, response: web.StreamResponse)
 
 @web.middleware
 async def _expect_body(request: web.Request, handler: Handler) -> web.StreamResponse:
-    if isinstance(request.protocol, Caller):
-        request.protocol.expect_body(request)
+    if isinstance(caller := cast(object, request.transport), Caller):
+        caller.expect_body(request)
     return await handler(request)
 
 

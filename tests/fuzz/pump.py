@@ -1,0 +1,36 @@
+"""Builds pump.c with libFuzzer, once for each set of sanitizers, and runs it.
+
+It needs clang. A failing input is left in build/fuzz/pump, beside the program to run it again with.
+"""
+
+import argparse
+import subprocess
+from pathlib import Path
+
+import weightrelay.net
+
+FOLDER = Path("build/fuzz/pump")
+SANITIZERS = ("address,undefined", "thread")
+
+
+def build(compiler: str, sanitizers: str, program: Path, *flags: str) -> None:
+    native = Path(weightrelay.net.__file__).with_name("native")
+    sources = [Path(__file__).with_suffix(".c"), *{*native.glob("*.c")} - {native / "module.c"}]
+    flags += (f"-fsanitize={sanitizers}", "-fno-sanitize-recover=all", "-O1", "-g", "-pthread")
+    subprocess.run([compiler, *flags, f"-I{native}", *sources, "-o", program], check=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=int, default=60)
+    options, _ = parser.parse_known_args()  # `make fuzz` gives this the others' options too.
+    (corpus := FOLDER / "corpus").mkdir(parents=True, exist_ok=True)
+    for sanitizers in SANITIZERS:
+        build("clang", f"{sanitizers},fuzzer", program := FOLDER / sanitizers)
+        flags = [f"-max_total_time={options.seconds}", "-timeout=60", "-max_len=256"]
+        flags += ["-verbosity=0", "-print_final_stats=1", f"-artifact_prefix={FOLDER}/"]
+        subprocess.run([program, *flags, corpus], check=True)
+
+
+if __name__ == "__main__":
+    main()

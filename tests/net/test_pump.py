@@ -1,0 +1,205 @@
+"""The pump against hostile and slow peers, and inside a trainer's process."""
+
+import asyncio
+import contextlib
+import math
+import os
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from tests.net.by_hand import BODY, BODY_SIZE, FRAME_BYTES, HEAD_PART, body_size, frame, greeted
+from tests.net.stand_in import say_ok, standing_in
+from tests.net.test_channel import DATA_BYTES, SERIES, Batch, block, real
+from weightrelay.config import Cluster
+from weightrelay.errors import Unavailable
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.pump import Connection
+from weightrelay.net.transport import CHANNEL_PREAMBLE
+from weightrelay.protocol.announcements import Block, ItemSet, Ping, Request
+from weightrelay.release import PROTOCOL
+from weightrelay.transfer.uploader import Uploader, in_blocks
+
+HEAD_BYTES, BODY_BYTES = 40_000, 100_000
+NO_KEYS = Keyring(Cluster(cluster="c", etcd=["127.0.0.1:1"], stores=[]), Role.WORKER)
+BAD = {
+    "an empty message": frame(b""),
+    "a head in small parts": frame(b"a", HEAD_PART),
+    "a body in small parts": body_size(2) + frame(b"a", BODY),
+    "an empty body": body_size(0),
+    "a body of no size": frame(b"a", BODY),
+    "a body longer than it said": body_size(1) + frame(b"ab", BODY),
+    "a body within a body": body_size(5) * 2,
+    "a long size": frame(bytes(5), BODY_SIZE),
+    "a long frame": frame(bytes(FRAME_BYTES + 1)),
+    "a long head": frame(bytes(FRAME_BYTES), HEAD_PART) * 3,
+    "a long body": body_size(BODY_BYTES + 1),
+}
+
+
+@contextlib.contextmanager
+def facing_a_bare_socket() -> Iterator[tuple[Connection, socket.socket]]:
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.socket() as bare:
+        bare.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)  # So little is ever in flight.
+        bare.connect(server.getsockname())
+        with contextlib.closing(Connection(server.accept()[0], None, None, HEAD_BYTES)) as it:
+            it.allow_bodies(BODY_BYTES)
+            yield it, bare
+
+
+@pytest.mark.parametrize("what", BAD)
+def test_it_hangs_up_at(what: str) -> None:
+    async def scenario() -> None:
+        with facing_a_bare_socket() as (connection, bare):
+            bare.sendall(frame(b"before") + BAD[what] + frame(b"after"))
+            assert (await connection.first_head())[0] == b"before"
+            with pytest.raises(ConnectionAbortedError, match=r"malformed|too long"):
+                await connection.first_head()
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("body_bytes", [1, FRAME_BYTES])
+def test_a_flood_is_left_in_the_kernel_while_the_loop_is_busy(body_bytes: int) -> None:
+    message = body_size(body_bytes) + frame(bytes(body_bytes), BODY) + frame(b"a")
+
+    async def scenario() -> None:
+        with facing_a_bare_socket() as (connection, bare):
+            bare.settimeout(0.5)
+            with pytest.raises(TimeoutError):
+                for _ in range(1000):
+                    bare.sendall(message * ((1 << 20) // len(message)))
+            assert connection.pending_bytes() // body_bytes * (128 + body_bytes) < 5 << 20
+
+    uvloop.run(scenario())
+
+
+def test_a_message_sent_ahead_waits_for_three_frames_of_a_piece_at_most() -> None:
+    async def scenario() -> None:
+        with facing_a_bare_socket() as (connection, bare):
+            connection.send(b"piece", bytes(DATA_BYTES))
+            arrived = bare.recv(1)
+            connection.send(b"heartbeat", is_ahead=True)
+            while b"heartbeat" not in arrived:
+                arrived += bare.recv(1000)
+            assert len(arrived) < 4 * FRAME_BYTES
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("connections", [1, 3])
+def test_a_source_answers_a_heartbeat_in_mid_piece(tmp_path: Path, connections: int) -> None:
+    async def scenario() -> None:
+        uploader = Uploader(ItemSet([SERIES.item_at(1)]), lambda _: in_blocks(bytes(DATA_BYTES)))
+        uploader.heartbeat_s = 200
+        async with real(tmp_path, connections) as ends:
+            ends.server.set_pace(100_000 * connections)
+            serving = asyncio.ensure_future(uploader.handle(ends.server))
+            await ends.client.receive(Batch)
+            await ends.client.send([Request(SERIES, 1)])
+            while not ends.client.pending_bytes():
+                await asyncio.sleep(0.01)
+            await ends.client.send([Ping()])
+            assert await ends.client.receive(Batch) == [Ping()]
+            ends.server.set_pace(math.inf)
+            assert isinstance((await ends.client.receive(Batch))[0], Block)
+        await serving
+
+    uvloop.run(scenario())
+
+
+def test_a_sender_waits_for_a_peer_that_never_reads() -> None:
+    async def scenario() -> None:
+        async with real(None) as ends:
+            for send, batch in [
+                (ends.server.send, [block(0, 1 << 20)]),
+                (ends.server.send_ahead, [block(0, 1 << 16)]),
+            ]:
+                with pytest.raises(TimeoutError):
+                    for _ in range(500):
+                        await asyncio.wait_for(send(batch), 0.3)
+
+    uvloop.run(scenario())
+
+
+def test_a_quiet_process_has_one_thread_which_ends_with_its_last_connection() -> None:
+    async def scenario() -> threading.Thread:
+        before = set(threading.enumerate())
+        async with real(None, 8) as ends:
+            await asyncio.gather(ends.server.send([block(0, 1 << 20)]), ends.client.receive(Batch))
+            [thread] = [it for it in set(threading.enumerate()) - before if it.name == "pump"]
+        return thread
+
+    (thread := uvloop.run(scenario())).join(200)
+    assert not thread.is_alive()
+
+
+def test_a_caller_of_another_release_is_told_so() -> None:
+    def call(address: str) -> str:
+        with greeted(address, None, [PROTOCOL + 1, {"unknown": "fields"}]) as (_, answer):
+            return answer.reason
+
+    async def scenario() -> str:
+        async with standing_in("127.0.0.1:0", NO_KEYS, say_ok) as port:
+            return await asyncio.to_thread(call, f"127.0.0.1:{port}")
+
+    assert uvloop.run(scenario()).startswith("incompatible releases, so upgrade the server")
+
+
+@pytest.mark.parametrize("said", [b"", CHANNEL_PREAMBLE, CHANNEL_PREAMBLE + frame(b"ab")[:-1]])
+def test_a_caller_that_never_greets_is_dropped(
+    monkeypatch: pytest.MonkeyPatch, said: bytes
+) -> None:
+    for module in ("opening", "transport"):
+        monkeypatch.setattr(f"weightrelay.net.{module}.HANDSHAKE_S", 0.1)
+
+    async def scenario() -> None:
+        async with standing_in("127.0.0.1:0", NO_KEYS, say_ok) as port:
+            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+            with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+                writer.write(said)
+                assert await asyncio.wait_for(reader.read(), 50) == b""
+
+    uvloop.run(scenario())
+
+
+async def fork_and_exit_in_mid_transfer(folder: str) -> None:
+    piece, (wait, keep) = block(0, DATA_BYTES), os.pipe()
+    async with real(Path(folder), 2) as ends:
+        for lingers in (False, True):
+            sending = asyncio.gather(*(ends.server.send([piece]) for _ in range(5)))
+            await ends.client.receive(Batch)
+            if (child := os.fork()) == 0:
+                os.close(keep)
+                if lingers:
+                    os.read(wait, 1)
+                ends.server.close()
+                os._exit(0)
+            assert lingers or os.waitpid(child, 0)[1] == 0
+            assert [await ends.client.receive(Batch) for _ in range(4)] == [[piece]] * 4
+            await sending
+        ends.server.close()
+        with pytest.raises(Unavailable, match="was lost"):  # The child doesn't keep it open.
+            await ends.client.receive(Batch)
+
+    async def for_ever() -> None:
+        async with real(Path(folder) / "again") as ends:
+            while True:
+                await asyncio.gather(ends.server.send([piece]), ends.client.receive(Batch))
+                has_begun.set()
+
+    has_begun = threading.Event()
+    threading.Thread(target=asyncio.run, args=[for_ever()], daemon=True).start()
+    has_begun.wait()
+
+
+def test_a_trainer_may_fork_and_exit_in_mid_transfer(tmp_path: Path) -> None:
+    script = "import asyncio, sys, tests.net.test_pump as it;"
+    script += "asyncio.run(it.fork_and_exit_in_mid_transfer(sys.argv[1]))"
+    subprocess.run([sys.executable, "-c", script, tmp_path], check=True, timeout=200)
