@@ -6,6 +6,7 @@
 
 #define STEPS_SAMPLE 512 /* changes, at least */
 #define WIDEST_STRIDE 16
+#define FEW_CHANGES 48    /* With so few, BY_CLASS does not pay for its header. */
 #define SPARSE_BYTES 1024 /* In a longer coding, the tables hardly count. */
 #define SAMPLE_ERROR 1.03 /* of the steps' estimate, where the number of changes is known */
 #define CLOSE_CALL 1.25   /* Elsewhere a sample is not trusted with a ratio below this. */
@@ -59,8 +60,9 @@ static bool bid_on_deltas(const Chunk *chunk, const void *new, Bids *bids) {
         bids->bytes[STEPS] = estimate_planes(chunk, new, WIDEST_STRIDE, 0);
         return true;
     }
-    size_t changes = plan_classes(&chunk->scratch->classes, &bids->bytes[BY_CLASS]);
+    size_t changes = changed_bytes(chunk, new) / sizeof(Word);
     if (changes == 0) return false;
+    if (changes > FEW_CHANGES) plan_classes(&chunk->scratch->classes, &bids->bytes[BY_CLASS]);
     size_t stride = changes / STEPS_SAMPLE;
     if (stride > 2 * WIDEST_STRIDE) stride = 2 * WIDEST_STRIDE;
     bids->bytes[STEPS] = estimate_planes(chunk, new, stride, changes) / SAMPLE_ERROR;
