@@ -8,15 +8,12 @@ from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from itertools import islice
 
-import msgspec
-import numpy as np
 from blake3 import blake3
 
 from weightrelay.codec import _kernel
 from weightrelay.codec.planes import WIDTHS, scratch
-from weightrelay.codec.tables import Places, capture_rows, check_rows, hash_rows
 from weightrelay.errors import Corrupt
-from weightrelay.weights.dtypes import DTYPES, DType
+from weightrelay.weights.dtypes import DType
 
 UNCHANGED = b""
 
@@ -48,43 +45,6 @@ def encode_chunk(new: memoryview, base: memoryview | None, dtype: DType) -> byte
     return _kernel.encode_chunk(WIDTHS[dtype.name], new, base, scratch.view)
 
 
-class Capture(msgspec.Struct, frozen=True, gc=False):
-    source: memoryview  # which others may be writing, or else the very same memory as `copy`
-    copy: memoryview
-    base: memoryview | None
-    base_checksum: int
-    dtype: DType
-
-
-def capture_chunks(jobs: Iterable[Capture]) -> list[tuple[bytes, bytes, int]]:
-    """Copies each chunk in turn and encodes the copy, for one handover of the GIL.
-
-    Returns each coding, and the copy's hash and `checksum`. A base that has lost its own checksum
-    is not used.
-    """
-    made = []
-    for job in jobs:
-        source, checks = job.source, None
-        if job.base is not None:
-            source = memoryview(bytes(source)) if source is job.copy else source
-            job.copy[:] = job.base
-            checks = np.array([[job.base_checksum]], np.uint64).view(np.uint8)
-        places = Places.whole([source]), Places.whole([job.copy])
-        it = capture_rows(*places, [list(DTYPES).index(job.dtype.name)], checks)
-        made.append((it.body, it.hashes.tobytes(), int.from_bytes(it.checks.tobytes(), "little")))
-    return made
-
-
-def hash_chunks(chunks: Iterable[memoryview]) -> list[bytes]:
-    """`hash_chunk` of each, for one handover of the GIL."""
-    return [it.tobytes() for it in hash_rows(Places.whole(list(chunks)))]
-
-
-def checksum(data: memoryview) -> int:
-    """Only for finding rot in this process's memory."""
-    return int.from_bytes(check_rows(Places.whole([data])).tobytes()[:8], "little")
-
-
 def decode_chunk(
     coded: bytes | memoryview, base: memoryview | None, out: memoryview, dtype: DType
 ) -> None:
@@ -95,14 +55,6 @@ def decode_chunk(
     if not _kernel.decode_chunk(WIDTHS[dtype.name], coded, _fitting(base, out), out, scratch.view):
         name = coding_of(coded).name
         raise Corrupt(f"a chunk coded as {name} is malformed, or lacks its base")
-
-
-def decode_chunks(jobs: Iterable[Decoding]) -> list[bool]:
-    """`decode_chunk` on each job in order, for one handover of the GIL. False where it would raise.
-
-    A job's base may be an earlier job's `out`.
-    """
-    return [made is not None for made in _decode((job, False) for job in jobs)]
 
 
 def decode_chains(chains: Sequence[Sequence[Decoding]]) -> list[bytes | None]:
