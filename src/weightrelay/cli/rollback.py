@@ -15,11 +15,12 @@ def run(
     version: Annotated[int, typer.Argument(help="The last good one. It must still be kept.")],
     config: Config,
     threads: Annotated[
-        int | None, typer.Option(min=1, help="Each takes about 0.3 GB. By default, up to 16.")
+        int | None,
+        typer.Option(min=1, help="Each takes about 0.3 GB. By default, one for each core."),
     ] = None,
 ) -> None:
     """Publish an earlier version's weights and files again. This stops all other publishing."""
-    threads = threads or min(16, core_count())
+    threads = threads or core_count()
     with showing_progress():
         manifest = asyncio.run(roll_back(load_cluster(config), version, threads))
     print(

@@ -48,7 +48,6 @@ _FOOTER = struct.Struct("<II4s")  # the index's size, the packed header's size, 
 
 # No log numbers this version. A constant makes the same inputs give the same file.
 _ATTEMPT = Attempt(1, 0, 0)
-_DEFAULT_MAX_THREADS = 16  # More would only wait for memory and disk.
 
 
 def hash_files(path: Path, threads: int | None = None) -> str:
@@ -286,7 +285,7 @@ def _in_order(
     what: str, work: Callable[[int], T], layout: Layout, spans: Sequence[range], threads: int | None
 ) -> Iterator[Iterator[T]]:
     """The work on each span, by its index, with few results held. None outlives the block."""
-    width = threads or min(core_count(), _DEFAULT_MAX_THREADS)
+    width = threads or core_count()
     pool = ThreadPoolExecutor(width, "deltafile")
 
     def results() -> Iterator[T]:

@@ -38,7 +38,7 @@ from weightrelay.weights.folder import place_for
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import FILE_PREFIX, WEIGHTS_FILE, Layout
 
-_THREADS = min(8, core_count())
+_THREADS = core_count()
 
 
 class _Place(NamedTuple):
