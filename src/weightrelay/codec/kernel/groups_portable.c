@@ -312,9 +312,24 @@ static void split(const Word *steps, size_t count, const Buckets *buckets, Tag *
     split_steps(steps, count, buckets, tags, extras);
 }
 
-static void join(const Tag *tags, size_t count, const Buckets *buckets, BitReader *extras,
-                 Word *steps) {
-    join_steps(tags, count, buckets, extras, steps);
+/* One look at the extras has enough bits for three steps, and vectors do the unfolding. */
+FOR_PORTABLE static void join(const Tag *tags, size_t count, const Buckets *buckets,
+                              BitReader *extras, Word *steps) {
+    static const uint16_t ones[17] = {0,   1,    3,    7,    15,   31,    63,    127,  255,
+                                      511, 1023, 2047, 4095, 8191, 16383, 32767, 65535};
+    BitReader from = *extras;
+    size_t most = count - count % 3;
+    for (size_t i = 0; i < most; i += 3) {
+        uint64_t bits = peek_bits(&from);
+        UNROLLED for (size_t k = 0; k < 3; k++) {
+            size_t tag = tags[i + k], width = buckets->of[tag].width;
+            steps[i + k] = buckets->of[tag].first + (bits & ones[width]);
+            bits >>= width, from.bits += width;
+        }
+    }
+    for (size_t i = 0; i < most; i++) steps[i] = unfold(steps[i]);
+    *extras = from;
+    join_steps(tags + most, count - most, buckets, extras, steps + most);
 }
 
 const Groups portable_groups = {
