@@ -20,6 +20,7 @@ from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 
 BF16 = DTYPES["BF16"]
+BF16_NUMBER = list(DTYPES).index("BF16")
 _CHUNK_WORDS = CHUNK_BYTES // 2
 
 

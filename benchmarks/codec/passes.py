@@ -19,14 +19,13 @@ import numpy as np
 from typer import Option
 
 from benchmarks import command
-from benchmarks.codec.pairs import Pair, chunks_of, synthetic_pair
+from benchmarks.codec.pairs import BF16_NUMBER, Pair, chunks_of, synthetic_pair
 from benchmarks.codec.race import WrongBytes
 from weightrelay.codec import tables
 from weightrelay.codec.isa import Isa, use_isa
 from weightrelay.codec.placement import MAX_SPAN_BYTES
 from weightrelay.codec.tables import SHORT_CHECK_BYTES, Places
 from weightrelay.local.units import parse_size
-from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
 
@@ -39,7 +38,7 @@ class Span:
     def __init__(self, pair: Pair, chunks: list[slice]) -> None:
         self.starts = np.array([2 * chunk.start for chunk in chunks])
         self.sizes = np.array([2 * (chunk.stop - chunk.start) for chunk in chunks])
-        self.dtypes = np.full(len(chunks), list(DTYPES).index("BF16"))
+        self.dtypes = np.full(len(chunks), BF16_NUMBER)
         base, new = (Places([words], self.starts, self.sizes) for words in (pair.base, pair.new))
         self.coded = tables.encode_rows(new, base, self.dtypes)
         self.hashes = b"".join(hash_chunk(pair.new[chunk].data.cast("B")) for chunk in chunks)

@@ -15,17 +15,16 @@ from functools import partial
 import ml_dtypes
 import numpy as np
 
-from benchmarks.codec.pairs import BF16, Pair, chunks_of
+from benchmarks.codec.pairs import BF16, BF16_NUMBER, Pair, chunks_of
 from benchmarks.codec.race import WrongBytes
 from benchmarks.codec.results import Scaling
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.placement import MAX_SPAN_BYTES
-from weightrelay.codec.tables import Places
+from weightrelay.codec.tables import Places, decode_rows
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.ownership import make_plan
 from weightrelay.publisher.tensors import Arrays
-from weightrelay.storage.rebuild import make_chunks
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
 
@@ -40,16 +39,13 @@ class Job:
     reset: Callable[[], None] = lambda: None
 
 
-def measure_scaling(
-    pair: Pair, thread_counts: list[int], rounds: int, only: list[str] | None = None
-) -> Scaling:
-    every_job = _jobs(pair)
-    jobs = {name: every_job[name] for name in only or every_job}
+def measure_scaling(pair: Pair, thread_counts: list[int], rounds: int) -> Scaling:
+    jobs = _jobs(pair)
     chunk_count = len(chunks_of(pair.tensors))
     speeds: dict[str, dict[int, list[float]]] = {name: {} for name in jobs}
     # One pool throughout, so that no run pays for starting threads or for their scratch memory.
     with ThreadPoolExecutor(max(thread_counts)) as pool:
-        _time_s(pool, max(thread_counts), every_job[ENCODE], chunk_count)
+        _time_s(pool, max(thread_counts), jobs[ENCODE], chunk_count)
         for threads in thread_counts * rounds:
             for name, job in jobs.items():
                 taken_s = _time_s(pool, threads, job, chunk_count)
@@ -88,8 +84,10 @@ def _jobs(pair: Pair) -> dict[str, Job]:
         held.load(slice(None), Places.whole(bases))
 
     def apply_to(bases: list[memoryview], span: range) -> bool:
-        made = make_chunks([(sent[i], bases[i], outs[i], BF16)] for i in span)
-        return list(made) == hashes[span.start : span.stop]
+        part = slice(span.start, span.stop)
+        coded, base, out = (Places.whole(it[part]) for it in (sent, bases, outs))
+        made = decode_rows([coded], base, out, [BF16_NUMBER] * len(span))
+        return made.hashes.tobytes() == b"".join(hashes[part])
 
     return {
         HASH: Job(partial(_each, hash_alone)),
