@@ -15,6 +15,7 @@ class Alternating:
     def __init__(self, publisher: weightrelay.Publisher) -> None:
         self._publisher = publisher
         self._submits = True
+        self.resume = publisher.resume
 
     def publish(self, weights: Mapping[str, Any], update: int | None = None) -> weightrelay.Version:
         """Ranks must name each update. It is no `step`, since every new trainer counts anew."""

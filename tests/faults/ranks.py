@@ -22,11 +22,18 @@ class Sharded:
         self._pipes, self._updates = pipes, itertools.count()
 
     def publish(self, arrays: dict[str, Any]) -> weightrelay.Version:
-        count, update = 1 + len(self._pipes), next(self._updates)
+        update = next(self._updates)
+        return self._publisher.publish(self._deal(arrays, update), update)
+
+    def resume(self, arrays: dict[str, Any]) -> None:
+        self._publisher.resume(self._deal(arrays, None))
+
+    def _deal(self, arrays: dict[str, Any], update: int | None) -> dict[str, Any]:
+        count = 1 + len(self._pipes)
         for rank, pipe in enumerate(self._pipes, 1):
             with contextlib.suppress(OSError):  # That a rank is dead is for the publisher to find.
                 pipe.send((_shard(arrays, rank, count), update))
-        return self._publisher.publish(_shard(arrays, 0, count), update)
+        return _shard(arrays, 0, count)
 
 
 @contextlib.contextmanager
@@ -69,4 +76,7 @@ def _follow(config: Path, ranks: weightrelay.Ranks, pipe: Connection) -> None:
         while True:
             shard, update = pipe.recv()
             with contextlib.suppress(weightrelay.WeightRelayError):
-                alternating.publish(shard, update)
+                if update is None:
+                    alternating.resume(shard)
+                else:
+                    alternating.publish(shard, update)

@@ -2,13 +2,15 @@
 
 import argparse
 import os
+import pickle
 import signal
 import sys
 import threading
 from collections import deque
 from collections.abc import Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
+from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -34,6 +36,7 @@ from weightrelay.local.units import parse_size
 
 BURST = 8
 CHECKPOINT_EVERY = 4
+SAVE_EVERY = 5  # of the calls that return
 # A dense delta is a quarter of the model: of 50 MB, a sixth of a second on the campaigns' links.
 CONCENTRATED_EVERY, DENSE_EVERY = 3, 7
 DRAFT_BYTES = 500_000
@@ -127,11 +130,13 @@ class Trainer:
         self._model = Model(options.size, options.changed, options.seed)
         self._name = new_id()
         self._burst_left = 0
+        self._checkpoint = Path(options.config).with_name("checkpoint.pickle")
 
     def run(self) -> int:
         with ExitStack() as stack:
             while not self._stop.is_set():
                 if publisher := self._open(stack):
+                    self._resume(publisher)
                     return self._train(publisher)
                 self._stop.wait(RETRY_S)
         return 0
@@ -152,6 +157,20 @@ class Trainer:
         self._recorder.write(Opened(self._name, start))
         return publisher
 
+    def _resume(self, publisher: Publisher) -> None:
+        """From an earlier trainer's checkpoint, as the callback does. It is used up, so a trainer
+        that dies young leaves the next one to start without any."""
+        with suppress(FileNotFoundError, weightrelay.WeightRelayError):
+            arrays = pickle.loads(self._checkpoint.read_bytes())
+            self._checkpoint.unlink()
+            publisher.resume(arrays)
+
+    def _save(self, arrays: Arrays) -> None:
+        (unfinished := self._checkpoint.with_suffix(f".{os.getpid()}")).write_bytes(
+            pickle.dumps(arrays)
+        )
+        unfinished.replace(self._checkpoint)
+
     def _train(self, publisher: Publisher) -> int:
         returned = fenced = 0
         while not self._stop.is_set() and fenced < FENCED_TRIES:
@@ -162,6 +181,8 @@ class Trainer:
                 self._stop.wait(RETRY_S)
                 continue
             returned += 1
+            if returned % SAVE_EVERY == 0:
+                self._save(arrays)
             if returned == self._options.count:
                 break
             self._pause()

@@ -1,6 +1,8 @@
 """Trainers that keep abandoning their runs, of which no later rollout may come."""
 
 import asyncio
+import contextlib
+from collections import deque
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -8,6 +10,7 @@ from typing import Any
 from tests.simulation.fleet import Shape
 from tests.simulation.roles import RealFleet
 from tests.simulation.world import World
+from weightrelay.errors import Unavailable
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.tensors import Arrays
@@ -30,17 +33,29 @@ class Resumes(RealFleet):
     def __init__(self, world: World, shape: Shape, root: Path) -> None:
         super().__init__(world, shape, root)
         self._runs: dict[Leader, _Run] = {}
+        self._checkpoints = deque[dict[str, Any]](maxlen=5)
         self._first_draw = 0  # of the newest run in which a call has returned
         self._asked_in: dict[object, int] = {}  # that, as each rollout arrived
 
     async def _publish(self, leader: Leader, bits: dict[str, Any]) -> None:
+        if self._checkpoints and self.rng.random() < (0.1 if leader in self._runs else 0.5):
+            await self._hand_over_a_checkpoint(leader)
         draw, run = len(self.ledger.bits), self._runs.get(leader)
         if run is None or (run.is_under_way and self.rng.random() < _RESUMING_SHARE):
             says_so = self.rng.random() < 0.5
             self._runs[leader] = _Run(draw, draw + 1 if says_so else -draw, says_so)
         for array in bits.values():  # No two draws are alike, so an abandoned one can be told.
             array[0] = draw
+        self._checkpoints.append(bits)
         await super()._publish(leader, bits)
+
+    async def _hand_over_a_checkpoint(self, leader: Leader) -> None:
+        """It may be of a version or of a call that failed, or a mixture of two."""
+        one, other = (self.rng.choice(self._checkpoints) for _ in range(2))
+        mixed = one | {name: other[name] for name in list(other)[: self.rng.choice((0, 0, 1))]}
+        with contextlib.suppress(Unavailable):
+            await leader.resume(Arrays({n: it.view(self._dtype_of(n)) for n, it in mixed.items()}))
+            self.ledger.counts["checkpoints handed over"] += 1
 
     async def _call(self, leader: Leader, weights: Arrays, options: Options) -> Version:
         run = self._runs[leader]

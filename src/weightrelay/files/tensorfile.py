@@ -8,7 +8,6 @@ import os
 import re
 import shlex
 import stat
-from collections.abc import Iterable
 from contextlib import ExitStack, closing, suppress
 from functools import cached_property
 from pathlib import Path
@@ -20,6 +19,7 @@ from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.files.checkpoint import JOIN_ADVICE, Checkpoint, check_lists, find_checkpoint
 from weightrelay.files.finished import newer_stray, out_of_order
 from weightrelay.files.runs import runs_of
+from weightrelay.runtime.garbage import without_collections
 from weightrelay.runtime.host import is_open_for_writing
 from weightrelay.runtime.logging import logger
 from weightrelay.weights import adapter
@@ -95,7 +95,7 @@ class TensorFiles:
         with ExitStack() as files:
             self._shards = [files.enter_context(closing(InputFile(it))) for it in self.shards]
             self._opened = list(self._shards)
-            headers = [self._add(file) for file in self._shards]
+            headers = [without_collections(self._add, file) for file in self._shards]
             tensors = [tensor for header in headers for tensor in header.layout.tensors]
             check_lists(checkpoint, self._places)
             _check_whole_tensors(checkpoint, headers)
@@ -122,28 +122,12 @@ class TensorFiles:
 
     def read(self, chunk: Chunk, out: memoryview) -> None:
         """Fills the first `chunk.size_bytes` of `out`. Many threads may call it at once."""
-        self.read_all([(chunk.tensor.name, chunk.offset_bytes, chunk.size_bytes)], out)
-
-    def read_all(self, runs: Iterable[tuple[str, int, int]], out: memoryview) -> None:
-        """Copies runs of bytes end to end, each given by its tensor's name, its offset there and
-        its size. Those that follow each other in a file take one read."""
-        reads: list[tuple[InputFile, int, list[int]]] = []  # with their start and stop in `out`
-        stop, reached = 0, None
-        for name, offset_bytes, size_bytes in runs:
-            start, stop = stop, stop + size_bytes
-            if self._adapter_config and name == adapter.CONFIG_TENSOR:
-                out[start:stop], reached = self._adapter_config[offset_bytes:][:size_bytes], None
-                continue
-            file, start_bytes = self._places[name]
-            if reached == (file, start_bytes := start_bytes + offset_bytes):
-                reads[-1][2][1] = stop
-            else:
-                reads.append((file, start_bytes, [start, stop]))
-            reached = file, start_bytes + size_bytes
-        for file, start_bytes, (start, stop) in reads:
-            file.read_into(out[start:stop], start_bytes)
-        for file in {file for file, _, _ in reads}:
-            file.check_unchanged()
+        if self._adapter_config and chunk.tensor.name == adapter.CONFIG_TENSOR:
+            out[: chunk.size_bytes] = self._adapter_config[chunk.in_tensor]
+            return
+        file, start_bytes = self._places[chunk.tensor.name]
+        file.read_into(out[: chunk.size_bytes], start_bytes + chunk.offset_bytes)
+        file.check_unchanged()
 
     def read_chunks(self, chunks: range | Column, out: memoryview) -> None:
         """Fills `out` with them, end to end. Many threads may call it at once."""

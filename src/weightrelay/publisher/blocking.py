@@ -31,6 +31,7 @@ from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors, Timed
 from weightrelay.publisher.version import Version
+from weightrelay.runtime.garbage import without_collections
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import Latch, core_count
@@ -267,7 +268,7 @@ class Publisher:
                 if files is not None and options.keep_files:
                     raise BadWeights("give either files or keep_files, and not both")
                 given = replace(options, files=_files_for(weights, files))
-            return partial(self._role.publish, options=given)
+            return lambda tensors: self._role.publish(tensors, given)
 
         return self._enter(weights, form, prepare, on_end)
 
@@ -291,7 +292,7 @@ class Publisher:
         due = meeting  # the call that the other ranks are waiting for
         try:
             work = prepare()
-            exchange = _plan_tensors(weights, *form)
+            exchange = without_collections(_plan_tensors, weights, *form)
             if self._group.followers:
                 due = exchanging
                 # No rank may enter a collective that another stays away from.

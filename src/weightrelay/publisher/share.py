@@ -36,7 +36,7 @@ from weightrelay.storage.stores import Stores
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
-_PIECES_AT_ONCE = 8
+_PIECES_AT_ONCE = 16
 _MESSAGES_AT_ONCE = 8
 # Each job costs the same handovers between threads. The outbox must have room for the largest.
 _LEAST_JOB_BYTES, _MAX_JOB_BYTES = CHUNK_BYTES, 3 * MAX_SPAN_BYTES

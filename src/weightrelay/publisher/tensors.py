@@ -131,7 +131,8 @@ class OnDisk(Tensors):
         return [None] * len(names), np.zeros(len(names), np.int64)
 
     def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
-        return [partial(self._files.read_all, extents, out)]
+        chunks = extents.layout.chunks_in(self._files.layout)[extents.chunks]
+        return [partial(self._files.read_chunks, chunks, out)]
 
 
 class Lazy(ABC):

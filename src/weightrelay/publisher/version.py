@@ -15,7 +15,7 @@ class Version:
     size_bytes: int  # of its pieces and manifest. At most that crosses each link.
     raw_bytes: int  # of the weights and files themselves
     keyframe: bool
-    changed: float | None = None  # the share of the weights, from a sample; None for a keyframe
+    changed: float | None = None  # the share of the weights; None for a keyframe
     # As in a reply's tag. The run is higher for each new publisher, and after a failed publish.
     step: int | None = None
     run: int = 0

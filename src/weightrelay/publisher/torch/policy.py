@@ -33,9 +33,9 @@ class Policy(NamedTuple):
     model: Any  # the transformers model in it, or None
 
 
-def find_policy(root: Any) -> Policy:
-    """Raises BadWeights if it is unclear."""
-    modules = dict(root.named_modules(remove_duplicate=False))
+def find_policy(root: Any, modules: dict[str, Any] | None = None) -> Policy:
+    """Raises BadWeights if it is unclear. `modules` are all of the root's, if they are at hand."""
+    modules = modules or dict(root.named_modules(remove_duplicate=False))
     if not (models := _outermost_models(modules)):
         return Policy(root, "", None)
     candidates = {path: it for path, it in models.items() if _may_be_policy(path, it)}

@@ -130,11 +130,15 @@ def _check_memory(state: Mapping[str, Any]) -> _Usual:
 
 
 def _plan_module(root: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], State]:
-    policy = find_policy(root)
+    # Each walk through a mixture of experts takes tenths of a second, so none is made twice.
+    modules = dict(root.named_modules(remove_duplicate=False))
+    policy, parameters = find_policy(root, modules), dict(root.named_parameters())
     module = policy.module
-    if any(hasattr(parameter, "ds_id") for parameter in module.parameters()):
+    own = parameters.values() if module is root else module.parameters()
+    if any(hasattr(parameter, "ds_id") for parameter in own):
         raise BadWeights("ZeRO-3 has emptied this module's parameters: pass a gathered state dict")
-    modules = dict(module.named_modules(remove_duplicate=False))
+    if module is not root:
+        modules = dict(module.named_modules(remove_duplicate=False))
     _refuse_plain_shards(modules)
     if policy.model is not None:
         check_computes_with_its_state(policy.model)
@@ -160,7 +164,7 @@ def _plan_module(root: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], Sta
         state, usual = checked_state()
         return as_published(_tied_again(state, layers), usual)
 
-    _refuse_a_part_of_fsdp1(root)
+    _refuse_a_part_of_fsdp1(parameters)
     if any("_fsdp_wrapped_module" in path for path in (policy.path, *modules)):
         # FSDP1's `state_dict` is itself a collective, so what goes into it is checked first.
         _check_memory(dict(module.named_parameters()) | _persistent_buffers(modules))
@@ -183,8 +187,8 @@ def _is_fsdp(module: Any) -> bool:
     return any(it.__module__.startswith("torch.distributed.fsdp") for it in type(module).__mro__)
 
 
-def _refuse_a_part_of_fsdp1(root: Any) -> None:
-    for name, parameter in root.named_parameters():
+def _refuse_a_part_of_fsdp1(parameters: dict[str, Any]) -> None:
+    for name, parameter in parameters.items():
         if getattr(parameter, "_fsdp_flattened", False) and "_fsdp_wrapped_module" not in name:
             raise BadWeights(
                 f"{name!r} is a shard of an FSDP1 module around this: publish that, or use FSDP2"
@@ -247,7 +251,7 @@ def _kept_in_fp32(state: dict[str, Any], layers: dict[str, Any], to_fp16: bool) 
 def _refuse_plain_shards(modules: dict[str, Any]) -> None:
     """Up to transformers 5.15, nothing in a tensor-parallel parameter says that it is a shard."""
     for path, layer in modules.items():
-        if (getattr(layer, "_tp_size", None) or 1) > 1 and is_from_transformers(layer):
+        if is_from_transformers(layer) and (getattr(layer, "_tp_size", None) or 1) > 1:
             parameters = dict(layer.named_parameters(path))
             if parameters and not any(map(is_sharded, parameters.values())):
                 raise BadWeights(
