@@ -46,7 +46,7 @@ bytes at 3% changed and 11% at 0.5%, and it packs five lists by a mask, for whic
 | The worker's hash fetches the next chunk's base | 1.55 | 1.42 | yes: it is meant for AVX-512, where decoding outruns memory |
 
 **Wrong guesses.** We took a visit to a marked bit for nearly free. On Zen 3 two more of them in each group cost over 6 cycles. Then we blamed the lists' remaining time on loads that wait for
-earlier stores' addresses, but batching them gained next to nothing. The gain from fetching the next base was no larger than the noise of our busy Zen 5, so it is not shown either.
+earlier stores' addresses, but batching them gained next to nothing. Fetching the next base took 0.57 to 0.70 s with AVX-512 on our busy Zen 5, against 0.60 to 0.64 without, so that gain is not shown either.
 
 ## The hash stays as it was
 
@@ -63,6 +63,13 @@ earlier stores' addresses, but batching them gained next to nothing. The gain fr
 
 With its parents and its transposing, the best order would come to about 91. That is 7% of the publisher's pass, for two thousand lines of generated assembly, and none of the small versions of it gained anything.
 We did not interleave the hash with rANS: both are short of vector units, and neither waits for much else.
+
+## Tiny chunks, and the portable kernel
+
+These are from the busy Zen 5. For a chunk of 2 kB, a keyframe went from 19 µs to 9 once rANS made no table for a stream that can't pay for one. A delta went from 8.5 µs to about 7 once
+no model was fitted to 48 changes or fewer, which costs such chunks 0.15% more bytes.
+
+The portable kernel shares the bundles and the lists. It also reads three steps' extras at one look, which halved that loop's share of the time at 30% changed.
 
 ## What is left
 
