@@ -58,6 +58,10 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [buffers](buffers.md): allocating and freeing them without a stall, in room for only two
 - [layout-while-joining](layout-while-joining.md): keeping what a worker has gathered when the layout changes
 - [gateway](gateway.md): what becomes of running rollouts at a swap
+- [parts](parts.md): a host that holds some of the tensors
+- [replicas](replicas.md): hosts that swap together
+- [stages](stages.md): one vLLM server across hosts
+- [small-case](small-case.md): whether the first design for large models slowed small ones
 - [vllm](vllm.md), and the other [engines](engines.md): loading them so that a tag can't be wrong
 - [replies](replies.md): why the gateway stopped rebuilding replies, and how long a cut waits
 - [engine-fit](engine-fit.md): telling that an engine's model is the version

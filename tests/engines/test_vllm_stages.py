@@ -5,21 +5,22 @@ from pathlib import Path
 from typing import Any
 
 import httpx
+import torch
 from safetensors.torch import load_file
 
 import weightrelay
 from tests.conftest import Launch
-from tests.engines import models, vllm_stages, vllm_swaps
+from tests.engines import models, vllm_stages
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL
 from tests.engines.test_vllm import EMBEDDING, LONG_PROMPT, QUESTION
 from tests.engines.vllm_stages import FIRST, SECOND
-from tests.faults.checker import check
-from tests.faults.history import Rollout
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings
+from weightrelay.weights.adapter import CONFIG_TENSOR
 from weightrelay.weights.layout import layer_of
 
+NORM = "model.norm.weight"
 ARGUMENTS = ("--enforce-eager",)
 
 
@@ -65,6 +66,14 @@ class TestLikeAFreshServer:
                 local.wait_for_version(version, timeout_s=kit.START_TIMEOUT_S)
                 assert answer(gateway) == (version, fresh[like])
 
+            def assert_skips(weights: dict[str, Any], words: str) -> None:
+                publisher.publish(weights, files=one, new_layout=True)
+                wait_until(
+                    lambda: words in str(local.status(FIRST)["delay"]),
+                    f"a skip: {words}",
+                    kit.START_TIMEOUT_S,
+                )
+
             for folder in (one, two, one, three, three, two, three, one):
                 assert_swaps(tensors[folder], folder)
             ranks = [vllm_stages.rank_of(local, host) for host in (FIRST, SECOND)]
@@ -75,26 +84,22 @@ class TestLikeAFreshServer:
             # With a head of its own in the version, the second host has no embedding.
             assert_swaps(tensors[two] | {"lm_head.weight": tensors[two][EMBEDDING].clone()}, two)
 
+            # Neither host has both of these, and only the second has the norm.
+            untied = tensors[two] | {"lm_head.weight": tensors[one][EMBEDDING]}
+            assert_skips(untied, "lm_head.weight differs")
+            wider = tensors[two] | {NORM: tensors[two][NORM].float() + 1e-4}
+            assert_skips(
+                wider, f"on {SECOND}, it does not fit vLLM's model: {NORM} would be rounded"
+            )
+            assert answer(gateway)[1] == fresh[two]
+            assert_swaps(tensors[one], one)
+
+            adapter = {CONFIG_TENSOR: torch.zeros(8, dtype=torch.uint8)}
+            assert_skips(tensors[one] | adapter, "merge_lora=True")
             lacking = {name: t for name, t in tensors[one].items() if "2.mlp.up_proj" not in name}
-            publisher.publish(lacking, files=one, new_layout=True)
-            wait_until(lambda: "2.mlp.up_proj" in str(local.status(FIRST)["delay"]), "a skip")
+            assert_skips(lacking, "2.mlp.up_proj")
             assert_swaps(tensors[three], three)
             assert ranks == [vllm_stages.rank_of(local, host) for host in (FIRST, SECOND)]
 
         local.stop(SECOND)
         wait_until(lambda: kit.is_gone(ranks[1]), "the stage to end with its worker")
-
-
-class TestFaultsInSwaps:
-    def test_the_replica_names_the_host_and_recovers_and_no_sample_is_mixed(
-        self, tmp_path: Path
-    ) -> None:
-        """`python -m tests.engines.vllm_stages` has every fault. Most cost a start of vLLM."""
-        faults = ("freeze-second-worker", "kill-second-worker", "freeze-second-rank")
-        outcome = vllm_stages.run(tmp_path, swaps=12, faults=faults, seed=1)
-        report = check(outcome.history)
-        print(vllm_swaps.describe(outcome, report))
-        assert (report.violations, report.vacuous) == ([], [])
-        samples = [rollout for rollout in outcome.history.of(Rollout) if rollout.tokens]
-        assert len({sample.version for sample in samples}) >= 12
-        assert report.counts["samples_told_from_neighbours"] > 0.99 * len(samples)

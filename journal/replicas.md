@@ -1,0 +1,71 @@
+# Hosts that swap together
+
+**Problem.** A replica's hosts each hold a part of the model, and one rollout reads them all. A host that swapped as soon as it had
+built a version, as a whole worker does, would be ahead of its neighbour for a moment at every version, and for as long as the neighbour was slow.
+With two buffers it might even have overwritten the only version that they had in common.
+
+| Option | Cost |
+|---|---|
+| Hosts swap by themselves, and a rollout takes the newest version that all still have. | A host pre-applies into its old buffer as soon as it is unpinned. So whenever one host is a version late there is none in common, and rollouts are refused with no fault. |
+| A two-phase commit, recorded in etcd. | Two round trips over the link, 300 ms at 150 ms, and traffic on the link that grows with the fleet. |
+| The first host asks every host for a pin before it admits a rollout. | A round trip for each rollout, and a record of remote pins that must survive restarts. |
+| **The first host names a version, the others stage it, and it swaps once they all have.** | Chosen. One round trip within the region for each version, and none for a pin. |
+
+## Safety does not rest on the agreement
+
+A host can freeze between any two messages, so whatever the first host believes of the others may be out of date. A rollout therefore
+pins its version by number and hash on each host, and a host that lacks it refuses. The agreement only makes those pins succeed.
+That left it free to be simple: each end sends its whole state when that changes, and a new connection starts from nothing. There are
+no terms, acknowledgements or logs. Two first hosts at once can only cause refusals.
+
+## What needed care
+
+**A rollout that is in flight at the swap.** It is admitted on the old version, and reaches the second host after that has swapped, when
+the next delta may be arriving. So the first host says which replaced version it still has pins on, and the others keep it for that long.
+The opposite race, a rollout that overtakes the order to swap, waits for the order.
+
+**A trainer that is faster than the hosts.** If the first host always named the newest head, the hosts might never hold the same version. So
+it keeps to the one that it has staged. But a host that has restarted may serve nothing older than the head that it read, and one that has
+bootstrapped can't go back. Such a host *declines* the version, and the first host names a later one and builds it from the staged one.
+
+**A host that is away for an hour.** If the others waited for it, they would all need a keyframe at its return. So a swap waits only for hosts
+that are connected and hold some version. Admission waits for all.
+
+**Trust.** Workers share one certificate, so the first host's word can't show that a version was committed. A host builds only a version
+that it has itself read as the head, from a store's signed answer.
+
+**Who is first.** Stages have an order, and so does the configuration. Unlisted hosts whose parts are patterns have neither. The host that holds the layout's
+first tensor would change with the layout, and a flag would be one more thing to get wrong. So the lowest name is first: a host takes
+the role if no lower one answers, and looks again for as long as its replica lacks a tensor.
+
+**Timers.** There are two, a heartbeat of 1 s and a limit of 5 s on silence. Neither is on a swap's path, and no promise of safety depends on them.
+
+## What it costs
+
+`python -m benchmarks.replicas` times 30 versions of a 200 kB model from the call of `publish` to the last swap, so that the time is all
+messages. It ran on loopback with TLS, on 32 cores that other work kept at a load of 25 to 38.
+
+| Hosts | As whole workers, median and worst | As one replica |
+|---|---|---|
+| 3 | 64 ms, 100 ms | 70 ms, 111 ms |
+| 12 | 66 ms, 92 ms | 72 ms, 116 ms |
+
+A whole worker takes the same path, and is no slower for it. In a run of the same kind at a higher load, three workers took a median of 100 ms
+before the change and 102 ms after it, and at worst 184 and 210 ms.
+
+## How it was tested
+
+`tests/protocol/test_replica.py` runs the decisions under random orders of messages, builds, commits, restarts and rot. It passed 10,000
+seeds with faults and as many without. Of eight rules that were broken on purpose it caught six, and the other two got a test of their own.
+`tests/cluster/test_replicas.py` kills, wipes and freezes each of three hosts at three moments of a swap, under load, and recomputes every host's
+tokens from the trainer's bits. With no fault, a replica of 12 hosts took 45 versions of a 150 MB model, at least a second apart and three of them keyframes,
+and refused or cut short none of 2,446 rollouts.
+
+The fuzzer of the readers' socket found that a worker waited for ever on a reader that said nothing, once every pin began with a request. A plain
+pin now needs no request, as before, and exact pins have a socket of their own.
+
+## Left open
+
+- A version that adds a tensor which no part takes is swapped to, and refused. Staying on the old version would serve for three more steps,
+  but would hide the mistake until then.
+- A worker in the wrong hands can join any replica of its cluster, and so stop it. Preventing that needs a certificate for each replica.
