@@ -323,9 +323,6 @@ def _(h):
     return changed(last(h.of["patch"], lambda e: e["case"] == "damaged"), code=0, wrote=True)
 
 
-assert set(LIES) == set(check.ID_OF), set(LIES) ^ set(check.ID_OF)
-
-
 @lie("together")
 def _(h):
     return wrong_token(last(h.of["across"], lambda e: len(e.get("tokens", ())) > 1))
@@ -339,6 +336,9 @@ def _(h):
 @lie("returns")
 def _(h):
     return changed(h.of["replica_back"][-1], lacking=["stage-1"])
+
+
+assert set(LIES) == set(check.ID_OF), set(LIES) ^ set(check.ID_OF)
 
 
 def caught(path, verdict, promises):
