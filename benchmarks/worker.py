@@ -4,6 +4,8 @@ The worker is frozen while a version is published and reaches its relay. So it i
 trainer at rest, from its thaw until it serves, with the fetching over TLS and on its own cores. The
 model is one synthetic tile many times over, so that the trainer needs no memory for it. After each
 timing, every byte that the worker serves is compared with the tile.
+
+A node that finds it was frozen asks for nothing for a quarter of a second, which the times include.
 """
 
 import mmap
@@ -131,6 +133,12 @@ def _publish(local: LocalCluster, publisher: weightrelay.Publisher, model: Model
     return version
 
 
+def _has_all_pages(local: LocalCluster) -> bool:
+    """A new worker takes those of its second buffer after its first swap."""
+    files = map(Path.stat, local.cluster.shm_dir(_WORKER).glob("*.safetensors"))
+    return all(512 * file.st_blocks >= file.st_size for file in files)
+
+
 def _spell(times_s: list[float]) -> str:
     return f"{statistics.median(times_s):.2f} s ({min(times_s):.2f} to {max(times_s):.2f})"
 
@@ -156,6 +164,7 @@ def main(
         local.stop(_WORKER)
         join_s = _until_served_s(local, model, version := _publish(local, publisher, model))
         print(f"{model.size_bytes / 1e9:.1f} GB in {tensors} tensors: a join takes {join_s:.2f} s")
+        _wait(lambda: _has_all_pages(local))
         for count in counts:
             cores[:] = every_core[:count]
             restarts_s, versions_s, bare_s = [], [], []
