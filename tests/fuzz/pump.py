@@ -1,6 +1,6 @@
-"""Builds pump.c with libFuzzer, once for each set of sanitizers, and runs it.
+"""Builds pump.c with sanitizers and libFuzzer, and runs it.
 
-It needs clang. A failing input is left in build/fuzz/pump, beside the program to run it again with.
+It needs clang. A failing input is left in build/fuzz/pump, and `fuzzer FILE` there runs it again.
 """
 
 import argparse
@@ -25,11 +25,14 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=60)
     options, _ = parser.parse_known_args()  # `make fuzz` gives this the others' options too.
     (corpus := FOLDER / "corpus").mkdir(parents=True, exist_ok=True)
-    for sanitizers in SANITIZERS:
-        build("clang", f"{sanitizers},fuzzer", program := FOLDER / sanitizers)
-        flags = [f"-max_total_time={options.seconds}", "-timeout=60", "-max_len=256"]
-        flags += ["-verbosity=0", "-print_final_stats=1", f"-artifact_prefix={FOLDER}/"]
-        subprocess.run([program, *flags, corpus], check=True)
+    memory, threads = SANITIZERS
+    build("clang", f"{memory},fuzzer", FOLDER / "fuzzer")
+    flags = [f"-max_total_time={options.seconds}", "-timeout=60", "-max_len=256"]
+    flags += ["-verbosity=0", "-print_final_stats=1", f"-artifact_prefix={FOLDER}/"]
+    subprocess.run([FOLDER / "fuzzer", *flags, corpus], check=True)
+    # libFuzzer's own counters race, so this one gets unguided inputs.
+    build("clang", threads, FOLDER / "racer", f"-DRANDOM_INPUTS={50 * options.seconds}")
+    subprocess.run([FOLDER / "racer"], check=True)
 
 
 if __name__ == "__main__":
