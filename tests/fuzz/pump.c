@@ -151,6 +151,9 @@ static void talk_and_hang_up_at_any_moment(void) {
             Message *message = malloc(sizeof *message);
             *message = said[step];
             pump_send(&ends[side]->connection, message, step % 2);
+            pump_pause(&ends[side]->connection);
+            assert(ends[side]->incoming.start == ends[side]->incoming.end);
+            pump_resume(&ends[side]->connection);
             free_sent(ends[side]);
         }
     }

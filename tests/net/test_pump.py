@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import math
 import os
+import shutil
 import socket
 import subprocess
 import sys
 import threading
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 import uvloop
@@ -17,8 +19,11 @@ import uvloop
 from tests.net.by_hand import BODY, BODY_SIZE, FRAME_BYTES, HEAD_PART, body_size, frame, greeted
 from tests.net.stand_in import say_ok, standing_in
 from tests.net.test_channel import DATA_BYTES, SERIES, Batch, block, real
-from weightrelay.config import Cluster
+from weightrelay.config import Cluster, Security
 from weightrelay.errors import Unavailable
+from weightrelay.net.authority import Authority
+from weightrelay.net.channel import ChannelRoute
+from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.pump import Connection
 from weightrelay.net.transport import CHANNEL_PREAMBLE
@@ -138,6 +143,41 @@ def test_a_quiet_process_has_one_thread_which_ends_with_its_last_connection() ->
 
     (thread := uvloop.run(scenario())).join(200)
     assert not thread.is_alive()
+
+
+@pytest.mark.parametrize("shown", ["another role", "another authority"])
+def test_a_channel_is_opened_only_to_the_role_that_was_meant(tmp_path: Path, shown: str) -> None:
+    ours, foreign = (
+        Cluster(cluster="c", etcd=["127.0.0.1:1"], stores=[], security=Security(keys_dir=str(it)))
+        for it in (tmp_path / "ours", tmp_path / "foreign")
+    )
+    for cluster in (ours, foreign):
+        Authority(cluster).create()
+    shutil.copy(tmp_path / "ours/trust/ca.pem", tmp_path / "foreign/trust")  # It would admit us.
+    keys = Keyring(ours, Role.RELAY) if shown == "another role" else Keyring(foreign, Role.WORKER)
+    route = ChannelRoute("/", handler := AsyncMock())
+
+    async def scenario() -> None:
+        async with (
+            standing_in("127.0.0.1:0", keys, say_ok, route) as port,
+            Client(ours, Keyring(ours, Role.WORKER)) as client,
+        ):
+            with pytest.raises(Unavailable, match="its certificate is not one that this node"):
+                async with client.connect(f"127.0.0.1:{port}", "/", 200):
+                    pass
+
+    uvloop.run(scenario())
+    assert not handler.called
+
+
+def test_a_forged_record_ends_the_channel(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        async with real(tmp_path) as ends:
+            ends.server.sockets[0].send(b"\x17\3\3\0\x20" + bytes(32))
+            with pytest.raises(Unavailable, match="TLS failed"):
+                await ends.client.receive(Batch)
+
+    uvloop.run(scenario())
 
 
 def test_a_caller_of_another_release_is_told_so() -> None:

@@ -1,6 +1,9 @@
 """The C in `native/`, whose `pump.h` gives the frames. Only `Pump.run` is for other threads."""
 
-from typing import final
+from collections.abc import Callable
+from typing import TypeVar, final
+
+_T = TypeVar("_T")
 
 @final
 class Pump:
@@ -29,4 +32,6 @@ class Connection:
         """The bytes unsent, and whether they are few. It lets go of the bodies that are sent."""
     def receive(self) -> tuple[bytes, memoryview | None] | None: ...
     def pending_bytes(self) -> int: ...
+    def while_paused(self, work: Callable[[], _T], /) -> _T:
+        """No thread uses the TLS objects meanwhile."""
     def detach(self) -> None: ...

@@ -118,7 +118,7 @@ class Connection:
         while not (message := self.take()):
             self._has_news.clear()
             await self._has_news.wait()
-        return message[0], self._session.peer()
+        return message[0], self._native.while_paused(self._session.peer)
 
     def hear_news(self) -> None:
         with contextlib.suppress(ConnectionError):

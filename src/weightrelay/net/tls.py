@@ -84,7 +84,7 @@ class Session:
         self.addresses = tuple(map(_address_of, (self._ssl, *self._bios)))
 
     def peer(self) -> Peer | None:
-        """Only once a message has come: the handshake is then over, and this no longer changes."""
+        """After the handshake, and while no thread reads: a late ticket replaces the session."""
         if not self._ssl:
             return None
         shown = _FFI.gc(_made(_LIB.SSL_get_peer_certificate(self._ssl)), _LIB.X509_free)

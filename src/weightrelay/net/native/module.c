@@ -143,7 +143,8 @@ static PyObject *connection_receive(ConnectionObject *self, PyObject *Py_UNUSED(
     Message *message = is_attached(self) ? pump_receive(&self->connection, &ending) : NULL;
     if (!message) return ending ? raise_ending(ending) : Py_NewRef(Py_None);
     PyObject *body = view_of(self->pump, message->body), *both = NULL;
-    if (body) both = Py_BuildValue("y#N", message->head.bytes, (Py_ssize_t)message->head.size, body);
+    if (body)
+        both = Py_BuildValue("y#N", message->head.bytes, (Py_ssize_t)message->head.size, body);
     free(message->head.bytes);
     free(message);
     return both;
@@ -151,6 +152,14 @@ static PyObject *connection_receive(ConnectionObject *self, PyObject *Py_UNUSED(
 
 static PyObject *connection_pending_bytes(ConnectionObject *self, PyObject *Py_UNUSED(none)) {
     return PyLong_FromSize_t(self->connection.pending_bytes);
+}
+
+static PyObject *connection_while_paused(ConnectionObject *self, PyObject *work) {
+    if (!is_attached(self)) return raise_ending(LOST);
+    pump_pause(&self->connection);
+    PyObject *result = PyObject_CallNoArgs(work);
+    if (is_attached(self)) pump_resume(&self->connection);
+    return result;
 }
 
 static void detach(ConnectionObject *self) {
@@ -265,6 +274,7 @@ static PyMethodDef connection_methods[] = {
     {"allow_bodies", (PyCFunction)connection_allow_bodies, METH_VARARGS, NULL},
     {"receive", (PyCFunction)connection_receive, METH_NOARGS, NULL},
     {"pending_bytes", (PyCFunction)connection_pending_bytes, METH_NOARGS, NULL},
+    {"while_paused", (PyCFunction)connection_while_paused, METH_O, NULL},
     {"detach", (PyCFunction)connection_detach, METH_NOARGS, NULL},
     {0},
 };

@@ -1,4 +1,4 @@
-/* Keeps the buffers of bodies, since faulting in fresh memory costs more than decrypting into it. */
+/* Keeps the buffers of bodies: faulting in fresh memory costs more than decrypting into it. */
 #include "pump.h"
 
 #include <stdlib.h>

@@ -58,7 +58,7 @@ static void serve(Pump *pump, int fd, bool is_readable, char *scratch) {
     pthread_mutex_lock(&pump->lock);
     /* The event may be for a connection that has gone. A needless turn harms no other. */
     Connection *it = pump->by_fd[fd];
-    if (it && !it->is_served && !it->ending) {
+    if (it && !it->is_served && !it->is_paused && !it->ending) {
         it->is_served = true;
         bool has_window = may_read(it), is_blocked = false;
         pthread_mutex_unlock(&pump->lock);
@@ -201,11 +201,25 @@ void pump_allow_bodies(Connection *it, size_t most_body_bytes, size_t window_byt
     pthread_mutex_unlock(&it->pump->lock);
 }
 
+void pump_pause(Connection *it) {
+    pthread_mutex_lock(&it->pump->lock);
+    it->is_paused = true;
+    while (it->is_served) pthread_cond_wait(&it->pump->turn_ended, &it->pump->lock);
+    pthread_mutex_unlock(&it->pump->lock);
+}
+
+void pump_resume(Connection *it) {
+    pthread_mutex_lock(&it->pump->lock);
+    it->is_paused = false;
+    arm(it);
+    pthread_mutex_unlock(&it->pump->lock);
+}
+
 void pump_detach(Connection *it) {
     Pump *pump = it->pump;
+    pump_pause(it);
     pthread_mutex_lock(&pump->lock);
     pump->by_fd[it->fd] = NULL;
-    while (it->is_served) pthread_cond_wait(&pump->turn_ended, &pump->lock);
     epoll_ctl(pump->poll_fd, EPOLL_CTL_DEL, it->fd, NULL);
     if (it->has_news) {
         Connection **link = &pump->with_news;

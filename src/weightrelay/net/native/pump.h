@@ -70,7 +70,7 @@ typedef struct Connection {
     size_t unsent_bytes[2], room_bytes;  /* by whether they are to go ahead */
     size_t received_bytes, window_bytes; /* Reading stops while a window waits for the owner. */
     Ending ending;
-    bool is_served, has_news, wants_to_write;
+    bool is_served, is_paused, has_news, wants_to_write;
     struct Connection *next_with_news;
 
     atomic_size_t most_body_bytes;
@@ -109,6 +109,9 @@ bool pump_is_inherited(const Pump *pump);
 int pump_next_news(Pump *pump);
 bool pump_attach(Connection *it);
 void pump_allow_bodies(Connection *it, size_t most_body_bytes, size_t window_bytes);
+/* Between these two no thread uses it, so the owner may look at its TLS objects. */
+void pump_pause(Connection *it);
+void pump_resume(Connection *it);
 /* Afterwards no thread uses it, and every outgoing message is in `sent`. */
 void pump_detach(Connection *it);
 void pump_send(Connection *it, Message *message, bool is_ahead);
