@@ -4,7 +4,7 @@ Found by a tester of the threat model. 30 MB of empty replies on an idle connect
 
 **Cause.** aiohttp parses and queues whatever comes on a pooled connection, and reads through any number of interim replies.
 
-**Fix.** A connection takes one reply for each request, and ends at any other (`net/framing.py`).
+**Fix.** A connection takes one reply for each request, and ends at any other (`net/rationing.py`).
 
 **Test.** `test_a_client_hangs_up_at_a_reply_to_nothing` and `test_a_client_does_not_read_through_interim_replies`.
 
