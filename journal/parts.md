@@ -4,6 +4,22 @@
 memory, and fetched twelve times what it used. The aim was at most 1.2 times its part, with the whole model as the case of one part.
 [How the hosts swap together](replicas.md) is a separate matter.
 
+## Counted from outside
+
+`python -m benchmarks.parts` gives each host a network namespace, and reads the kernel's counts of its interface and of its shared memory. The model has 8 layers of 8 experts
+of 9.4 MB, and neighbouring experts are on different hosts. A host's share is what its own chunks code to. One run, with three deltas of each kind:
+
+| Least and most, over hosts and versions | By layer, 4 hosts | By expert, 5 hosts |
+|---|---|---|
+| Kept, of two copies of its part | at most 1.000 | at most 1.000 |
+| Fetched of the keyframe | 1.003 to 1.004 | 1.004 |
+| 3% of every tensor changes | 1.019 to 1.022 | 1.023 to 1.035 |
+| One expert of each layer gets a hundred times the others' changes | 1.025 to 1.028 | 1.011 to 1.141 |
+
+Ranges end at experts, so a quiet host fetches nothing of its busy neighbour's. We take the 1.14 to be the manifest and the control messages beside a very small share, but did not count them apart.
+
+The rest of this page is from the first build, whose ranges ended only at layers, and whose `benchmarks.part` has gone with its twelve relays.
+
 ## What a part is
 
 A part is a rule and not a list, so it survives a change of layout. Stages are dealt as vLLM deals them, so that a stage's file is what
@@ -26,7 +42,7 @@ name may have other parts' chunks in every span.
 | **Leave the other parts' chunks empty** | Chosen. Peers hold the same part, so none of them needs those chunks. |
 
 The first three were weighed and not built. The receiver checks all its own chunks, and any other that is not empty.
-In `tests/cluster/test_parts.py` a host of every other tensor joins, and the relays send it under 20 kB.
+In a test, a host of every other tensor joins, and the relays send it under 20 kB.
 
 ## Peers and seeds
 

@@ -35,8 +35,14 @@ that are connected and hold some version. Admission waits for all.
 that it has itself read as the head, from a store's signed answer.
 
 **Who is first.** Stages have an order, and so does the configuration. Unlisted hosts whose parts are patterns have neither. The host that holds the layout's
-first tensor would change with the layout, and a flag would be one more thing to get wrong. So the lowest name is first: a host takes
-the role if no lower one answers, and looks again for as long as its replica lacks a tensor.
+first tensor would change with the layout, and a flag would be one more thing to get wrong. The first build elected the lowest name: a host took
+the role if no lower one answered. That made a takeover out of every loss of the first host, which gained nothing, since a replica without one of its parts can't serve.
+Now the role belongs to a part, and never to a name: the pattern that sorts first counts as part 1, once the relays know of patterns for every tensor. We also weighed refusing
+patterns on unlisted hosts, but then `--tensors` would have been of no use as a flag.
+
+**Rot while a host waits.** The first build swapped on the hashes that it had noted while decoding. Now a host reads every byte before it says that a version is staged, and
+again if it then waits over a second. Checking again after any wait would put two more passes on the critical path, one on the first host and then one on the others, and would
+only move the moment after which a flip goes unseen until the next scrub.
 
 **Timers.** There are two, a heartbeat of 1 s and a limit of 5 s on silence. Neither is on a swap's path, and no promise of safety depends on them.
 
@@ -64,8 +70,15 @@ and refused or cut short none of 2,446 rollouts.
 The fuzzer of the readers' socket found that a worker waited for ever on a reader that said nothing, once every pin began with a request. A plain
 pin now needs no request, as before, and exact pins have a socket of their own.
 
+The figures above are from the first build. The cluster's test now keeps three of its nine cases, and two tiers of the simulation (`replicas`, `stages`), `make faults ARGS=--replicas`
+and the audit's `replica` cover the rest. A planted replica that mixes versions is caught by the campaign's checker and by the simulation.
+
+One simulated schedule failed on a host that swapped to wrong bits. The simulator flips no bit while a build is due, since no worker could notice one between its check and its swap, but a
+staged version is no longer due. It still flips staged buffers. A flip within the second for which a check stands now counts as one just after the swap, and any older one must have been found.
+
 ## Left open
 
 - A version that adds a tensor which no part takes is swapped to, and refused. Staying on the old version would serve for three more steps,
   but would hide the mistake until then.
+- Checking that patterns cover a layout runs on the event loop, for each new layout and each host that joins. Stages need no such check while all are there.
 - A worker in the wrong hands can join any replica of its cluster, and so stop it. Preventing that needs a certificate for each replica.

@@ -1,5 +1,7 @@
 # Is a small cluster still as fast?
 
+This is about the first design for large models. Its groups of stores and its window on the link were not kept.
+
 **Problem.** The design for large models brought ranges that end at layers, groups of stores, parts, replicas, a new publisher, and a window on the link.
 A cluster with one group and two relays is the small case of that design, and should be no slower for it. Nobody had timed that.
 
@@ -35,7 +37,7 @@ and one of about 25 MB whose changes lie in a few tensors. That one is the worst
 | On used connections | 4.15, 4.15, 4.03 | 4.45, 4.48, 4.97 |
 | 1,045 pieces of 1.4 MB | 4.40, 4.45, 4.47 | 4.74, 5.15, 5.39 |
 
-The [window](mesh.md#dense-deltas-in-a-row) is the number of replies in the last second. From idle it goes 4, 4, 8, 16, 32, with a round trip for each step, and a fast link needs about 40.
+The window is the number of replies in the last second. From idle it goes 4, 4, 8, 16, 32, with a round trip for each step, and a fast link needs about 40.
 A usual delta doesn't pay for that, since it comes by a standing request. Keyframes, missed versions and dense deltas do, once each.
 
 The count was too low because it stood for a second that had not yet passed. Now, if a transfer is less than a second old and its bytes so far come to 16 MB/s, the count is scaled to a whole second.

@@ -52,6 +52,25 @@ Safety rests on the last step alone. Suppose that a first host freezes in a load
 overwrites its buffer while a rank reads it. vLLM may well report success. But that host's pin was
 revoked before the write, so it can't confirm, and no request ever carries that load's token.
 
+## Checking that a version fits, when no host has all of it
+
+A rank judges a version by the shapes that it is given, and by what vLLM reads of them. Given only a part, it would find most of the model missing.
+
+| Option | |
+|---|---|
+| Skip those checks on a pipeline | The first build did, and would have served a tied head that differs from its embedding. |
+| The ranks gather each other's shapes | Not built. A rank that failed before that call would leave the others waiting in it. |
+| **Each worker writes its ranks an outline of the whole model, from the manifest** | Chosen. It also has the version's hash, which each rank compares with the first host's order. |
+
+Tensors on two hosts are compared by their chunks' hashes, which each host has checked against its own bytes. Checks of values, such as whether a tensor would be rounded,
+run on the host that holds it, before the server is disturbed, so such a version is skipped as on one host.
+
+Some of vLLM's models make the embedding, the final norm and the head on every stage, and use each on one. A stage is given NaNs for those that its host lacks.
+Then every parameter is still checked to be filled, and a use of one can't pass for an answer. Qwen3-MoE in three stages, with the self-check on, equals a fresh
+server to the last digit (`tests/engines/vllm_stage_models.py`).
+
+LoRA is refused. Each stage would need its own folder of factors and its own record of the base, and we have built neither.
+
 ## Saying which host
 
 When one rank stops, all the others wait for it, and vLLM's call to all ranks doesn't say which has
@@ -93,6 +112,9 @@ worker's buffer mapped. Each refusal named the host, or came from it.
 
 Nearly all of that is vLLM's start, which takes 32 s on an idle machine.
 
-One run of the shorter test failed, with no wrong sample. The machine's load was over 100, the first
+With today's checks, 12 swaps and three of those faults, all on the second host, gave 279 samples and no violation. The pause was 0.67 s at the median, and recovery took
+0.9 s after a frozen worker and 32 to 33 s otherwise, at a load of about 45 on 24 cores.
+
+One run of the first build's shorter test failed, with no wrong sample. The machine's load was over 100, the first
 start took 112 s, and the checker allows a new worker 90 s. The limit stands, so that test needs a
 machine that can start vLLM in that time.
