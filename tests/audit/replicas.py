@@ -3,7 +3,7 @@
 import os
 import signal
 
-from tests.audit.rig import now, sleep
+from tests.audit.rig import Fault, now, sleep
 from tests.audit.scenarios import scenario
 from tests.audit.uses import run
 
@@ -51,6 +51,7 @@ async def replica(r):
     for host, how in r.rng.sample(faults, len(faults)):
         await r.publish(r.rng.choice(["step", "experts", "add"]), at=r.called + 6)
         await sleep(0.3 * r.rng.random() ** 2)
+        fault = Fault(r, now(), None, "replica", host=host, how=how.name)
         children[host].send_signal(how)
         await sleep(0.1)
         t0 = now()
@@ -61,6 +62,7 @@ async def replica(r):
         else:
             children[host].send_signal(signal.SIGCONT)
         await recover()
+        await fault.heal()
     for child in children.values():
         child.terminate()
         await child.wait()

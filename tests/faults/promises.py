@@ -499,7 +499,10 @@ def _gaps_between_faults(t: Timeline, workers: list[str]) -> Iterator[tuple[floa
 
 
 def forwarded(t: Timeline) -> Verdicts:
-    """Until the first fault, no relay sends more than 4 copies of the deltas."""
+    """Until the first fault, no relay sends more than 4 copies of the deltas, for each way in which
+    the model is split: a host's only peers are those with the same part."""
+    splits = {frozenset(map(t.run.parts.get, hosts)) for hosts in t.run.replicas}
+    limit = RELAY_COPIES * (len(splits) + (t.run.parts.keys() != t.run.workers.keys()))
     calm_until = min((outage.fault.at for outage in t.outages), default=math.inf)
     # Relays are no longer asked in the last moments before it, so a stretch mustn't end there.
     samples = [sample for sample in t.history.of(LinkSample) if sample.relay_bytes]
@@ -515,7 +518,7 @@ def forwarded(t: Timeline) -> Verdicts:
             for relay in first.relay_bytes.keys() & last.relay_bytes.keys():
                 copies = (last.relay_bytes[relay] - first.relay_bytes[relay]) / payload
                 wrong = f"{relay} sent {copies:.1f} copies of {len(calls)} versions"
-                yield hold("relay_stretches", last.at, copies <= RELAY_COPIES, wrong)
+                yield hold("relay_stretches", last.at, copies <= limit, wrong)
 
 
 def converged(t: Timeline) -> Verdicts:
