@@ -49,6 +49,7 @@ class Host:
         swarm = MagicMock(changes=Notifier(), manifest=self._manifest, piece=self._piece)
         swarm.offered_pieces.return_value = swarm.stalls.late_at_s = 0
         swarm.is_within_reach = lambda item: not getattr(item, "compacted", False)
+        swarm.ended_chain.due = lambda state: state
         swarm.pending.until_first_layout = asyncio.Event().wait
         swarm.pending.until_pieces = lambda _: asyncio.Event().wait()
         self._builder = builder.Builder(
