@@ -56,6 +56,9 @@ messages. It ran on loopback with TLS, on 32 cores that other work kept at a loa
 | 3 | 64 ms, 100 ms | 70 ms, 111 ms |
 | 12 | 66 ms, 92 ms | 72 ms, 116 ms |
 
+Those are of the first build. Today 12 hosts take 79 and 144 ms as whole workers, and 86 and 121 ms as one replica (15 versions each, on a busy machine).
+So agreement adds about 7 ms. In a rehearsal of `benchmarks.machines.large`, 12 hosts swapped within 3 ms of each other at the median.
+
 A whole worker takes the same path, and is no slower for it. In a run of the same kind at a higher load, three workers took a median of 100 ms
 before the change and 102 ms after it, and at worst 184 and 210 ms.
 
