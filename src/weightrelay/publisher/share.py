@@ -40,7 +40,7 @@ _PIECES_AT_ONCE = 16
 _MESSAGES_AT_ONCE = 8
 # Each job costs the same handovers between threads. The outbox must have room for the largest.
 _LEAST_JOB_BYTES, _MAX_JOB_BYTES = CHUNK_BYTES, 3 * MAX_SPAN_BYTES
-_JOBS_PER_THREAD = 32  # With fewer, threads would stand idle for long while the last job ends.
+_JOBS_PER_THREAD = 12  # With fewer, threads would stand idle for long while the last job ends.
 
 
 class _Job(NamedTuple):

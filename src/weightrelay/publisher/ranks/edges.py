@@ -143,6 +143,8 @@ class Borrower:
 
     def _edges_of(self, rows: slice) -> tuple[Column, Column]:
         """Those that this rank holds itself, and those that it is lent."""
+        if not len(self._edges):
+            return self._by_chunk, self._by_chunk
         chunks = self._base.extents.chunks[rows]
         start, stop = self._rising.searchsorted([chunks[0], chunks[-1] + 1])
         edges = self._by_chunk[start:stop]
