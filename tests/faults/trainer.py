@@ -158,12 +158,15 @@ class Trainer:
         return publisher
 
     def _resume(self, publisher: Publisher) -> None:
-        """From an earlier trainer's checkpoint, as the callback does. It is used up, so a trainer
-        that dies young leaves the next one to start without any."""
+        """From an earlier trainer's checkpoint, as the callback does. Every third has none."""
+        with self._checkpoint.with_name("trainers-started").open("ab") as tally:
+            tally.write(b".")
+            if tally.tell() % 3 == 0:
+                return
         with suppress(FileNotFoundError, weightrelay.WeightRelayError):
             arrays = pickle.loads(self._checkpoint.read_bytes())
-            self._checkpoint.unlink()
             publisher.resume(arrays)
+            print("resumed from a checkpoint", flush=True)
 
     def _save(self, arrays: Arrays) -> None:
         (unfinished := self._checkpoint.with_suffix(f".{os.getpid()}")).write_bytes(
@@ -181,7 +184,7 @@ class Trainer:
                 self._stop.wait(RETRY_S)
                 continue
             returned += 1
-            if returned % SAVE_EVERY == 0:
+            if returned % SAVE_EVERY == 1:
                 self._save(arrays)
             if returned == self._options.count:
                 break
