@@ -3,7 +3,8 @@
     python -m benchmarks.codec.passes
 
 The weights are far larger than any cache. Every coding, hash and check is compared as it is timed.
-With --processes nothing shares a GIL, so the difference is what Python's threads cost.
+Threads take their calls from one queue, as a node's do. --processes also times threads and
+processes that each keep an equal share. The difference between those two is what the GIL costs.
 """
 
 import mmap
@@ -11,6 +12,7 @@ import multiprocessing
 import secrets
 import statistics
 import time
+from collections.abc import Iterable
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from itertools import product
 from typing import Annotated
@@ -72,31 +74,37 @@ class Work:
         self.buffers = tiled.base, tiled.new, mmap.mmap(-1, self.size_bytes)
 
 
-def _run_share(job: str, share: int, shares: int) -> bool:
+def _run_share(job: str, calls: Iterable[int]) -> bool:
     work = Work.current
     return all(
         span.run(job, *(Places([it], start + span.starts, span.sizes) for it in work.buffers))
-        for start, span in work.calls[share::shares]
+        for start, span in (work.calls[call] for call in calls)
     )
 
 
-def _gb_s(job: str, runners: list[Executor]) -> float:
+def _gb_s(job: str, runners: list[Executor], kind: str) -> float:
+    calls = range(len(Work.current.calls))
+    queue = iter(calls)
     began_s = time.perf_counter()
-    shares = [it.submit(_run_share, job, share, len(runners)) for share, it in enumerate(runners)]
+    shares = [
+        it.submit(_run_share, job, queue if kind == "queue" else calls[share :: len(runners)])
+        for share, it in enumerate(runners)
+    ]
     if not all(share.result() for share in shares):
         raise WrongBytes(f"a chunk came out wrong in {job}")
     return Work.current.size_bytes / 1e9 / (time.perf_counter() - began_s)
 
 
-def _measure(count: int, rounds: int, *, processes: bool) -> list[float]:
-    """Each runner keeps its share, and the first round is not counted: it maps their memory."""
+def _measure(count: int, rounds: int, kind: str) -> list[float]:
+    """The first round is not counted: it maps the runners' memory."""
     fork = multiprocessing.get_context("fork")
     runners: list[Executor] = [
-        ProcessPoolExecutor(1, fork) if processes else ThreadPoolExecutor(1) for _ in range(count)
+        ProcessPoolExecutor(1, fork) if kind == "processes" else ThreadPoolExecutor(1)
+        for _ in range(count)
     ]
     jobs = ["reset", "publish", "verify", "reset", "apply", "verify"]
     try:
-        _, *timed = [{job: _gb_s(job, runners) for job in jobs} for _ in range(1 + rounds)]
+        _, *timed = [{job: _gb_s(job, runners, kind) for job in jobs} for _ in range(1 + rounds)]
     finally:
         for runner in runners:
             runner.shutdown()
@@ -136,10 +144,10 @@ def main(
         if name == "uneven":
             make_uneven(pair, seed)
         Work.current = Work(pair, copies)
-        kinds = ["threads", "processes"] if processes else ["threads"]
+        kinds = ["queue", "threads", "processes"] if processes else ["queue"]
         for isa, count, kind in product(isas[:1] if usual_only else isas, threads or [1, 8], kinds):
             use_isa(isa)
-            publish, apply, verify = _measure(count, rounds, processes=kind == "processes")
+            publish, apply, verify = _measure(count, rounds, kind)
             figures = (f"{it:6.2f}" for it in (publish, apply, verify, 140 / apply + 140 / verify))
             print(f"{name:7}{isa.name:9}{count:3} {kind:9}", *figures, flush=True)
 
