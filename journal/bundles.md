@@ -70,6 +70,13 @@ These are from the busy Zen 5. For a chunk of 2 kB, a keyframe went from 19 µs 
 no model was fitted to 48 changes or fewer, which costs such chunks 0.15% more bytes.
 
 The portable kernel shares the bundles and the lists. It also reads three steps' extras at one look, which halved that loop's share of the time at 30% changed.
+One run on the idle Zen 3, with 200 MB of `synth` and no hashing, gave these GB/s to encode / apply:
+
+| Changed | 0.5% | 1.5% | 3% | 10% | 80% |
+|---|---|---|---|---|---|
+| AVX2 | **2.55** / 3.96 | 2.96 / 4.54 | 2.91 / 4.52 | 2.22 / 3.61 | 0.81 / 1.35 |
+| Portable | **1.83** / **2.86** | 2.11 / 3.24 | 1.97 / 3.11 | 1.34 / 2.42 | 0.34 / **0.83** |
+| XOR + zstd-1 | 2.63 / 3.63 | 1.44 / 2.38 | 0.93 / 1.68 | 0.43 / 1.00 | 0.24 / 0.91 |
 
 ## What is left
 

@@ -36,3 +36,22 @@ Spikes measured these on an idle 32-core Zen 3 VM, in GB/s.
 **Fusing gains nothing on one core.** With AVX2 the passes took 2.06 and 1.53 s for 2.8 GB before, and about 1.99 and 1.57 after, on slightly denser data. The check costs what streaming saves.
 Streaming gains once memory is the limit: in the spikes, 35.9 GB/s against 23.7 on 32 threads. The check makes the second pass four times as quick on one core, 0.18 s against 0.72.
 [Bundles](bundles.md) made the first pass quicker.
+
+## Why threads seemed to get half the speed
+
+We had blamed the GIL, and **that guess was wrong: processes are no quicker than threads.** These are the worker's first pass on one idle Zen 3 VM, in GB/s, as medians of three on 6 GB.
+The old code ran on the real trace at 3.8% changed, and the new on `synth` at 3%.
+
+| | 16 at once | 32 |
+|---|---|---|
+| 6cb05e6, a new pool for each run, as the first measurement had | 17.0 | 19.9 |
+| 6cb05e6, a warm pool with one queue | 19.3 | 20.6 |
+| 6cb05e6, threads with equal shares | 15.3 | 20.8 |
+| 6cb05e6, processes with equal shares | 14.2 | 19.3 |
+| Tables, threads with equal shares | 15.4 | 26.5 |
+| Tables, processes with equal shares | 16.1 | 24.8 |
+
+The first measurement's 9.8 and 10.8 did not come back. Its host had kept its cores waiting, and it timed the start of its threads, which costs 12% on 16. A warm pool gets 87% of what C got on another VM.
+
+With equal shares the slowest core sets the time, and here that ran at half the speed of a lone one. We think that some of a VM's cores are two threads of one real core, but did not show it. So work must come from a queue.
+With equal shares both passes would take 12.0 s for 140 GB on 16 threads, and 7.5 s on 32.
