@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import mmap
 import os
 import shutil
 import socket
@@ -143,6 +144,35 @@ def test_a_quiet_process_has_one_thread_which_ends_with_its_last_connection() ->
 
     (thread := uvloop.run(scenario())).join(200)
     assert not thread.is_alive()
+
+
+async def keep_a_body_from_each_of_many_pumps() -> None:
+    def resident_bytes() -> int:
+        return int(Path("/proc/self/statm").read_text().split()[1]) * mmap.PAGESIZE
+
+    piece, kept, used = block(0, DATA_BYTES), [], []
+    for _ in range(6):
+        async with real(None) as ends:
+            batches = [
+                await asyncio.gather(ends.server.send([it]), ends.client.receive(Batch))
+                for it in [block(0, 1), *[piece] * 8]
+            ]
+            del batches[5:]  # Some go back before the pump stops, and some after.
+        kept.append(batches[0])
+        batches.clear()
+        for thread in threading.enumerate():
+            if thread.name == "pump":
+                thread.join()
+        used.append((resident_bytes(), len(list(Path("/proc/self/fd").iterdir()))))
+    assert used[-1][0] - used[0][0] < 4 * DATA_BYTES
+    assert used[-1][1] == used[0][1]
+
+
+def test_a_body_that_outlives_its_pump_keeps_no_memory_or_descriptors_of_it() -> None:
+    script = "import asyncio, tests.net.test_pump as it;"
+    script += "asyncio.run(it.keep_a_body_from_each_of_many_pumps())"
+    environment = os.environ | {"MALLOC_MMAP_THRESHOLD_": "131072"}  # What is freed shows at once.
+    subprocess.run([sys.executable, "-c", script], env=environment, check=True, timeout=200)
 
 
 @pytest.mark.parametrize("shown", ["another role", "another authority"])

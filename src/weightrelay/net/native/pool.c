@@ -44,6 +44,7 @@ void pool_give(Pump *pump, Buffer buffer) {
     shrink_to(pump, POOL_BUFFERS - 1, POOL_BYTES - buffer.capacity);
     pump->pool[pump->pooled++] = buffer;
     pump->pooled_bytes += buffer.capacity;
+    if (pump->is_stopped) shrink_to(pump, 0, 0);
     pthread_mutex_unlock(&pump->lock);
 }
 

@@ -27,7 +27,7 @@ static size_t cost_of(const Message *message) {
     return MESSAGE_BYTES + message->head.size + message->body.size;
 }
 
-/* These four are called with the lock. */
+/* These five are called with the lock. */
 
 static bool may_read(const Connection *it) { return it->received_bytes < it->window_bytes; }
 
@@ -50,6 +50,14 @@ static void arm(Connection *it) {
         (may_read(it) ? EPOLLIN : 0) | (it->wants_to_write || has_messages ? EPOLLOUT : 0);
     struct epoll_event event = {events | EPOLLONESHOT, {.fd = it->fd}};
     if (events) epoll_ctl(it->pump->poll_fd, EPOLL_CTL_MOD, it->fd, &event);
+}
+
+static void leave(Pump *pump) {
+    if (--pump->users) return;
+    close(pump->poll_fd);
+    close(pump->stop_fd);
+    close(pump->news_fd);
+    pump->poll_fd = pump->stop_fd = pump->news_fd = -1;
 }
 
 /* The threads. */
@@ -81,11 +89,19 @@ static void serve(Pump *pump, int fd, bool is_readable, char *scratch) {
 }
 
 void pump_run(Pump *pump, char *scratch) {
+    pthread_mutex_lock(&pump->lock);
+    bool is_late = pump->is_stopped;
+    pump->users += !is_late;
+    pthread_mutex_unlock(&pump->lock);
+    if (is_late) return;
     for (struct epoll_event event;;) {
         if (epoll_wait(pump->poll_fd, &event, 1, -1) < 1) continue; /* a signal */
-        if (event.data.fd == pump->stop_fd) return;
+        if (event.data.fd == pump->stop_fd) break;
         serve(pump, event.data.fd, event.events != EPOLLOUT, scratch);
     }
+    pthread_mutex_lock(&pump->lock);
+    leave(pump);
+    pthread_mutex_unlock(&pump->lock);
 }
 
 Message *pump_next_to_send(Connection *it) {
@@ -133,6 +149,7 @@ bool pump_open(Pump *pump, const OpenSsl *openssl) {
         .news_fd = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK),
         .lock = PTHREAD_MUTEX_INITIALIZER,
         .turn_ended = PTHREAD_COND_INITIALIZER,
+        .users = 1,
     };
     struct epoll_event stop = {EPOLLIN, {.fd = pump->stop_fd}};
     return pump->poll_fd >= 0 && pump->stop_fd >= 0 && pump->news_fd >= 0 &&
@@ -143,16 +160,19 @@ bool pump_open(Pump *pump, const OpenSsl *openssl) {
 bool pump_is_inherited(const Pump *pump) { return getpid() != pump->process; }
 
 void pump_stop(Pump *pump) {
-    if (!pump_is_inherited(pump)) eventfd_write(pump->stop_fd, 1);
+    if (pump_is_inherited(pump) || pump->is_stopped) return;
+    eventfd_write(pump->stop_fd, 1);
+    pthread_mutex_lock(&pump->lock);
+    pump->is_stopped = true;
+    leave(pump);
+    pthread_mutex_unlock(&pump->lock);
+    pool_empty(pump);
 }
 
 void pump_close(Pump *pump) {
     if (pump_is_inherited(pump)) return;
-    pool_empty(pump);
+    pump_stop(pump);
     free(pump->by_fd);
-    close(pump->poll_fd);
-    close(pump->stop_fd);
-    close(pump->news_fd);
 }
 
 int pump_next_news(Pump *pump) {

@@ -93,6 +93,8 @@ typedef struct Pump {
     pthread_cond_t turn_ended;
     Connection **by_fd, *with_news;
     size_t fd_count;
+    bool is_stopped;
+    size_t users; /* of the descriptors: each thread, and the owner until it stops them */
     Buffer pool[POOL_BUFFERS]; /* the oldest first */
     size_t pooled, pooled_bytes;
 } Pump;
@@ -101,6 +103,8 @@ typedef struct Pump {
 bool pump_open(Pump *pump, const OpenSsl *openssl);
 /* On any number of threads, each with BATCH_BYTES of scratch, until `pump_stop`. */
 void pump_run(Pump *pump, char *scratch);
+/* Once no connection is attached. A body may be given back long after, so this frees the pool and
+ * the descriptors without waiting for `pump_close`. */
 void pump_stop(Pump *pump);
 void pump_close(Pump *pump); /* even if it failed to open */
 bool pump_is_inherited(const Pump *pump);
