@@ -11,13 +11,17 @@ import weightrelay.net
 
 FOLDER = Path("build/fuzz/pump")
 SANITIZERS = ("address,undefined", "thread")
+NATIVE = Path(weightrelay.net.__file__).with_name("native")
+
+
+def flags_for(sanitizers: str) -> list[str]:
+    return [f"-fsanitize={sanitizers}", "-fno-sanitize-recover=all", "-O1", "-g", "-pthread"]
 
 
 def build(compiler: str, sanitizers: str, program: Path, *flags: str) -> None:
-    native = Path(weightrelay.net.__file__).with_name("native")
-    sources = [Path(__file__).with_suffix(".c"), *{*native.glob("*.c")} - {native / "module.c"}]
-    flags += (f"-fsanitize={sanitizers}", "-fno-sanitize-recover=all", "-O1", "-g", "-pthread")
-    subprocess.run([compiler, *flags, f"-I{native}", *sources, "-o", program], check=True)
+    sources = [Path(__file__).with_suffix(".c"), *{*NATIVE.glob("*.c")} - {NATIVE / "module.c"}]
+    flags += (*flags_for(sanitizers), f"-I{NATIVE}")
+    subprocess.run([compiler, *flags, *sources, "-o", program], check=True)
 
 
 def main() -> None:
