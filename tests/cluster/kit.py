@@ -1,5 +1,6 @@
 """A small trainer, and the ways in which a test looks at a running cluster from outside."""
 
+import asyncio
 import json
 import os
 import shutil
@@ -18,11 +19,15 @@ import tomli_w
 
 import weightrelay
 from tests.waiting import wait_until
-from weightrelay.config import PORTS, Settings, split_address
+from weightrelay.codec.piece import Item
+from weightrelay.config import PORTS, Cluster, Settings, split_address
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.net.client import Client
 from weightrelay.net.compatibility import HEADERS
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.storage import requests
 from weightrelay.worker.standin import generate
 
 # Versions a third of a second apart, for tests that need many and don't mind being refused.
@@ -207,3 +212,13 @@ def assert_one_clear_line(result: subprocess.CompletedProcess[str], words: str) 
     assert result.returncode != 0
     assert len(result.stderr.splitlines()) == 1, result.stderr
     assert words in result.stderr
+
+
+def put(cluster: Cluster, item: Item, data: bytes) -> str:
+    """On the first store, with the trainer's certificate."""
+
+    async def upload() -> str:
+        async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
+            return await requests.put(client, cluster.stores[0].address, item, data)
+
+    return asyncio.run(upload())

@@ -15,11 +15,13 @@ from msgspec.structs import replace
 from tests.cluster.kit import Train, Trainer, cli, files_of, metric, versions_on_disk
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.codec.piece import PieceName
 from weightrelay.config import Settings
-from weightrelay.errors import Missing, NoSpace
+from weightrelay.errors import Forbidden, NoSpace
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.storage import requests
 
 STORES = ["store-1", "store-2", "store-3"]
 RELAYS = ["us-relay-1", "us-relay-2"]
@@ -401,6 +403,10 @@ def test_a_relay_that_asks_for_keyframes_takes_none_of_a_store_s_room(
         async with Client(local.cluster, Keyring(local.cluster, role)) as client:
             await client.request(address, "GET", path, timeout_s=60)
 
-    with pytest.raises(Missing):
-        asyncio.run(get(Role.RELAY, f"/pieces/{manifest.parent.name}/k0"))
+    async def get_as_a_relay(name: PieceName) -> None:
+        async with Client(local.cluster, Keyring(local.cluster, Role.RELAY)) as client:
+            await requests.get(client, address, name)
+
+    with pytest.raises(Forbidden):
+        asyncio.run(get_as_a_relay(PieceName.parse(manifest.parent.name, "k0")))
     asyncio.run(get(Role.TRAINER, f"/room/{KEYFRAME_BYTES}"))

@@ -7,12 +7,14 @@ import pytest
 from tests.cluster.kit import Train
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings, load_cluster, split_address
 from weightrelay.errors import Corrupt
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.storage import requests
 
 
 def connections_to_stores(local: LocalCluster, relay: str) -> list[int]:
@@ -44,10 +46,10 @@ def test_sending_a_piece_makes_no_copy_of_it(launch: Launch) -> None:
 
     async def peak_bytes() -> int:
         async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
-            path = f"/pieces/1-1-{0:016x}/p0"
+            name = PieceName(Attempt(1, 1, 0), 0)
             tracemalloc.start()
             with pytest.raises(Corrupt):  # The store has read all of it by then.
-                await client.transfer(cluster.stores[0].address, "PUT", path, body)
+                await requests.put(client, cluster.stores[0].address, name, body)
             return tracemalloc.get_traced_memory()[1]
 
     try:

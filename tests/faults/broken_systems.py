@@ -74,8 +74,8 @@ BROKEN = {
             before(
                 "storage/stores.py",
                 "        async def write(address: str)",
-                "return await self._client.transfer(self._client.cluster.stores[0].address, 'PUT',"
-                " path_of(item), data) and None",
+                "return await requests.put(self._client, self._client.cluster.stores[0].address,"
+                " item, data) and None",
             ),
             before(
                 "store/node.py",

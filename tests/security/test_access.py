@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.cluster.kit import Trainer, files_of, send
+from tests.cluster.kit import Trainer, files_of, put, send
 from tests.conftest import Launch
 from tests.net.by_hand import status_of
 from weightrelay import Publisher
@@ -23,7 +23,7 @@ from weightrelay.config import (
     WorkerNode,
     split_address,
 )
-from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.net.authority import Authority
@@ -238,12 +238,13 @@ def test_a_store_takes_nothing_that_the_trainer_did_not_sign(local: LocalCluster
     forged = Manifest.make(
         real.attempt, None, real.layout, real.chunk_hashes, real.pieces.values(), {}, sign
     )
-    for route, body in {
-        f"/manifests/{real.attempt}": forged.encoded,
-        f"/pieces/{piece.name}": encode_piece(piece.name, 0, piece.coded, sign),
-    }.items():
-        reply = send(local.probe("store-1"), "PUT", route, body)
-        assert (reply.status, "not signed" in reply.json["error"]) == (400, True)
+    keys, address = Keyring(local.cluster, Role.TRAINER), local.address("store-1")
+    for item, body in [
+        (real.attempt, forged.encoded),
+        (piece.name, encode_piece(piece.name, 0, piece.coded, sign)),
+    ]:
+        with pytest.raises(Corrupt, match="not signed"):
+            put(local.cluster, keys, address, item, body)
 
 
 @pytest.mark.parametrize("role", ["relay", "worker", "operator", "prometheus"])

@@ -11,11 +11,13 @@ from msgspec.structs import replace
 
 from tests.cluster.kit import files_of, metric
 from weightrelay import Publisher
+from weightrelay.codec.piece import PieceName
 from weightrelay.config import Settings, StoreNode, split_address
 from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.storage import requests
 
 STORE = "store-1"
 WEIGHTS = np.random.default_rng(0).integers(0, 256, 50_000, np.uint8)  # They don't compress.
@@ -57,8 +59,8 @@ class Tap:
         async with self._listening() as address:
             cluster = replace(self.local.cluster, stores=[StoreNode(name=STORE, address=address)])
             async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
-                route = f"/pieces/{path.parent.name}/p0"
-                return bytes(await client.request(address, "GET", route, timeout_s=30))
+                name = PieceName.parse(path.parent.name, path.name)
+                return bytes(await requests.get(client, address, name))
 
 
 @pytest.fixture(scope="module")
@@ -73,7 +75,7 @@ def test_the_network_reads_nothing(local: LocalCluster) -> None:
     sample, tap = WEIGHTS[1000:1016].tobytes(), Tap(local)
     assert sample in asyncio.run(tap.fetch_weights())
     assert len(tap.answered) > WEIGHTS.size and sample not in tap.answered
-    assert b"/pieces/" not in tap.asked
+    assert requests.GET_PATH.encode() not in tap.asked
 
 
 def test_the_network_changes_nothing(local: LocalCluster) -> None:

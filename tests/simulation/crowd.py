@@ -12,7 +12,7 @@ from tests.simulation.roles import RealFleet
 from tests.simulation.schedule import Schedule, Undo
 from tests.simulation.wire import Reply, Request, Server, Socket
 from tests.simulation.world import World
-from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import Unavailable
 from weightrelay.protocol.announcements import (
     Announcement,
@@ -91,21 +91,15 @@ class Crowd(RealFleet):
         if self.has_rollouts:
             await super()._roll_out(name, worker)
 
-    def _watched(self, store: Server) -> Server:
-        store = super()._watched(store)
-
-        async def handle(request: Request) -> Reply:
-            is_upload = request.method == "PUT" and request.path.startswith("/pieces")
-            if is_upload and request.sender in TRAINERS and self.pieces_to_live is not None:
-                self.pieces_to_live -= 1
-                if self.pieces_to_live == 0:
-                    self.ledger.counts["deaths in mid-stream"] += 1
-                    self.kill(request.sender)
-                if self.pieces_to_live <= 0 and not self.processes[request.sender].alive:
-                    return Reply(503)
-            return await store(request)
-
-        return handle
+    def _on_upload(self, sender: str, item: Item, data: bytes) -> None:
+        if isinstance(item, PieceName) and sender in TRAINERS and self.pieces_to_live is not None:
+            self.pieces_to_live -= 1
+            if self.pieces_to_live == 0:
+                self.ledger.counts["deaths in mid-stream"] += 1
+                self.kill(sender)
+            if self.pieces_to_live <= 0 and not self.processes[sender].alive:
+                raise Unavailable("its sender has died")
+        super()._on_upload(sender, item, data)
 
     def _count(self, end: Socket, block: Block) -> None:
         super()._count(end, block)

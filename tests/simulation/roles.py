@@ -37,7 +37,7 @@ from tests.simulation.loop import Loop
 from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, serve
 from tests.simulation.world import World
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.codec.tables import Decoded, Places, decode_rows
 from weightrelay.config import (
     Cluster,
@@ -76,6 +76,7 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import write_file
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.disk_files import DiskFiles
+from weightrelay.storage.requests import GET_PATH, PUT_PATH, Part, Put
 from weightrelay.store.node import Store
 from weightrelay.worker.buffers import Buffer, Pin
 from weightrelay.worker.node import Worker
@@ -321,16 +322,33 @@ class RealFleet(Fleet):
 
     def _watched(self, store: Server) -> Server:
         async def handle(request: Request) -> Reply:
-            if request.method == "PUT" and request.path.startswith("/manifests"):
-                self.ledger.uploaded(manifest := Manifest(request.body))
-                self._last_attempted = manifest.entry
+            if request.socket and request.path == PUT_PATH:
+                self._watch_uploads(request.socket)
             if request.path == "/pending":
                 self._forger.learn(messages.decode(request.body, PendingVersion).attempt)
-            is_item = request.path.startswith(("/pieces", "/manifests"))
+            is_item = request.path.startswith((GET_PATH, "/manifests"))
             assert not (is_item and request.sender in self.relays), "a crossing that is not counted"
             return await store(request)
 
         return handle
+
+    def _watch_uploads(self, end: Socket) -> None:
+        receive, items = end.receive, list[Item]()
+
+        async def receive_and_watch(kind: Any) -> Any:
+            match batch := await receive(kind):
+                case [Put(series, position)]:
+                    items[:] = [series.item_at(position)]
+                case [Part(data)]:
+                    self._on_upload(end.other.name, items[0], bytes(data))
+            return batch
+
+        end.receive = receive_and_watch  # type: ignore[method-assign]
+
+    def _on_upload(self, sender: str, item: Item, data: bytes) -> None:
+        if isinstance(item, Attempt):
+            self.ledger.uploaded(manifest := Manifest(data))
+            self._last_attempted = manifest.entry
 
     def _corruptible(self, relay: Server) -> Server:
         said: dict[str, bytes] = {}  # the last true reply of each kind

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import itertools
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
@@ -16,15 +17,15 @@ from weightrelay.config import Cluster, Node
 from weightrelay.errors import Corrupt, Declined, Unavailable
 from weightrelay.net import rationing
 from weightrelay.net.channel import Channel
-from weightrelay.net.compatibility import HEADERS, OtherRelease, check_reply
+from weightrelay.net.channel_pool import ChannelPool, Talk
+from weightrelay.net.compatibility import HEADERS, check_reply
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.liveness import Liveness
 from weightrelay.net.membership import follow
 from weightrelay.net.opening import Unanswered, dial
 from weightrelay.net.refusals import error_in
 from weightrelay.net.resolver import Resolver
-from weightrelay.net.transport import connect, make_control_socket, make_socket
-from weightrelay.net.upload import BlockingConnection
+from weightrelay.net.transport import HANDSHAKE_S, make_control_socket, make_socket
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel, mark_seen
 from weightrelay.runtime.waiting import Notifier
@@ -41,7 +42,7 @@ class PostWithHeaders(Protocol):
 
 _SMALL_REPLY_BYTES = 4 << 20
 _LINGER_S, _MOST_LINGERING = 5.0, 16
-_LARGE_BODY_BYTES = 1 << 20
+_LARGE_BODY_BYTES = 1 << 20  # Beyond this, aiohttp is to send it a block at a time.
 
 
 class Client:
@@ -65,7 +66,7 @@ class Client:
         self._pools = [self._pool, self._control_pool]
         probe = partial(self.request, method="GET", path="/readyz" if needs_ready else "/healthz")
         self._liveness = Liveness(self._roles, probe)
-        self._idle_connections: dict[str, list[BlockingConnection]] = {}
+        self._channel_pools: dict[tuple[str, str], ChannelPool] = {}  # by address and path
         self._lingering: list[asyncio.Future[bytearray]] = []
         self._is_closed = False
 
@@ -78,8 +79,8 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await cancel([*self._following, *self._liveness.watches, *self._lingering])
         self._is_closed = True
-        for connection in itertools.chain(*self._idle_connections.values()):
-            connection.close()
+        for channels in list(self._channel_pools.values()):
+            await channels.close()
         for pool in self._pools:
             await pool.close()
 
@@ -116,8 +117,6 @@ class Client:
         timeout_s: float | None,
         limit_bytes: int = _SMALL_REPLY_BYTES,
     ) -> bytearray:
-        if body and len(body) > _LARGE_BODY_BYTES:
-            return await self._upload(address, method, path, body, timeout_s, limit_bytes)
         return await self._send(self._pool, address, method, path, body, timeout_s, limit_bytes)
 
     async def ask(
@@ -181,7 +180,7 @@ class Client:
                 session.request(
                     method,
                     self.url(address) + path,
-                    data=body,
+                    data=io.BytesIO(body) if body and len(body) > _LARGE_BODY_BYTES else body,
                     headers=headers,
                     allow_redirects=False,
                     ssl=tls or True,
@@ -197,41 +196,6 @@ class Client:
                     raise Corrupt(f"{address}: its reply has no length")
                 return await self._read(address, response, limit_bytes)
 
-    async def _upload(
-        self,
-        address: str,
-        method: str,
-        path: str,
-        body: bytes,
-        timeout_s: float | None,
-        limit_bytes: int,
-    ) -> bytearray:
-        with self._blaming(address):
-            async with asyncio.timeout(timeout_s):
-                connection = await self._blocking_connection(address)
-                status, reply = await connection.send(method, path, body, limit_bytes)
-        try:
-            check_reply(address, connection.reply_headers)
-        except OtherRelease:
-            connection.close()
-            raise
-        if status != 200:
-            raise error_in(address, status, reply[:2048])
-        self._idle_connections[address].append(connection)
-        self._liveness.hear(address)
-        return bytearray(reply)
-
-    async def _blocking_connection(self, address: str) -> BlockingConnection:
-        """An idle one, unless it has been closed or the keys have changed since it was made."""
-        peer = self.role_at(address)
-        tls = self.keys.client_context(peer)
-        idle = self._idle_connections.setdefault(address, [])
-        while idle:
-            if (connection := idle.pop()).is_open and connection.tls is tls:
-                return connection
-            connection.close()
-        return BlockingConnection(await connect(address), tls, peer.host_name)
-
     async def transfer(
         self,
         address: str,
@@ -246,6 +210,24 @@ class Client:
             return await self.request(
                 address, method, path, body, timeout_s=None, limit_bytes=limit_bytes
             )
+
+    async def exchange(self, address: str, path: str, talk: Talk[T], data_bytes: int = 0) -> T:
+        """Like `transfer`, but over a channel that is kept for the next: see `ChannelPool`."""
+        if (address, path) not in self._channel_pools:
+            connect = partial(self.connect, address, path, HANDSHAKE_S, data_bytes=data_bytes)
+            self._channel_pools[address, path] = ChannelPool(address, connect)
+        async with self._liveness.watched(address):
+            try:
+                reply = await self._channel_pools[address, path].use(talk)
+            except Unavailable:
+                self._liveness.blame(address)
+                raise
+        self.hear(address)
+        return reply
+
+    def hear(self, address: str) -> None:
+        """Bytes have come from that node, so it need not be asked whether it is still there."""
+        self._liveness.hear(address)
 
     @contextlib.asynccontextmanager
     async def connect(

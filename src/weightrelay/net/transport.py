@@ -29,12 +29,6 @@ _KEEPALIVE_S = 8
 _UNSENT_BYTES = 2 << 20
 
 
-async def connect(address: str) -> socket.socket:
-    loop = asyncio.get_running_loop()
-    places = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
-    return await aiohappyeyeballs.start_connection(places, socket_factory=make_socket)
-
-
 def make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
     """A node that lost power and came back answers probes, but never the request that it was
     holding. Only a packet on that very connection draws the reset that ends the wait."""

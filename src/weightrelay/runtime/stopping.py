@@ -57,7 +57,7 @@ class OpenRequests:
         self, handler: Callable[[web.Request], Awaitable[R]]
     ) -> Callable[[web.Request], Awaitable[R]]:
         async def count(request: web.Request) -> R:
-            with self._counting():
+            with self.counting():
                 return await handler(request)
 
         return count
@@ -68,7 +68,7 @@ class OpenRequests:
         """A subscription never ends by itself, so its replies are counted instead."""
 
         async def count(item: Item) -> AsyncGenerator[R, None]:
-            with self._counting(), contextlib.suppress(GeneratorExit):
+            with self.counting(), contextlib.suppress(GeneratorExit):
                 async with contextlib.aclosing(read(item)) as blocks:
                     async for block in blocks:
                         yield block
@@ -76,7 +76,7 @@ class OpenRequests:
         return count
 
     @contextlib.contextmanager
-    def _counting(self) -> Iterator[None]:
+    def counting(self) -> Iterator[None]:
         self._open += 1
         try:
             yield

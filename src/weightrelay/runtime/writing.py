@@ -58,7 +58,7 @@ def write_at(fd: int, data: bytes | memoryview, start_bytes: int) -> None:
         rest, start_bytes = rest[count:], start_bytes + count
 
 
-def write_file(path: Path, data: bytes | bytearray, *, durable: bool) -> None:
+def write_file(path: Path, data: bytes | bytearray | memoryview, *, durable: bool) -> None:
     with WRITES.watched(), path.open("wb") as file:
         file.write(data)
         if durable:

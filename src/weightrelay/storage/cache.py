@@ -199,7 +199,7 @@ class PieceCache:
             self._manifests.setdefault(item, manifest)
         return piece
 
-    async def put(self, item: Item, data: bytes) -> None:
+    async def put(self, item: Item, data: bytes | memoryview) -> None:
         """A required write, of what the caller has checked."""
         await self._on_file(item, partial(self.blobs.put, item, data))
 

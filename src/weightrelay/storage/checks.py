@@ -30,14 +30,18 @@ def is_misnamed(item: Item, start: bytes) -> bool:
     return (piece_named_by(start) or attempt_named_by(start) or item) != item
 
 
-def open_manifest(keys: Keyring, attempt: Attempt, data: bytes | bytearray) -> Manifest:
+def open_manifest(
+    keys: Keyring, attempt: Attempt, data: bytes | bytearray | memoryview
+) -> Manifest:
     manifest = Manifest(bytes(data), keys.verify_trainer)
     if manifest.attempt != attempt:
         raise Corrupt(f"the manifest of {manifest.attempt} came in place of that of {attempt}")
     return manifest
 
 
-def open_signed_piece(keys: Keyring, name: PieceName, data: bytes | bytearray) -> Piece:
+def open_signed_piece(
+    keys: Keyring, name: PieceName, data: bytes | bytearray | memoryview
+) -> Piece:
     """The trainer's signature vouches for a piece before there is a manifest to name it."""
     piece = decode_piece(memoryview(data))
     keys.verify_trainer(piece.sealed.body_hash, piece.sealed.signature)
@@ -46,7 +50,7 @@ def open_signed_piece(keys: Keyring, name: PieceName, data: bytes | bytearray) -
     return piece
 
 
-def open_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
+def open_piece(step: Step, index: int, data: bytes | bytearray | memoryview) -> Piece:
     check_piece(step, index, piece := decode_piece(memoryview(data)))
     return piece
 
@@ -59,7 +63,7 @@ def check_piece(step: Step, index: int, piece: Piece) -> None:
         raise Corrupt(f"another piece came in place of {step.piece(index)}")
 
 
-def prove_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
+def prove_piece(step: Step, index: int, data: bytes | bytearray | memoryview) -> Piece:
     """The full check, for a node that will keep the piece and pass it on."""
     piece = open_piece(step, index, data)
     if step.compacted:

@@ -36,7 +36,7 @@ class DiskBlobStore(BlobStore):
     def size_bytes(self, step: Step) -> int:
         return sum(map(self.length, step.pieces()))
 
-    def put(self, item: Item, data: bytes | bytearray) -> None:
+    def put(self, item: Item, data: bytes | bytearray | memoryview) -> None:
         """A required write. Raises NoSpace only when nothing is left that can give way to it."""
         if is_compacted(item) and attempt_of(item) in self.reservations:
             self.reservations.end(attempt_of(item))
@@ -75,7 +75,7 @@ class DiskBlobStore(BlobStore):
         held_bytes += sum(map(self.damage.aside_bytes, missing))  # That room goes to the good copy.
         return max(size_bytes - held_bytes - self.files.free_bytes(), 0) if missing else 0
 
-    def _write(self, item: Item, data: bytes | bytearray) -> None:
+    def _write(self, item: Item, data: bytes | bytearray | memoryview) -> None:
         waits = self._waits_for_compaction(item)
         self.files.write(item, data, self.reservations.reserved_bytes if waits else 0)
         if self.damage.is_set_aside(item):

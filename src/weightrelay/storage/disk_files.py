@@ -117,7 +117,9 @@ class DiskFiles:
     # Changes.
 
     @WRITES.watched()  # Making its folder, or renaming it, may hang as well.
-    def write(self, item: Item, data: bytes | bytearray, reserved_bytes: int = 0) -> None:
+    def write(
+        self, item: Item, data: bytes | bytearray | memoryview, reserved_bytes: int = 0
+    ) -> None:
         """Raises NoSpace rather than take any of `reserved_bytes`."""
         with self._lock:
             if len(data) > self.free_bytes():
@@ -204,7 +206,7 @@ class DiskFiles:
                 self._namings[target.parent.name] = self._named_bytes
             sync_folder(target.parent)
 
-    def _place(self, item: Item, data: bytes | bytearray, partial: Path) -> None:
+    def _place(self, item: Item, data: bytes | bytearray | memoryview, partial: Path) -> None:
         write_file(partial, data, durable=self.durable)
         with self._lock:
             added_bytes = 0 if self.holds(item) else len(data)

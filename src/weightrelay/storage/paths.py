@@ -1,4 +1,4 @@
-"""The paths at which the trainer and the command line put and get single pieces and manifests."""
+"""How a piece or a manifest is named in a request's path, and how long it may be."""
 
 from aiohttp import web
 

@@ -6,12 +6,13 @@ from typing import TypeVar
 
 import numpy as np
 
-from weightrelay.codec.piece import Attempt, Item, Piece
+from weightrelay.codec.piece import Attempt, Item, Piece, PieceName
 from weightrelay.errors import Corrupt
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.threads import in_thread
+from weightrelay.storage import requests
 from weightrelay.storage.chain import WidePieces
 from weightrelay.storage.checks import open_chunk, open_manifest, open_piece
 from weightrelay.storage.excerpts import Mask, excerpt_path, open_excerpt
@@ -66,13 +67,12 @@ class Remote:
                 return await self._get(name, partial(open_excerpt, step, index), path)
         return await self._get(name, partial(open_piece, step, index))
 
-    async def _get(self, item: Item, check: Callable[[bytearray], T], path: str = "") -> T:
+    async def _get(self, item: Item, check: Callable[[memoryview], T], path: str = "") -> T:
         """A transfer fails within seconds if the store has frozen. But one file may hang on a disk
         that otherwise works, so at length another store is asked too."""
 
         async def ask(address: str) -> T:
-            client, where = self._sources.client, path or path_of(item)
-            data = await client.transfer(address, "GET", where, limit_bytes=limit_of(item))
+            data = await self._read(address, item, path)
             try:
                 return await in_thread(None, check, data)
             except Corrupt as error:
@@ -81,3 +81,10 @@ class Remote:
         turn = item.version if isinstance(item, Attempt) else item.turn
         hedge_s = self._sources.client.cluster.settings.publish_timeout_s
         return await self._sources.hedged(ask, hedge_s=hedge_s, turn=turn)
+
+    async def _read(self, address: str, item: Item, path: str) -> memoryview:
+        client = self._sources.client
+        if isinstance(item, PieceName) and not path:
+            return await requests.get(client, address, item)
+        reply = client.transfer(address, "GET", path or path_of(item), limit_bytes=limit_of(item))
+        return memoryview(await reply)

@@ -48,7 +48,7 @@ from weightrelay.protocol.signed_head import (
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel, gather_or_cancel, mark_seen
-from weightrelay.storage.paths import path_of
+from weightrelay.storage import requests
 from weightrelay.storage.remote import Remote
 
 COPIES = 2
@@ -113,8 +113,7 @@ class Stores:
 
     async def put(self, item: Item, data: bytes) -> None:
         async def write(address: str) -> Answerer:
-            reply = await self._client.transfer(address, "PUT", path_of(item), data)
-            return Answerer.named_in(reply)
+            return Answerer(await requests.put(self._client, address, item, data))
 
         await self._on_two_making_room(
             lambda at: retry(lambda: write(at), self._timeout_s), len(data)

@@ -13,14 +13,13 @@ from typing import NoReturn
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, is_compacted
+from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import BadLog, Missing, NoSpace, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.tethers import Tethers
 from weightrelay.net.access import Routes
-from weightrelay.net.bodies import read_body, send_blocks
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
@@ -28,7 +27,6 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion, may_commit
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
-from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import SERVER
@@ -39,7 +37,6 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.threads import in_thread
-from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
@@ -51,11 +48,11 @@ from weightrelay.storage.history import (
     check_asker,
     packed,
 )
-from weightrelay.storage.paths import item_of
 from weightrelay.storage.stores import Stores
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer
+from weightrelay.store.items import ItemServer
 from weightrelay.store.machine import boot_id
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
@@ -68,9 +65,6 @@ _LOOK_AGAIN_S = 5.0
 _RESCRUB_S = 1.0
 _RECOUNT_DUTY = 0.02  # A disk may stay full, and a large model has many files to count.
 _BUCKET_PAUSES = 3  # Requests to a bucket cost money, so its loops rest this many `scrub_pause_s`.
-# A piece is read only once there is room, however many ranks send and however slow the disk.
-_WRITING_BYTES = 96 << 20
-_STALLED_S = 2.0  # A frozen trainer must not keep that room from the next one.
 
 
 async def run_store(cluster: Cluster, name: str) -> None:
@@ -147,7 +141,7 @@ class Store:
         self._history = VersionHistory(folder, Publication)
         self._stores = Stores(cluster, client)
         self._histories_copied = {node.address}
-        self._writing = ByteSemaphore(_WRITING_BYTES)
+        self._items = ItemServer(node.name, cache, self._check_and_keep, self._open_requests)
         metrics.HEAD_VERSION.set_function(lambda: self._high_water.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: durable.whole_version)
         metrics.SHORTFALL_BYTES.set_function(self._shortfall_bytes)
@@ -294,12 +288,13 @@ class Store:
         return {
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
                 *self._cache.routes(),
-                web.get("/pieces/{attempt}/{leaf}", counted(self._get_piece)),
                 web.post("/head", self._head_server.post_head),
                 web.get(
                     r"/notifications/{version:[0-9]{1,19}}", self._head_server.get_notification
                 ),
             ],
+            # To get one piece of a keyframe, room is set aside for it all. No relay may cause that.
+            (Role.TRAINER, Role.OPERATOR): [self._items.get_route()],
             STATUS_READERS: [
                 web.get("/report", self._head_server.get_report),
                 web.get(HISTORY_PATH, self._get_history),
@@ -324,8 +319,7 @@ class Store:
                 web.post(r"/prune/{versions:[1-9][0-9]{0,17}}", counted(self._prune)),
                 web.put("/pending", self._put_pending_version),
                 web.put("/history", self._put_publication),
-                web.put("/pieces/{attempt}/{leaf}", counted(self._put_piece)),
-                web.put("/manifests/{attempt}", counted(self._put_manifest)),
+                self._items.put_route(),
             ],
         }
 
@@ -339,14 +333,6 @@ class Store:
         self._history.put(publication)
         return web.Response(text=self._name)
 
-    async def _get_piece(self, request: web.Request) -> web.StreamResponse:
-        """For the trainer and the command line, which keep no subscription."""
-        item = item_of(request)
-        # To get one piece of a keyframe, room is set aside for it all. No relay may cause that.
-        if not (is_compacted(item) and self._is_from_a_relay(request)):
-            await self._cache.obtain(item)
-        return await send_blocks(request, self._cache.blocks(item))
-
     async def _get_excerpt(self, request: web.Request) -> web.Response:
         name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
         step = Step(await self._cache.manifest(name.attempt), name.compacted)
@@ -354,10 +340,6 @@ class Store:
             raise Missing(f"there is no piece {name}")
         piece, bitmap = await self._cache.piece(step, name.index), request.match_info["bitmap"]
         return web.Response(body=await in_thread(None, make_excerpt, piece, bitmap))
-
-    def _is_from_a_relay(self, request: web.Request) -> bool:
-        keys = self._keys
-        return keys.is_secure and keys.role_of(request.get_extra_info("peercert")) == Role.RELAY
 
     async def _fetch(self, item: Item, size_bytes: int) -> None:
         """The other stores come before the bucket, as they are nearer and cost nothing."""
@@ -394,17 +376,15 @@ class Store:
             inventory = await self._bucket.with_marks(inventory, self._keys)
         return web.Response(body=messages.encode(inventory))
 
-    async def _put_piece(self, request: web.Request) -> web.Response:
-        name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
-        async with self._writing.claim(request.content_length or MAX_PIECE_BYTES):
-            await self._keep_piece(name, await read_body(request, MAX_PIECE_BYTES, _STALLED_S))
-        return web.Response(text=self._name)
+    async def _check_and_keep(self, item: Item, data: memoryview) -> None:
+        if isinstance(item, Attempt):
+            manifest = await in_thread(None, open_manifest, self._keys, item, data)
+            await self._replicator.check_key(manifest, self._high_water.seen.head)
+        else:
+            await in_thread(None, open_signed_piece, self._keys, item, data)
+        await self._keep(item, data)
 
-    async def _keep_piece(self, name: PieceName, data: bytes) -> None:
-        await in_thread(None, open_signed_piece, self._keys, name, data)
-        await self._keep(name, data)
-
-    async def _keep(self, item: Item, data: bytes) -> None:
+    async def _keep(self, item: Item, data: memoryview) -> None:
         try:
             await self._cache.put(item, data)
         except NoSpace:  # Garbage, such as a dead trainer's pieces, may not be collected yet.
@@ -448,14 +428,6 @@ class Store:
     async def _free(self, release: Awaitable[None]) -> web.Response:
         await release
         await self._collect_now()
-        return web.Response(text=self._name)
-
-    async def _put_manifest(self, request: web.Request) -> web.Response:
-        attempt = Attempt.parse(request.match_info["attempt"])
-        data = await read_body(request, MAX_MANIFEST_BYTES)
-        manifest = await in_thread(None, open_manifest, self._keys, attempt, data)
-        await self._replicator.check_key(manifest, self._high_water.seen.head)
-        await self._keep(attempt, data)
         return web.Response(text=self._name)
 
     async def _replicate(self, request: web.Request) -> web.Response:

@@ -1,0 +1,127 @@
+"""Puts one item on a store, or gets one piece, over a channel. `store/items.py` is the other end.
+
+    put:  Put -> Room -> Part -> Stored        get:  Get -> Part, Part, ...
+
+The store may answer Refused in place of any of its messages. It says Room before the item is sent,
+and so holds only what it can write, however many ranks there are.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+import numpy as np
+
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Item, PieceName
+from weightrelay.errors import Corrupt
+from weightrelay.net.channel import Channel
+from weightrelay.net.client import Client
+from weightrelay.net.refusals import error_of
+from weightrelay.protocol.announcements import Position, Series, locate
+from weightrelay.protocol.manifest import Natural
+from weightrelay.runtime.threads import in_thread
+
+T = TypeVar("T")
+
+PUT_PATH, GET_PATH = "/items/put", "/items/get"
+REASON_LENGTH = 2048
+_MOST_PARTS = 256
+_LOOK_EVERY_S = 0.25
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Put(_Message, frozen=True):
+    series: Series
+    position: Position
+    size_bytes: Natural
+
+
+class Get(_Message, frozen=True):
+    series: Series
+    position: Position
+
+
+class Room(_Message, frozen=True):
+    pass
+
+
+class Part(_Message, frozen=True):
+    data: memoryview
+    is_last: bool = True
+
+
+class Stored(_Message, frozen=True):
+    store: str  # its name
+
+
+class Refused(_Message, frozen=True):
+    status: int  # as over HTTP
+    reason: Annotated[str, msgspec.Meta(max_length=REASON_LENGTH)]
+
+
+_Frame: Any = Annotated[
+    list[Put | Get | Room | Part | Stored | Refused], msgspec.Meta(min_length=1, max_length=1)
+]
+
+
+async def put(client: Client, address: str, item: Item, data: bytes) -> str:
+    """Returns the store's name, once the item is fsynced there."""
+
+    async def talk(channel: Channel) -> _Message:
+        await channel.send([Put(*locate(item), len(data))])
+        if isinstance(reply := await receive(channel), Room):
+            await channel.send([Part(memoryview(data))])
+            return await receive(channel)
+        return reply
+
+    return expect(await client.exchange(address, PUT_PATH, talk), Stored, address).store
+
+
+async def get(client: Client, address: str, name: PieceName) -> memoryview:
+    """The caller must check it."""
+    parts: list[memoryview] = []
+
+    async def talk(channel: Channel) -> _Message:
+        parts.clear()
+        await channel.send([Get(*locate(name))])
+        while isinstance(reply := await receive_long(channel, lambda: client.hear(address)), Part):
+            parts.append(reply.data)
+            if len(parts) > _MOST_PARTS or sum(map(len, parts)) > MAX_PIECE_BYTES:
+                raise Corrupt(f"{address}: its {name} is too long")
+            if reply.is_last:
+                break
+        return reply
+
+    expect(await client.exchange(address, GET_PATH, talk, MAX_PIECE_BYTES), Part, address)
+    if len(parts) == 1:
+        return parts[0]
+    return await in_thread(None, lambda: np.concatenate(parts).data)  # without the GIL
+
+
+async def receive(channel: Channel) -> _Message:
+    message: _Message = (await channel.receive(_Frame))[0]
+    return message
+
+
+async def receive_long(channel: Channel, on_bytes: Callable[[], None]) -> _Message:
+    """Calls `on_bytes` now and then, for as long as more of the message arrives."""
+    while True:
+        arrived_bytes = channel.arrived_bytes()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_LOOK_EVERY_S):
+                return await receive(channel)
+        if channel.arrived_bytes() > arrived_bytes:
+            on_bytes()
+
+
+def expect(message: _Message, kind: type[T], sender: str) -> T:
+    if isinstance(message, kind):
+        return message
+    if isinstance(message, Refused):
+        raise error_of(sender, message.status, message.reason)
+    raise Corrupt(f"{sender}: it has sent {type(message).__name__} in place of {kind.__name__}")

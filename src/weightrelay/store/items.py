@@ -1,0 +1,105 @@
+"""A store's end of `storage/requests.py`: the trainer's uploads, and reads of single pieces by
+those who keep no subscription."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NoReturn, TypeVar
+
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Item
+from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
+from weightrelay.net.channel import Channel, ChannelRoute
+from weightrelay.net.refusals import STATUS_OF
+from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
+from weightrelay.runtime import metrics
+from weightrelay.runtime.stopping import OpenRequests
+from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.waiting import ByteSemaphore
+from weightrelay.storage import requests
+from weightrelay.storage.cache import PieceCache
+from weightrelay.storage.paths import limit_of
+from weightrelay.storage.requests import Get, Part, Put, Refused, Room, Stored, expect, receive
+
+T = TypeVar("T")
+
+_WRITING_BYTES = 96 << 20  # however many ranks send, and however slow the disk
+_STALLED_S = 2.0  # A frozen trainer must not keep that room from the next one.
+_LONGEST_S = 300.0  # that a channel may be idle, or take over one request
+
+
+class ItemServer:
+    def __init__(
+        self,
+        name: str,
+        cache: PieceCache,
+        check_and_keep: Callable[[Item, memoryview], Awaitable[None]],
+        open_requests: OpenRequests,
+    ) -> None:
+        self._name, self._cache, self._check_and_keep = name, cache, check_and_keep
+        self._open_requests = open_requests
+        self._writing = ByteSemaphore(_WRITING_BYTES)
+
+    def put_route(self) -> ChannelRoute:
+        most_bytes = max(MAX_PIECE_BYTES, MAX_MANIFEST_BYTES)
+        return ChannelRoute(requests.PUT_PATH, partial(self._serve, Put, self._put), most_bytes)
+
+    def get_route(self) -> ChannelRoute:
+        return ChannelRoute(requests.GET_PATH, partial(self._serve, Get, self._get))
+
+    async def _serve(
+        self, kind: type[T], answer: Callable[[Channel, T], Awaitable[None]], channel: Channel
+    ) -> None:
+        while True:
+            async with asyncio.timeout(_LONGEST_S):
+                request = expect(await receive(channel), kind, channel.host)
+            async with asyncio.timeout(_LONGEST_S):
+                try:
+                    with self._open_requests.counting():
+                        await answer(channel, request)
+                except (WeightRelayError, OSError) as error:
+                    status = STATUS_OF.get(type(error), 503)  # type: ignore[arg-type]
+                    await channel.send([Refused(status, str(error)[: requests.REASON_LENGTH])])
+
+    async def _put(self, channel: Channel, put: Put) -> None:
+        item = put.series.item_at(put.position)
+        if put.size_bytes > limit_of(item):
+            raise Corrupt(f"{item} is longer than {limit_of(item)} bytes")
+        async with contextlib.AsyncExitStack() as room:
+            claim = self._writing.claim(put.size_bytes)
+            await _while_wanted(room.enter_async_context(claim), channel)
+            await channel.send([Room()])
+            if len(data := await _receive_data(channel)) != put.size_bytes:
+                raise Corrupt(f"{item} is not as long as was said")
+            await _while_wanted(self._check_and_keep(item, data), channel)
+        await channel.send([Stored(self._name)])
+
+    async def _get(self, channel: Channel, get: Get) -> None:
+        item = get.series.item_at(get.position)
+        await _while_wanted(self._cache.obtain(item), channel)
+        async with contextlib.aclosing(self._cache.blocks(item)) as blocks:
+            async for data, is_last in blocks:
+                metrics.SENT_BYTES.inc(len(data))
+                await channel.send([Part(data, is_last)])
+
+
+async def _receive_data(channel: Channel) -> memoryview:
+    def put_off() -> None:
+        if not deadline.expired():
+            deadline.reschedule(asyncio.get_running_loop().time() + _STALLED_S)
+
+    try:
+        async with asyncio.timeout(_STALLED_S) as deadline:
+            return expect(await requests.receive_long(channel, put_off), Part, channel.host).data
+    except TimeoutError:
+        raise Unavailable("the item stopped coming: send it again") from None
+
+
+async def _while_wanted(work: Awaitable[None], channel: Channel) -> None:
+    """The caller says nothing while it waits, and hangs up if it gives the request up."""
+
+    async def hang_up() -> NoReturn:
+        await receive(channel)
+        raise Corrupt("a message came out of turn")
+
+    await first_of(work, hang_up())

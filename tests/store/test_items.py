@@ -1,0 +1,113 @@
+"""Single items, to and from a real store."""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable, Iterator
+from unittest.mock import patch
+
+import pytest
+
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName, encode_piece
+from weightrelay.config import Settings
+from weightrelay.errors import Corrupt
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.channel import Channel
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.protocol.announcements import locate
+from weightrelay.runtime.retries import retry
+from weightrelay.runtime.tasks import cancel
+from weightrelay.storage import requests
+
+STORE, ATTEMPT = "store-1", Attempt(1, 1, 1)
+
+
+@pytest.fixture(scope="module")
+def local(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with LocalCluster(tmp_path_factory.mktemp("items"), 0, 0, Settings()) as local:
+        yield local
+
+
+def as_the_trainer(local: LocalCluster, work: Callable[[Client, str], Awaitable[None]]) -> None:
+    async def run() -> None:
+        async with Client(local.cluster, Keyring(local.cluster, Role.TRAINER)) as client:
+            await work(client, local.address(STORE))
+
+    with patch("weightrelay.net.liveness._QUIET_S", 120):  # A starved store is not given up.
+        asyncio.run(run())
+
+
+def piece(client: Client, index: int, chunks: int = 1) -> tuple[PieceName, bytes]:
+    name, coded = PieceName(ATTEMPT, index), [os.urandom(500_000) for _ in range(chunks)]
+    return name, encode_piece(name, 0, coded, client.keys.sign)
+
+
+async def put(client: Client, address: str, name: PieceName, data: bytes) -> str:
+    """As the publisher does, since a store refuses an item that is two seconds late."""
+    return await retry(lambda: requests.put(client, address, name, data), 60)
+
+
+def test_pieces_come_back_whole_and_each_route_needs_one_connection(local: LocalCluster) -> None:
+    async def work(client: Client, address: str) -> None:
+        with patch.object(client, "connect", wraps=client.connect) as connect:
+            for index, chunks in enumerate([1, 11, 1]):
+                name, data = piece(client, index, chunks)
+                assert await put(client, address, name, data) == STORE
+                assert await requests.get(client, address, name) == data
+                with pytest.raises(Corrupt, match="not the trainer's piece"):
+                    await put(client, address, PieceName(ATTEMPT, 99), data)
+        assert connect.call_count == 2
+
+    as_the_trainer(local, work)
+
+
+def test_a_store_that_has_restarted_costs_no_request(local: LocalCluster) -> None:
+    async def work(client: Client, address: str) -> None:
+        name, data = piece(client, 10)
+        await put(client, address, name, data)
+        await asyncio.gather(*(requests.get(client, address, name) for _ in range(3)))
+        local.kill(STORE)
+        local.start(STORE)
+        assert await requests.get(client, address, name) == data
+
+    as_the_trainer(local, work)
+
+
+def test_the_reply_to_an_upload_that_was_given_up_answers_no_other(local: LocalCluster) -> None:
+    async def work(client: Client, address: str) -> None:
+        receive, has_room = requests.receive, asyncio.Event()
+
+        async def never_read_the_last_reply(channel: Channel) -> object:
+            if has_room.is_set():
+                await asyncio.Future()
+            reply = await receive(channel)
+            has_room.set()
+            return reply
+
+        with patch.object(requests, "receive", never_read_the_last_reply):
+            upload = asyncio.ensure_future(requests.put(client, address, *piece(client, 20)))
+            await has_room.wait()
+            await cancel([upload])
+        with pytest.raises(Corrupt):
+            await put(client, address, PieceName(ATTEMPT, 21), bytes(1000))
+
+    as_the_trainer(local, work)
+
+
+@pytest.mark.parametrize(
+    ("size_bytes", "reason"), [(MAX_PIECE_BYTES + 1, "is longer than"), (1000, "as was said")]
+)
+def test_an_item_takes_no_more_room_than_it_was_given(
+    local: LocalCluster, size_bytes: int, reason: str
+) -> None:
+    async def work(client: Client, address: str) -> None:
+        name, data = piece(client, 30)
+        false_put = requests.Put(*locate(name), size_bytes)
+        with (
+            patch.object(requests, "Put", lambda *_: false_put),
+            pytest.raises(Corrupt, match=reason),
+        ):
+            await put(client, address, name, data)
+        assert not (local.data_dir(STORE) / "attempts" / str(name)).exists()
+
+    as_the_trainer(local, work)
