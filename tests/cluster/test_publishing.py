@@ -1,7 +1,7 @@
+import asyncio
 import contextlib
 import json
 import shutil
-import socket
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -24,16 +24,18 @@ from tests.cluster.kit import (
     versions_on_disk,
 )
 from tests.conftest import Launch
-from tests.net.stand_in import NUMBER_LINE
 from tests.waiting import wait_until
-from weightrelay.config import split_address
-from weightrelay.errors import BadLog, BadWeights, Corrupt, NoSpace
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.errors import BadLog, BadWeights, Corrupt, Declined, NoSpace
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.log.high_water_mark import HighWaterMark
+from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import locate
 from weightrelay.protocol.reports import Publication
 from weightrelay.publisher.session import Session
+from weightrelay.storage import requests
 
 STORES = ["store-1", "store-2", "store-3"]
 ETCD = ["etcd-1", "etcd-2", "etcd-3"]
@@ -352,19 +354,23 @@ def test_a_trainer_frozen_in_mid_upload_does_not_keep_the_next_one_out(
     launch: Launch, train: Train
 ) -> None:
     local = launch(workers=0)
-    tls = Keyring(local.cluster, Role.TRAINER).client_context(Role.STORE)
-    assert tls is not None
-    head = f"PUT /pieces/1-1-{0:016x}/p0 HTTP/1.1\r\nHost: x\r\nContent-Length: {16 << 20}\r\n"
-    with contextlib.ExitStack() as stack:
-        frozen = []
-        for store in [*STORES] * 6:  # Six such pieces take all of a store's room for writing.
-            plain = socket.create_connection(split_address(local.address(store)))
-            frozen.append(tls.wrap_socket(plain, server_hostname=Role.STORE.host_name))
-            stack.enter_context(frozen[-1]).sendall(
-                head.encode() + NUMBER_LINE + b"\r\nthe first few bytes"
-            )
-        assert train(local).publish().number == 1
-        assert all(b" 503 " in connection.recv(1024) for connection in frozen)
+    put = requests.Put(*locate(PieceName(Attempt(1, 1, 0), 0)), 16 << 20)
+
+    async def freeze_and_publish() -> None:
+        async with contextlib.AsyncExitStack() as stack:
+            keys = Keyring(local.cluster, Role.TRAINER)
+            client, frozen = await stack.enter_async_context(Client(local.cluster, keys)), []
+            for store in [*STORES] * 6:  # Six such pieces take all of a store's room for writing.
+                opening = client.connect(local.address(store), requests.PUT_PATH, 60)
+                frozen.append(channel := await stack.enter_async_context(opening))
+                await channel.send([put])
+                assert await requests.receive(channel) == requests.Room()
+            assert (await asyncio.to_thread(lambda: train(local).publish())).number == 1
+            for channel in frozen:
+                with pytest.raises(Declined, match="stopped coming"):
+                    requests.expect(await requests.receive(channel), requests.Stored, "a store")
+
+    asyncio.run(freeze_and_publish())
 
 
 def test_publish_does_not_return_if_one_of_its_two_copies_is_lost_before_the_commit(

@@ -245,7 +245,7 @@ REPORTS = ["GET /report", f"GET /history/{NUMBER}/9999"]
 # Each with the type of its body. The trainer's own routes are left out, as it may do anything.
 ROUTES: dict[tuple[str, Role], dict[str, Any]] = {
     (STORE, Role.STORE): {
-        **dict.fromkeys([*READS, *REPORTS, f"GET /pieces/{ATTEMPT}/k{MAX_PIECES - 1}"]),
+        **dict.fromkeys([*READS, *REPORTS]),
         **dict.fromkeys([f"GET /notifications/{NUMBER}", f"GET /room/{NUMBER}", "POST /head"]),
         "POST /replicate": Replicate,
         "POST /confirm": Entry,

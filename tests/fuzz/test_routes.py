@@ -29,7 +29,7 @@ from tests.fuzz.values import distort
 from tests.net.stand_in import NUMBER_LINE, send_raw
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName, decode_piece, encode_piece
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, Settings, StoreNode, split_address
 from weightrelay.errors import PinRevoked, Stale, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
@@ -45,18 +45,19 @@ from weightrelay.protocol.announcements import (
     Request,
     Series,
     Stalled,
+    locate,
 )
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.signed_head import HeadQuery
+from weightrelay.storage import requests
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.grants import GREETING, socket_path
 
 STORE, RELAY, WORKER = "store-1", "us-relay-1", "us-worker-1"
 SEGMENTS = ["..", "%2e%2e", "..%2fseen", "%2fetc%2fpasswd", "%00", "%ff", "9" * 19, "k0", "p999"]
-ITEMS = ["/manifests/{}", "/pieces/{}/p0", "/pieces/{}/k0"]
 HEADERS = [
     *("Content-Encoding: gzip", "Content-Encoding: deflate", "Content-Encoding: br"),
     *("Transfer-Encoding: chunked", "Expect: 100-continue", "Expect: nothing", "Range: bytes=9-"),
@@ -116,7 +117,6 @@ def fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
 
 
 def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
-    """What is put is signed, under a name of its own, so that it spoils no real version."""
     real, spare = fleet.manifest, replace(fleet.manifest.attempt, version=9999)
     calls = [("GET", path, b"") for path in ("/status", "/metrics", "/readyz")]
     calls += [("GET", "/subscribe/worker", b"")]
@@ -130,22 +130,15 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         calls.append(("POST", "/replica", packed(fuzz, "replica")))
         calls.append(("POST", "/goodbye", packed(fuzz, REPORT.condition)))
         return fuzz.choose([*calls, *[("POST", "/head", query)] * 3])
-    other = Manifest.make(
-        spare, real.base, real.layout, real.chunk_hashes, real.pieces.values(), {}
-    )
-    piece = fuzz.edit(encode_piece(PieceName(spare, 0), 0, decode_piece(fleet.piece).coded))
     wish = Replicate(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, compacted=True))
     calls += [
         ("GET", "/notifications/0", b""),
-        *(("GET", path.format(real.attempt), b"") for path in ITEMS),
+        ("GET", f"/manifests/{real.attempt}", b""),
         ("PUT", "/pending", packed(fuzz, PendingVersion(spare, real.attempt))),
-        ("GET", f"/excerpts/{real.attempt}/p0/80", b""),
         ("GET", "/inventory", b""),
         ("PUT", "/history", packed(fuzz, Publication.of(real, 0.5, 1.0, {"commit": 1.0}))),
         ("POST", "/head", fuzz.edit(bytes(32))),
         ("POST", "/replicate", packed(fuzz, wish)),
-        ("PUT", f"/pieces/{spare}/p0", fleet.signed(piece)),
-        ("PUT", f"/manifests/{spare}", fleet.signed(forged_manifest(fuzz, other))),
     ]
     return fuzz.choose(calls)
 
@@ -199,6 +192,49 @@ def test_no_request_harms_a_node(fleet: Fleet, name: str) -> None:
 
     send()
     assert {b"200", b"400"} <= statuses
+    fleet.assert_unharmed()
+
+
+def upload(fuzz: Mutator, fleet: Fleet) -> tuple[Item, bytes]:
+    """It is signed, under a name of its own, so that it spoils no real version."""
+    real, spare = fleet.manifest, replace(fleet.manifest.attempt, version=9999)
+    other = Manifest.make(
+        spare, real.base, real.layout, real.chunk_hashes, real.pieces.values(), {}
+    )
+    name = PieceName(spare, 0)
+    uploads: list[tuple[Item, bytes]] = [
+        (name, fuzz.edit(encode_piece(name, 0, decode_piece(fleet.piece).coded))),
+        (spare, forged_manifest(fuzz, other)),
+    ]
+    item, data = fuzz.choose(uploads)
+    return item, fleet.signed(data)
+
+
+def test_no_upload_or_read_of_an_item_harms_a_store(fleet: Fleet) -> None:
+    address = fleet.local.address(STORE)
+
+    async def talk(fuzz: Mutator) -> None:
+        item, data = upload(fuzz, fleet)
+        wanted = PieceName(fleet.manifest.attempt, 0, fuzz.choose([False, True]))
+        asked: list[tuple[str, object]] = [
+            (requests.PUT_PATH, requests.Put(*locate(item), len(data))),
+            (requests.GET_PATH, requests.Get(*locate(wanted), fuzz.choose([b"", b"\x80"]))),
+        ]
+        path, first = fuzz.choose(asked)
+        async with Client(fleet.local.cluster, fleet.keys) as client:
+            async with client.connect(address, path, 30, data_bytes=1 << 20) as channel:
+                with contextlib.suppress(Unavailable, TimeoutError):  # It hangs up, or waits.
+                    await send_raw(channel, packed(fuzz, [first]))
+                    await asyncio.wait_for(requests.receive(channel), 0.2)
+            with contextlib.suppress(WeightRelayError):
+                await requests.put(client, address, item, data)
+
+    @examples(40)
+    @given(INPUTS)
+    def send(data: bytes) -> None:
+        asyncio.run(talk(Mutator(data)))
+
+    send()
     fleet.assert_unharmed()
 
 

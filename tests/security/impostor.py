@@ -27,6 +27,7 @@ from weightrelay.protocol.sources import SERVER
 from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel, gather_or_cancel
+from weightrelay.storage import requests
 from weightrelay.storage.paths import path_of
 from weightrelay.storage.stores import ask_head
 from weightrelay.transfer.fetcher import Fetcher
@@ -102,6 +103,8 @@ class Impostor:
         cluster = self._local.cluster
         client = Client(cluster, Keyring(cluster, Role.RELAY))
         self._client = await resources.enter_async_context(client)
+        reader = Client(cluster, Keyring(cluster, Role.OPERATOR))  # simpler than a subscription
+        self._reader = await resources.enter_async_context(reader)
         resources.push_async_callback(cancel, [asyncio.create_task(self._mirror_the_stores())])
         routes = [ChannelRoute(f"/subscribe/{role}", self._serve) for role in Role]
         await resources.enter_async_context(
@@ -167,6 +170,9 @@ class Impostor:
         return answer
 
     async def _truth(self, path: str, asked: bytes) -> bytes:
+        if path.startswith("/pieces/"):
+            name = PieceName.parse(*path.split("/")[2:])
+            return bytes(await requests.get(self._reader, self._store, name))
         if path != "/head":
             reply = self._client.transfer(self._store, "GET", path, limit_bytes=_LIMIT_BYTES)
             return bytes(await reply)

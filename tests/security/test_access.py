@@ -31,6 +31,7 @@ from weightrelay.net.client import Client
 from weightrelay.net.compatibility import HEADERS
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.storage import requests
 
 ROLES = {"trainer", "store", "relay", "worker", "operator", "prometheus"}
 ETCD_IDENTITIES = {"trainer/etcd.pem", "store/etcd.pem", "etcd/tls.pem"}
@@ -41,23 +42,22 @@ CALLERS = IDENTITIES | STRANGERS
 ATTEMPT = "9-9-0000000000000009"
 CHUNK = f"GET /chunks/{ATTEMPT}/0"
 MANIFEST = f"GET /manifests/{ATTEMPT}"
-READS = [MANIFEST, f"GET /pieces/{ATTEMPT}/p0", CHUNK]
+READS = [MANIFEST, CHUNK]
+PUT_ITEMS, GET_PIECES = f"GET {requests.PUT_PATH}", f"GET {requests.GET_PATH}"
 SUBSCRIBE = {role: f"GET /subscribe/{role}" for role in ROLES}
 HEALTH = ["GET /healthz", "GET /readyz"]
 WATCH = ["GET /status", "GET /metrics"]
 WRITES = [
-    f"PUT /manifests/{ATTEMPT}",
-    f"PUT /pieces/{ATTEMPT}/p0",
-    f"GET /excerpts/{ATTEMPT}/p0/80",
+    PUT_ITEMS,
     "GET /inventory",
     "PUT /pending",
 ]
 AMONG_HOSTS = ["GET /replica/follow", "POST /replica/read", "POST /replica/rollout"]
 REPORTS = ["GET /report", "GET /history/1/1"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
-CHANNELS = [*SUBSCRIBE.values(), "GET /replica/follow"]
+CHANNELS = [*SUBSCRIBE.values(), PUT_ITEMS, GET_PIECES, "GET /replica/follow"]
 ROUTES = [
-    *(*READS, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
+    *(*READS, GET_PIECES, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
     *("POST /confirm", "GET /mark", "POST /forget"),
@@ -79,6 +79,7 @@ GRANTED = {
     | grant(WATCH, *ROLES - {"worker"})
     | grant([*READS, "POST /head", "GET /notifications/0"], "trainer", "store", "relay", "operator")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
+    | grant([GET_PIECES], "trainer", "operator")
     | grant([SUBSCRIBE["store"], "GET /mark"], "store")
     | grant([SUBSCRIBE["relay"]], "relay")
     | grant(["POST /replicate", "POST /confirm", "GET /room/1"], "trainer", "store")
@@ -238,13 +239,12 @@ def test_a_store_takes_nothing_that_the_trainer_did_not_sign(local: LocalCluster
     forged = Manifest.make(
         real.attempt, None, real.layout, real.chunk_hashes, real.pieces.values(), {}, sign
     )
-    keys, address = Keyring(local.cluster, Role.TRAINER), local.address("store-1")
     for item, body in [
         (real.attempt, forged.encoded),
         (piece.name, encode_piece(piece.name, 0, piece.coded, sign)),
     ]:
         with pytest.raises(Corrupt, match="not signed"):
-            put(local.cluster, keys, address, item, body)
+            put(local.cluster, item, body)
 
 
 @pytest.mark.parametrize("role", ["relay", "worker", "operator", "prometheus"])

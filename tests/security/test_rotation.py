@@ -15,7 +15,7 @@ import numpy as np
 import numpy.typing as npt
 import pytest
 
-from tests.cluster.kit import Reply, assert_one_clear_line, cli, send
+from tests.cluster.kit import Reply, assert_one_clear_line, cli, put, send
 from tests.net.by_hand import frame, greeted
 from tests.security.lab import Lab, client_tls, open_lab, repeating, rollout_credentials
 from tests.waiting import wait_until
@@ -172,8 +172,8 @@ def assert_useless(lab: Lab, old: Path) -> None:
 
     leaked, name = load_cluster(old.parent / "cluster.toml"), PieceName(Attempt(99, 9, 9), 0)
     piece = encode_piece(name, 0, [b""], Keyring(leaked, Role.TRAINER).sign)
-    store = Probe(lab.cluster.stores[0].address, client_tls(new, Role.STORE))
-    assert "not signed" in send(store, "PUT", f"/pieces/{name}", piece).json["error"]
+    with pytest.raises(Corrupt, match="not signed"):
+        put(lab.cluster, name, piece)
     worker_keys = Keyring(load_cluster(lab.config("eu-worker-1")), Role.WORKER)
     with pytest.raises(Corrupt):
         worker_keys.verify_store(b"a head", Keyring(leaked, Role.STORE).sign(b"a head"))

@@ -25,6 +25,7 @@ from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
 from weightrelay.store.durable import DurableDisk
+from weightrelay.store.items import ItemServer
 from weightrelay.store.node import Store
 from weightrelay.store.replicator import Replicator
 
@@ -220,15 +221,15 @@ def test_a_full_store_repairs_an_older_keyframe_that_has_rotted() -> None:
 
 def _restart_the_trainer_while_a_piece_hangs(fleet: RealFleet) -> bool:
     """Only one read does, so the store stays ready."""
-    get_piece, hung = Store._get_piece, list[Store]()
+    get_piece, hung = ItemServer._get, list[ItemServer]()
 
-    async def hang(store: Store, request: Any) -> object:
+    async def hang(store: ItemServer, *request: Any) -> None:
         if not hung:
             hung.append(store)
             await asyncio.Event().wait()
-        return await get_piece(store, request)
+        await get_piece(store, *request)
 
-    with patch.object(Store, "_get_piece", hang), _asking_for_no_keyframe():
+    with patch.object(ItemServer, "_get", hang), _asking_for_no_keyframe():
         for name in (TRAINERS[0], *STORES):
             fleet.kill(name)
         fleet.world.run(1)

@@ -13,7 +13,7 @@ from typing import NoReturn
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import BadLog, Missing, NoSpace, WeightRelayError
 from weightrelay.log.etcd import Log
@@ -383,6 +383,8 @@ class Store:
         else:
             await in_thread(None, open_signed_piece, self._keys, item, data)
         await self._keep(item, data)
+        if isinstance(item, PieceName):
+            self._for_relays.note_upload(item, len(data))
 
     async def _keep(self, item: Item, data: memoryview) -> None:
         try:
