@@ -14,7 +14,7 @@ from tests.cluster.kit import Trainer, files_of, put, send
 from tests.conftest import Launch
 from tests.net.by_hand import status_of
 from weightrelay import Publisher
-from weightrelay.codec.piece import decode_piece, encode_piece
+from weightrelay.codec.piece import Item, decode_piece, encode_piece
 from weightrelay.config import (
     Cluster,
     EngineSettings,
@@ -239,10 +239,11 @@ def test_a_store_takes_nothing_that_the_trainer_did_not_sign(local: LocalCluster
     forged = Manifest.make(
         real.attempt, None, real.layout, real.chunk_hashes, real.pieces.values(), {}, sign
     )
-    for item, body in [
+    forgeries: list[tuple[Item, bytes]] = [
         (real.attempt, forged.encoded),
         (piece.name, encode_piece(piece.name, 0, piece.coded, sign)),
-    ]:
+    ]
+    for item, body in forgeries:
         with pytest.raises(Corrupt, match="not signed"):
             put(local.cluster, item, body)
 

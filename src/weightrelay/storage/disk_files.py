@@ -121,10 +121,12 @@ class DiskFiles:
         self, item: Item, data: bytes | bytearray | memoryview, reserved_bytes: int = 0
     ) -> None:
         """Raises NoSpace rather than take any of `reserved_bytes`."""
+        on_file_system_bytes = self._free_on_file_system()  # Other writers needn't wait for this.
         with self._lock:
-            if len(data) > self.free_bytes():
+            free_bytes = max(min(self._free_under_limit(), on_file_system_bytes), 0)
+            if len(data) > free_bytes:
                 raise self._full(self.advice())
-            if len(data) + reserved_bytes > self.free_bytes():
+            if len(data) + reserved_bytes > free_bytes:
                 raise self._full(f"let the compaction that has the rest finish, or {self.advice()}")
             self._writing_bytes += len(data)
         partial = self._partial / secrets.token_hex(8)
