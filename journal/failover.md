@@ -112,3 +112,26 @@ need no setting, and was not tried.
 5 ms of each other, with no extra bytes on the link, so they were waiting for the same late piece. In
 the next run `ss` showed BBR pacing a connection as low as 0.23 Mbit/s, at which one piece takes 9 s.
 That is the likely cause, but it was not caught in the act. Asking again for a straggler would cure it.
+
+## Two seconds at most
+
+Once a healthy version took 2 s, the 2.5 s of doubt were most of a failure's cost. Shortening them for everyone would bring back the starved relays that pass for frozen.
+But a relay can see both reasons for which a sound node falls silent: a slow link, by its own downloads, and busy machines, by its own late ticks. So it now
+waits 1 s, plus the link's queue, plus four times its worst lateness of the last 15 s, and never longer than before. Heartbeats between relays go four times a second.
+
+A second delay hid behind that one. A worker whose question waited at the frozen relay heard of the commit only when it hedged, after 3.75 s. Hedging sooner would
+cost reads over the link, and swamp relays that are merely late. So a worker that has pieces of the next version leaves a second question at the other relay, which waits its turn there.
+
+`python -m benchmarks.fleet --size 700MB --regions 1 --scenario faults --seed 1`, once each, on a busy Zen 5. In the second run the link's queue still counted twice.
+
+| Time-to-fleet, s | Frozen, before | after | Killed, before | after |
+|---|---|---|---|---|
+| No fault (median of three) | 2.11 | 2.36 | | |
+| A store, receiving | 4.62 | 3.13 | 2.09 | 2.27 |
+| A store, feeding relays | 4.18 | 2.94 | 2.40 | 2.59 |
+| A relay | 5.21 | 3.16 | 2.74 | 2.57 |
+| etcd's leader | 2.83 | 2.55 | 2.33 | 2.30 |
+
+The two changes were not timed apart. etcd's election delays the commit by 1.2 to 1.4 s, most of which the link hides, so its timeouts were left alone.
+
+**What it costs.** A relay that stands still for 1.3 s, beside one that runs smoothly behind a fast link, now loses its share until it is heard again. What both had requested meanwhile crosses twice.
