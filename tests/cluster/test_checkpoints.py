@@ -10,23 +10,31 @@ from tests.cluster.kit import QUICK
 from tests.cluster.sharded import sharded
 from tests.conftest import Launch
 from weightrelay import BadWeights, Publisher, Version
+from weightrelay.codec.piece import PieceName
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.client import Client
+from weightrelay.storage import requests
 
 
 @pytest.fixture
 def fetched(monkeypatch: pytest.MonkeyPatch) -> Counter[str]:
     """The bytes of weights that this process has had from the stores, by the kind of request."""
-    counts, transfer = Counter[str](), Client.transfer
+    counts, transfer, get = Counter[str](), Client.transfer, requests.get
 
     async def counted(
         client: Client, address: str, method: str, path: str, *body: Any, **more: Any
     ) -> bytearray:
         reply = await transfer(client, address, method, path, *body, **more)
-        if method == "GET" and (kind := path.split("/")[1]) in ("pieces", "excerpts", "chunks"):
-            counts[kind] += len(reply)
+        if path.startswith("/chunks/"):
+            counts["chunks"] += len(reply)
         return reply
 
+    async def counted_get(client: Client, at: str, name: PieceName, chunks: bytes) -> memoryview:
+        reply = await get(client, at, name, chunks)
+        counts["excerpts" if chunks else "pieces"] += len(reply)
+        return reply
+
+    monkeypatch.setattr(requests, "get", counted_get)
     monkeypatch.setattr(Client, "transfer", counted)
     return counts
 

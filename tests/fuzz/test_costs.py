@@ -23,7 +23,6 @@ from tests.fuzz.values import largest
 from tests.net.stand_in import send_raw, standing_in
 from tests.ports import reserved_port
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt
-from weightrelay.codec.placement import MAX_PIECES
 from weightrelay.config import Settings
 from weightrelay.errors import Forbidden, Unavailable, WeightRelayError
 from weightrelay.net.channel import MAX_FRAME_BYTES, Channel, ChannelRoute

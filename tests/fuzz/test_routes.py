@@ -29,7 +29,14 @@ from tests.fuzz.values import distort
 from tests.net.stand_in import NUMBER_LINE, send_raw
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, decode_piece, encode_piece
+from weightrelay.codec.piece import (
+    MAX_PIECE_BYTES,
+    Attempt,
+    Item,
+    PieceName,
+    decode_piece,
+    encode_piece,
+)
 from weightrelay.config import Cluster, Settings, StoreNode, split_address
 from weightrelay.errors import PinRevoked, Stale, Unavailable, WeightRelayError
 from weightrelay.net.client import Client

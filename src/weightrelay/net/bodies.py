@@ -1,35 +1,11 @@
-"""A server's large bodies, read and sent a block at a time."""
+"""A server's large bodies, read a block at a time."""
 
 import asyncio
-import contextlib
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import Callable
 
 from aiohttp import web
 
-from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.runtime import metrics
-
-
-async def send_blocks(
-    request: web.Request, blocks: AsyncGenerator[tuple[memoryview, bool], None]
-) -> web.StreamResponse:
-    """An error before the first block is the reply. After that, the reply can only be cut short."""
-    async with contextlib.aclosing(blocks):
-        block, is_last = await anext(blocks)
-        metrics.SENT_BYTES.inc(len(block))
-        if is_last:
-            return web.Response(body=bytes(block))
-        response = web.StreamResponse()
-        await response.prepare(request)
-        try:
-            await response.write(block)
-            async for block, _ in blocks:
-                metrics.SENT_BYTES.inc(len(block))
-                await response.write(block)
-        except (WeightRelayError, OSError):
-            if request.transport:
-                request.transport.abort()
-        return response
+from weightrelay.errors import Unavailable
 
 
 async def read_body(

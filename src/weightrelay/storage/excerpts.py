@@ -8,24 +8,15 @@ what it decodes to can vouch for it. See journal/resume.md.
 import numpy as np
 import numpy.typing as npt
 
-from weightrelay.codec.piece import Piece, PieceName, decode_piece, encode_piece
-from weightrelay.codec.placement import MAX_SPAN_CHUNKS
+from weightrelay.codec.piece import Piece, decode_piece, encode_piece
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.catchup import Step
 
 Mask = npt.NDArray[np.bool_]  # with a row for each chunk of a piece
 
-EXCERPT_PATH = (
-    f"/excerpts/{{attempt}}/{{leaf}}/{{bitmap:(?:[0-9a-f]{{2}}){{1,{MAX_SPAN_CHUNKS // 8}}}}}"
-)
 
-
-def excerpt_path(name: PieceName, wanted: Mask) -> str:
-    return f"/excerpts/{name}/{np.packbits(wanted).tobytes().hex()}"
-
-
-def make_excerpt(piece: Piece, bitmap: str) -> bytes:
-    wanted = np.unpackbits(np.frombuffer(bytes.fromhex(bitmap), np.uint8), count=len(piece.span))
+def make_excerpt(piece: Piece, bitmap: bytes) -> bytes:
+    wanted = np.unpackbits(np.frombuffer(bitmap, np.uint8), count=len(piece.span))
     turns = np.flatnonzero(np.diff(wanted, prepend=0, append=0))
     parts = [piece.payload[start:stop] for start, stop in piece.edges_bytes[turns].reshape(-1, 2)]
     sizes_bytes = piece.sizes_bytes * wanted
@@ -34,7 +25,7 @@ def make_excerpt(piece: Piece, bitmap: str) -> bytes:
     )
 
 
-def open_excerpt(step: Step, index: int, data: bytes | bytearray) -> Piece:
+def open_excerpt(step: Step, index: int, data: memoryview) -> Piece:
     piece = decode_piece(memoryview(data))
     if piece.name != step.piece(index) or piece.span != step.piece_chunks[index]:
         raise Corrupt(f"an excerpt of another piece came in place of {step.piece(index)}")

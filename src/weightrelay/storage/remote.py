@@ -15,7 +15,7 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage import requests
 from weightrelay.storage.chain import WidePieces
 from weightrelay.storage.checks import open_chunk, open_manifest, open_piece
-from weightrelay.storage.excerpts import Mask, excerpt_path, open_excerpt
+from weightrelay.storage.excerpts import Mask, open_excerpt
 from weightrelay.storage.paths import limit_of, path_of
 from weightrelay.weights.layout import Column, Layout
 
@@ -63,16 +63,16 @@ class Remote:
         if self._wanted:
             wanted = self._wanted(step.manifest.layout)[chunks.start : chunks.stop]
             if not wanted.all():
-                path = excerpt_path(name, wanted)
-                return await self._get(name, partial(open_excerpt, step, index), path)
+                chunks = np.packbits(wanted).tobytes()
+                return await self._get(name, partial(open_excerpt, step, index), chunks)
         return await self._get(name, partial(open_piece, step, index))
 
-    async def _get(self, item: Item, check: Callable[[memoryview], T], path: str = "") -> T:
+    async def _get(self, item: Item, check: Callable[[memoryview], T], chunks: bytes = b"") -> T:
         """A transfer fails within seconds if the store has frozen. But one file may hang on a disk
         that otherwise works, so at length another store is asked too."""
 
         async def ask(address: str) -> T:
-            data = await self._read(address, item, path)
+            data = await self._read(address, item, chunks)
             try:
                 return await in_thread(None, check, data)
             except Corrupt as error:
@@ -82,9 +82,9 @@ class Remote:
         hedge_s = self._sources.client.cluster.settings.publish_timeout_s
         return await self._sources.hedged(ask, hedge_s=hedge_s, turn=turn)
 
-    async def _read(self, address: str, item: Item, path: str) -> memoryview:
+    async def _read(self, address: str, item: Item, chunks: bytes) -> memoryview:
         client = self._sources.client
-        if isinstance(item, PieceName) and not path:
-            return await requests.get(client, address, item)
-        reply = client.transfer(address, "GET", path or path_of(item), limit_bytes=limit_of(item))
+        if isinstance(item, PieceName):
+            return await requests.get(client, address, item, chunks)
+        reply = client.transfer(address, "GET", path_of(item), limit_bytes=limit_of(item))
         return memoryview(await reply)

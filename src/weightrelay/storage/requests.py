@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Item, PieceName
+from weightrelay.codec.placement import MAX_SPAN_CHUNKS
 from weightrelay.errors import Corrupt
 from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
@@ -44,6 +45,8 @@ class Put(_Message, frozen=True):
 class Get(_Message, frozen=True):
     series: Series
     position: Position
+    # A bitmap of those that are wanted, for an excerpt. Otherwise it is empty.
+    chunks: Annotated[bytes, msgspec.Meta(max_length=MAX_SPAN_CHUNKS // 8)]
 
 
 class Room(_Message, frozen=True):
@@ -82,13 +85,13 @@ async def put(client: Client, address: str, item: Item, data: bytes) -> str:
     return expect(await client.exchange(address, PUT_PATH, talk), Stored, address).store
 
 
-async def get(client: Client, address: str, name: PieceName) -> memoryview:
+async def get(client: Client, address: str, name: PieceName, chunks: bytes = b"") -> memoryview:
     """The caller must check it."""
     parts: list[memoryview] = []
 
     async def talk(channel: Channel) -> _Message:
         parts.clear()
-        await channel.send([Get(*locate(name))])
+        await channel.send([Get(*locate(name), chunks)])
         while isinstance(reply := await receive_long(channel, lambda: client.hear(address)), Part):
             parts.append(reply.data)
             if len(parts) > _MOST_PARTS or sum(map(len, parts)) > MAX_PIECE_BYTES:

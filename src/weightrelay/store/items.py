@@ -7,17 +7,20 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NoReturn, TypeVar
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Item
-from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Item, PieceName
+from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.channel import Channel, ChannelRoute
 from weightrelay.net.refusals import STATUS_OF
+from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.runtime import metrics
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage import requests
 from weightrelay.storage.cache import PieceCache
+from weightrelay.storage.excerpts import make_excerpt
 from weightrelay.storage.paths import limit_of
 from weightrelay.storage.requests import Get, Part, Put, Refused, Room, Stored, expect, receive
 
@@ -76,11 +79,23 @@ class ItemServer:
 
     async def _get(self, channel: Channel, get: Get) -> None:
         item = get.series.item_at(get.position)
+        if get.chunks:
+            excerpt = await _while_wanted(self._make_excerpt(item, get.chunks), channel)
+            await channel.send([Part(memoryview(excerpt))])
+            return
         await _while_wanted(self._cache.obtain(item), channel)
         async with contextlib.aclosing(self._cache.blocks(item)) as blocks:
             async for data, is_last in blocks:
                 metrics.SENT_BYTES.inc(len(data))
                 await channel.send([Part(data, is_last)])
+
+    async def _make_excerpt(self, item: Item, chunks: bytes) -> bytes:
+        if isinstance(item, PieceName):
+            step = Step(await self._cache.manifest(item.attempt), item.compacted)
+            if item.index in step.piece_chunks:
+                piece = await self._cache.piece(step, item.index)
+                return await in_thread(None, make_excerpt, piece, chunks)
+        raise Missing(f"there is no piece {item}")
 
 
 async def _receive_data(channel: Channel) -> memoryview:
@@ -95,11 +110,11 @@ async def _receive_data(channel: Channel) -> memoryview:
         raise Unavailable("the item stopped coming: send it again") from None
 
 
-async def _while_wanted(work: Awaitable[None], channel: Channel) -> None:
+async def _while_wanted(work: Awaitable[T], channel: Channel) -> T:
     """The caller says nothing while it waits, and hangs up if it gives the request up."""
 
     async def hang_up() -> NoReturn:
         await receive(channel)
         raise Corrupt("a message came out of turn")
 
-    await first_of(work, hang_up())
+    return await first_of(work, hang_up())

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
-from weightrelay.errors import BadLog, Missing, NoSpace, WeightRelayError
+from weightrelay.errors import BadLog, NoSpace, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.tethers import Tethers
@@ -25,7 +25,6 @@ from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion, may_commit
-from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.scheduler import Scheduler
@@ -40,7 +39,6 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
-from weightrelay.storage.excerpts import EXCERPT_PATH, make_excerpt
 from weightrelay.storage.history import (
     HISTORY_PATH,
     STATUS_READERS,
@@ -311,7 +309,6 @@ class Store:
                 *(self._bucket.uploads.routes() if self._bucket else []),
             ],
             (Role.TRAINER,): [
-                web.get(EXCERPT_PATH, counted(self._get_excerpt)),
                 web.get("/inventory", self._inventory),
                 web.post("/room", counted(self._make_room)),
                 web.post("/room/compaction", counted(self._finish_compaction)),
@@ -332,14 +329,6 @@ class Store:
         self._reader.note_confirmed(publication.version, publication.hash)
         self._history.put(publication)
         return web.Response(text=self._name)
-
-    async def _get_excerpt(self, request: web.Request) -> web.Response:
-        name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
-        step = Step(await self._cache.manifest(name.attempt), name.compacted)
-        if name.index not in step.piece_chunks:
-            raise Missing(f"there is no piece {name}")
-        piece, bitmap = await self._cache.piece(step, name.index), request.match_info["bitmap"]
-        return web.Response(body=await in_thread(None, make_excerpt, piece, bitmap))
 
     async def _fetch(self, item: Item, size_bytes: int) -> None:
         """The other stores come before the bucket, as they are nearer and cost nothing."""
