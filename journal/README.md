@@ -37,6 +37,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 **Getting it there**
 
 - [streaming](streaming.md): from the sum of the stages to the slowest
+- [commit-path](commit-path.md): each step from `publish` to the last swap, and why it stays or went
+- [store-intake](store-intake.md): uploads and single reads, off the stores' event loops
 - [pieces](pieces.md): cutting a delta by its coded size
 - [ranges](ranges.md): pieces that end at layers and experts, and the bookkeeping of 1 TB
 - [seals](seals.md): making the manifest where it is needed, so that nothing waits for it
