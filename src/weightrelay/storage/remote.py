@@ -63,8 +63,8 @@ class Remote:
         if self._wanted:
             wanted = self._wanted(step.manifest.layout)[chunks.start : chunks.stop]
             if not wanted.all():
-                chunks = np.packbits(wanted).tobytes()
-                return await self._get(name, partial(open_excerpt, step, index), chunks)
+                bitmap = np.packbits(wanted).tobytes()
+                return await self._get(name, partial(open_excerpt, step, index), bitmap)
         return await self._get(name, partial(open_piece, step, index))
 
     async def _get(self, item: Item, check: Callable[[memoryview], T], chunks: bytes = b"") -> T:
