@@ -21,9 +21,9 @@ from benchmarks.fleet.conditions import Conditions, Skipped
 from benchmarks.fleet.cores import borrowing
 from benchmarks.fleet.report import Figures
 from benchmarks.fleet.weights import SharedWeights, tensors_of
-from weightrelay.codec.chunk import Decoding
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.codec.placement import plan_spans
+from weightrelay.codec.tables import Places, decode_rows
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Network
@@ -31,7 +31,6 @@ from weightrelay.net.hedging import rotated
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.tensors import Arrays
-from weightrelay.storage.rebuild import make_chunks
 from weightrelay.weights.hashing import hash_weights
 
 T = TypeVar("T")
@@ -147,12 +146,13 @@ class Applier:
     def apply(self, data: bytes) -> bytes:
         """Returns the hashes of the piece's chunks."""
         piece = decode_piece(data)
-        chunks = self._layout.chunks[piece.span.start : piece.span.stop]
-        chains: Iterator[list[Decoding]] = (
-            [(coded, self._active[c.in_data], self._standby[c.in_data], c.tensor.dtype)]
-            for c, coded in zip(chunks, piece.coded, strict=True)
+        layout, rows = self._layout, slice(piece.span.start, piece.span.stop)
+        base, out = (
+            Places([buffer], layout.chunk_edges_bytes[rows], layout.chunk_sizes_bytes[rows])
+            for buffer in (self._active, self._standby)
         )
-        return b"".join(chunk_hash or b"" for chunk_hash in make_chunks(chains))
+        codings = Places.end_to_end(piece.payload, piece.sizes_bytes)
+        return decode_rows([codings], base, out, layout.chunk_dtypes[rows]).hashes.tobytes()
 
     def swap(self) -> None:
         self._active, self._standby = self._standby, self._active
