@@ -374,6 +374,8 @@ class Store:
         await self._keep(item, data)
         if isinstance(item, PieceName):
             self._for_relays.note_upload(item, len(data))
+        else:
+            self._for_relays.announce_now()
 
     async def _keep(self, item: Item, data: memoryview) -> None:
         try:

@@ -347,6 +347,11 @@ class LinkUploader(Uploader):
         self._heard: set[str] = set()  # since the last batch
         self._unrequested_bytes = 0  # likewise, of the pending version
 
+    def announce_now(self) -> None:
+        """An upload is complete, so its batch has nothing more to wait for. A relay whose store has
+        frozen starts that store's deadline only when it hears this."""
+        self._send_batch()
+
     def note_upload(self, piece: PieceName, size_bytes: int) -> None:
         pending = self._pending_version
         is_standing = pending and pending.ranges and piece.index % PIECES_PER_RANGE == 0
