@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
-from weightrelay.errors import BadLog, NoSpace, WeightRelayError
+from weightrelay.errors import BadLog, Missing, NoSpace, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.tethers import Tethers
@@ -389,7 +389,15 @@ class Store:
             self._bucket.uploads.note(item)
 
     async def _collect_now(self) -> None:
-        await self._replicator.collect(self._disk, await self._reader.read())
+        """The log may release a chain meanwhile. A trainer that heard Missing for that would take
+        it to be about the head."""
+        state = await self._reader.read()
+        try:
+            await self._replicator.collect(self._disk, state)
+        except Missing:
+            if self._high_water.seen.oldest_kept <= state.oldest_kept:
+                raise
+            await self._collect_now()
 
     async def _get_room(self, request: web.Request) -> web.Response:
         await self._collect_now()
