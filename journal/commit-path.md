@@ -49,3 +49,21 @@ with slow flushes, which was not timed, and in a failure just after the commit.
 **Before the first piece** come two reads in a row, 0.01 s in all. They could overlap, but the second is checked against the first, so they were left. What costs more
 is the round trip in which a relay hears of the pending version and places its standing request: the link idles until 0.16 s. A request that stood for
 whatever version comes next would gain up to 0.1 s. It was not built, as relays divide a version by its attempt's name.
+
+## At full size
+
+`python -m benchmarks.fleet --versions 5`, and then `benchmarks.fleet.compare` on two of its deltas, once, on an idle Zen 3 of 32 cores, with the fused passes and the pump.
+The median was **3.41 s, against 10.0 for XOR + zstd: 2.9 times faster, where the aim is 4.** Alone, encoding took 1.80 s, the link 1.50 and applying 1.52, so the other aim is 2.64 s.
+
+| Stage | Ended, s |
+|---|---|
+| The first piece is at the last worker | 0.13 |
+| The last piece is coded | 2.57 |
+| The commit; the return of `publish` | 2.60; 2.63 |
+| That worker has the last piece, and has heard of the commit | 2.68 |
+| It swaps | 3.40 |
+
+Here the cores are the limit, and the small run above misled by making it the link. Coding takes 0.77 s longer than alone, on a core that is busy throughout. The worker needs 0.72 s
+after its last piece. Ten processes stream the model through one machine's memory at once, which the stages timed alone don't. How much of the 1.5 s is that, and how much is our code, was not measured.
+
+At 700 MB, on the busy machine, 25 deltas with two compactions among them took a median of 2.17 s, and 2.96 s at worst.

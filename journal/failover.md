@@ -135,3 +135,7 @@ cost reads over the link, and swamp relays that are merely late. So a worker tha
 The two changes were not timed apart. etcd's election delays the commit by 1.2 to 1.4 s, most of which the link hides, so its timeouts were left alone.
 
 **What it costs.** A relay that stands still for 1.3 s, beside one that runs smoothly behind a fast link, now loses its share until it is heard again. What both had requested meanwhile crosses twice.
+
+**A third delay** showed in the simulation, where a frozen store cost 2.5 s. Its deadline runs from another store's announcement, which waited half a second for more pieces. A store now announces
+as soon as the manifest is in, and the simulation's worst case is 1.8 s. With that, the same command on a new seed gave 2.08 s with no fault, 3.58 and 3.14 with a frozen store, 3.41 with a frozen relay,
+2.83 and 2.78 with etcd's leader and a follower frozen, and at most 2.52 with any of them killed.
