@@ -72,7 +72,10 @@ async def dial(
     peers: set[Peer] = set()
 
     async def open_one(index: int) -> None:
-        connected = on_failure.enter_context(await connect())
+        try:
+            connected = on_failure.enter_context(await connect())
+        except OSError as error:
+            raise ConnectionError(f"can't connect ({type(error).__name__})") from None
         connected.send(CHANNEL_PREAMBLE, socket.MSG_MORE)
         connections[index] = it = Connection(connected, context, server.host_name, MAX_FRAME_BYTES)
         on_failure.callback(it.close)
