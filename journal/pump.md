@@ -81,3 +81,4 @@ so the pump uses memory BIOs, which cost a copy within the cache each way. They 
 - The loop read the peer's certificate while a thread went on reading. A late session ticket makes OpenSSL replace the session that holds it, so the connection is now paused for that. This was found by reading, and no test provokes it.
 - The ration of 8 kB of HTTP was first for each read, and one turn of the loop can have many. Its renewal then ran ahead of the handler that it had woken.
 - ThreadSanitizer reported over a hundred races under libFuzzer, all in libFuzzer's own counters. It now gets unguided inputs.
+- A heartbeat that overtakes a piece must not wipe out that piece's progress, which is what `pending_bytes` is for. The simulator's stand-in first gave 0 there, and a slow keyframe then crossed the link 1.2 times.

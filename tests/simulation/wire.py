@@ -137,7 +137,7 @@ class Socket:
         self.is_closed = False
         self._wire, self._generation = wire, wire.generations[-1]
         self._unsent: list[bytes | None] = []  # None is the reset that ends the connection.
-        self._sent_segments = self._arrived_segments = self._arrived_bytes = 0
+        self._sent_segments = self._arrived_segments = self._arrived_bytes = self._whole_bytes = 0
         self._early: dict[int, list[bytes | None]] = {}
         self._frames = deque[bytes | None]()
         self._arrival: asyncio.Future[None] | None = None
@@ -169,7 +169,8 @@ class Socket:
     def set_pace(self, bytes_per_s: float) -> None: ...
 
     def pending_bytes(self) -> int:
-        return 0  # A frame arrives whole.
+        """A test that models a slow NIC counts a frame's bytes before the frame comes."""
+        return self._arrived_bytes - self._whole_bytes
 
     def arrived_bytes(self) -> int:
         return self._arrived_bytes
@@ -225,7 +226,9 @@ class Socket:
         while self._arrived_segments in self._early:
             frames = self._early.pop(self._arrived_segments)
             self._arrived_segments += 1
-            self._arrived_bytes += sum(len(frame or b"") for frame in frames)
+            size_bytes = sum(len(frame or b"") for frame in frames)
+            self._arrived_bytes += size_bytes
+            self._whole_bytes += size_bytes
             self._frames += frames
             if self._arrival:
                 settle(self._arrival, None)
