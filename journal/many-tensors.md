@@ -80,6 +80,16 @@ Processor seconds for 140,000 tensors of 2 kB, each stage timed once and by itse
 
 The layout and the plan take 0.2 to 0.5 s, once. The kernel then took 1.2 s for a delta and 2.8 s for a keyframe, which threads share.
 
+Whole deltas, by `python -m benchmarks.experts`, on 24 shared cores at a load of 16 to 45. Each is a run's median of three.
+
+| Seconds | 100 tensors | 140,000 |
+|---|---|---|
+| numpy, two runs | 0.44, 0.43 | 1.69, 2.08 |
+| A state dict | 0.55 | 3.33 |
+| numpy, a new publisher's first, two runs | 2.04, 2.93 | 5.61, 6.12 |
+
+**So the aim of 1 s more was missed**, on that machine; we have no figures from an idle one. A state dict of 500,000 published, and again after a restart.
+
 ## What is left
 
 - **A module misses the aim.** Torch's own `state_dict`, `named_modules`, `named_parameters` and `named_buffers` each take tenths of a second for 187,000 modules.

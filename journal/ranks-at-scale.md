@@ -144,6 +144,7 @@ HTTP request for each piece and store. Each figure is the median of three deltas
 
 **Sixteen ranks took 2.1 times as long as one, where the aim was 1.5.** With one core for a rank, its 90 messages of codings
 and their TLS come out of the coder's time. **`publish` ran at 77% of its kernel on one thread, and at 28% on 16**, where the aim was 85%.
+On 16 the processor time is within 15% of the kernel's, so the threads were waiting; we have not found for what.
 
 On another, busy machine, a delta of 1.7 GB on one core cost 0.66 s in the kernel, 0.02 s round it on the coding thread, 0.03 s to seal 66 pieces, and **0.24 s
 on the event loop**. A profile put the uploads first there. The first job was coded 22 ms after the call. On 8 threads the loop also spent

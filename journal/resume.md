@@ -42,6 +42,9 @@ Only the trainer may ask for one. A test counts the bytes that five ranks fetch.
 | The publish after it | 1.22 |
 | The first publish after a restart without it | 7.08 |
 
+With 3.4 GB and 8 threads on shared cores, `resume` took 2.9 s, and 6.4 of processor time. Usual publishes took 0.45 to 1.3 s, and 1.8 of processor time.
+That misses the aim of three times. Our one run of 12 GB was cut off by its time limit.
+
 ## What is left
 
 - A lender's copies of its edges aren't brought forward, so the first publish on several ranks sends edges whole.
