@@ -47,6 +47,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [backlog](backlog.md): what a region has missed, in the order in which its workers build
 - [intake](intake.md): TLS on more than one core
 - [transport](transport.md): uvloop and plain `ssl`, in place of patches to other projects and a congestion window
+- [pump](pump.md): pieces move on native threads, over the OpenSSL inside `cryptography`
 - [folding](folding.md): making keyframes in the region, or sending them
 - [fanout](fanout.md): how a version spreads among workers
 - [mesh](mesh.md): one way to get a piece, in place of the striped trees
@@ -57,6 +58,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 **Serving**
 
 - [pins](pins.md): two buffers, long rollouts, and 30 seconds
+- [worker-passes](worker-passes.md): a worker's two passes over memory, staging, and huge pages
+- [start-from-what-you-have](start-from-what-you-have.md): restarting on old buffers
 - [buffers](buffers.md): allocating and freeing them without a stall, in room for only two
 - [layout-while-joining](layout-while-joining.md): keeping what a worker has gathered when the layout changes
 - [gateway](gateway.md): what becomes of running rollouts at a swap

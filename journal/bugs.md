@@ -263,7 +263,7 @@ Still open, all by reading:
 - **Anyone who could answer a connection could crash the caller** (by reading, then a script of five lines).
   After an orderly end and then a reset, `ssl` wraps a socket and gives it no session, and our own calls to OpenSSL
   took `None` for one: a segmentation fault in a worker, relay or trainer, before any certificate was shown.
-  It is now a lost connection (`tests/net/test_upload.py`).
+  It is now a lost connection (the tests of the blocking uploads, since replaced).
 - **A piece crossed a link twice with no fault** (`make test-checker`, on crowded cores: 3.85 MB for 3.39).
   A relay that asked a store too early told its sibling that the piece was missing. The sibling queued to
   cross for it, and meanwhile the first asked again. That order is inferred from the files' times. The sibling
