@@ -112,7 +112,7 @@ Four more were found by reading:
 - The cache was searched for each pending piece and each finished span. It now keeps the decodable pieces in order.
 - A bootstrap looked its chain up for each span, so pieces could push 86 MB of manifests out of the cache again and again. It now keeps the route.
 - **A failed attempt and its retry could write one chunk on two threads at once.** The hash that was noted might then be the retry's, and some bytes
-  the other's. No run had shown it. Pieces that overlap now take turns (`tests/worker/test_pre_applier.py`).
+  the other's. No run had shown it. Pieces that overlap now take turns.
 
 ## What it turned up in the relays
 

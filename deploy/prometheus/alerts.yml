@@ -239,7 +239,7 @@ groups:
           summary: "{{ $labels.node }} has met a bug in weightrelay, and has carried on."
           action: Find `unexpected error` in its log, and report the traceback.
 
-  - name: A replica of several hosts is held to the same
+  - name: What the promises rest on
     rules:
       - alert: WeightrelayReplicaIncomplete
         expr: weightrelay_fleet_replicas_refusing > 0
@@ -248,9 +248,6 @@ groups:
         annotations:
           summary: A replica refuses rollouts, for want of a host or of a tensor.
           action: "`weightrelay status` names the host. Start it, or another with the same part."
-
-  - name: What the promises rest on
-    rules:
       - alert: WeightrelayNoNewVersion
         expr: weightrelay_fleet_head_age_seconds > 15 * 60
         labels: {severity: warning}
