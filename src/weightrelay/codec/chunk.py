@@ -4,11 +4,7 @@ The kernel estimates each coding from a sample, and makes only the smallest (ker
 is one call, because threads queue for every microsecond that a chunk holds the GIL.
 """
 
-from collections.abc import Iterable, Sequence
 from enum import IntEnum
-from itertools import islice
-
-from blake3 import blake3
 
 from weightrelay.codec import _kernel
 from weightrelay.codec.planes import WIDTHS, scratch
@@ -16,8 +12,6 @@ from weightrelay.errors import Corrupt
 from weightrelay.weights.dtypes import DType
 
 UNCHANGED = b""
-
-Decoding = tuple[bytes | memoryview, memoryview | None, memoryview, DType]
 
 
 class Coding(IntEnum):
@@ -52,32 +46,7 @@ def decode_chunk(
 
     Raises only Corrupt, and only before `out` is touched.
     """
-    if not _kernel.decode_chunk(WIDTHS[dtype.name], coded, _fitting(base, out), out, scratch.view):
+    fitting = base if base is not None and base.nbytes == out.nbytes else None
+    if not _kernel.decode_chunk(WIDTHS[dtype.name], coded, fitting, out, scratch.view):
         name = coding_of(coded).name
         raise Corrupt(f"a chunk coded as {name} is malformed, or lacks its base")
-
-
-def decode_chains(chains: Sequence[Sequence[Decoding]]) -> list[bytes | None]:
-    """`decode_chunks` on every link of each chain. Returns the hash of what the last link left in
-    its `out`, or None if any link failed. That is quicker than hashing afterwards."""
-    made = iter(
-        _decode(
-            (job, number == len(chain)) for chain in chains for number, job in enumerate(chain, 1)
-        )
-    )
-    by_chain = (list(islice(made, len(chain))) for chain in chains)
-    return [None if None in links else links[-1] for links in by_chain]
-
-
-def _decode(jobs: Iterable[tuple[Decoding, bool]]) -> list[bytes | None]:
-    made: list[bytes | None] = []
-    for (coded, base, out, dtype), is_hashed in jobs:
-        if _kernel.decode_chunk(WIDTHS[dtype.name], coded, _fitting(base, out), out, scratch.view):
-            made.append(blake3(out).digest() if is_hashed else b"")
-        else:
-            made.append(None)
-    return made
-
-
-def _fitting(base: memoryview | None, out: memoryview) -> memoryview | None:
-    return base if base is not None and base.nbytes == out.nbytes else None

@@ -5,14 +5,12 @@ Each chunk is visited once: the whole chain is applied to it while in cache. Man
 planned, decoded and hashed at one go, because threads queue for the GIL (journal/threads.md).
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Executor
-from itertools import islice
 from typing import NamedTuple
 
 import numpy as np
 
-from weightrelay.codec.chunk import Decoding, decode_chains
 from weightrelay.codec.piece import Piece, PieceName, encode_piece, join_slices, places_in
 from weightrelay.codec.tables import ABSENT, ByteRows, Decoded, Places, decode_rows, encode_rows
 from weightrelay.errors import Corrupt
@@ -26,7 +24,6 @@ from weightrelay.weights.layout import Column, Layout, as_column
 
 _PIECES_PER_THREAD_BYTES = 24 << 20  # a span of a keyframe, and of each delta after it
 _LEAST_THREADS = 4  # Even one thread needs several spans on their way.
-_CHUNKS_PER_CALL = 64  # With more, their views would keep the garbage collector busy.
 
 
 class Held(NamedTuple):
@@ -143,10 +140,3 @@ def _chosen(held: Sequence[Held], choices: Column) -> Places:
                 np.where(is_own, np.add(own.numbers, len(chosen.buffers)), chosen.numbers),
             )
     return chosen
-
-
-def make_chunks(chains: Iterable[list[Decoding]]) -> Iterator[bytes | None]:
-    """Yields the hash of the chunk that each chain made, or None if a link of it failed."""
-    waiting = iter(chains)
-    while batch := list(islice(waiting, _CHUNKS_PER_CALL)):
-        yield from decode_chains(batch)
