@@ -55,3 +55,5 @@ The first measurement's 9.8 and 10.8 did not come back. Its host had kept its co
 
 With equal shares the slowest core sets the time, and here that ran at half the speed of a lone one. We think that some of a VM's cores are two threads of one real core, but did not show it. So work must come from a queue.
 With equal shares both passes would take 12.0 s for 140 GB on 16 threads, and 7.5 s on 32.
+From a queue, on another VM with 8 GB, they ran at 20.2 and 70 GB/s on 16 threads, which is **8.95 s and misses the goal of 8**. On 32 it was 7.4 s. A first run there gave no figure within our limit of 35 s.
+Sixteen threads get 11 times the speed of one, and we don't know what holds them back. The output was in pages of 4 KiB.
