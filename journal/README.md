@@ -24,6 +24,9 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [log](log.md): the log as one record in etcd
 - [last-store](last-store.md): when one store may vouch for the log alone
 - [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
+- [ranks-at-scale](ranks-at-scale.md): a sharded publisher at 140 GB
+- [many-tensors](many-tensors.md): a version that costs what changed
+- [resume](resume.md): a trainer starts from its checkpoint
 - [trainers](trainers.md): taking weights as trainers have them
 - [policy](policy.md): which module is the policy, new steps from ranks, and a resumed trainer's rollouts
 - [lora](lora.md): an adapter beside its base, in place of a merge
