@@ -63,7 +63,9 @@ def test_relays_share_the_limit_and_save_none_of_it_up(
 
     async def cross_a_gigabyte() -> None:
         for index in range(1000):
-            await link._accept("store:1", PieceName(SERIES.attempt, index), bytearray(1_000_000))
+            await link._accept(
+                "store:1", PieceName(SERIES.attempt, index), memoryview(bytes(1_000_000))
+            )
 
     monkeypatch.setattr("weightrelay.relay.link.now_s", lambda: clock.now_s)
     monkeypatch.setattr(asyncio, "sleep", sleep)

@@ -101,7 +101,7 @@ def test_an_old_piece_is_seeded_only_if_a_worker_has_asked_for_its_version(relay
 
     async def is_seeded(name: PieceName) -> bool:
         seeder = relay._seeder = Mock()
-        await relay._keep(name, bytearray(), True)
+        await relay._keep(name, b"", True)
         return bool(seeder.seed.called)
 
     async def scenario() -> None:

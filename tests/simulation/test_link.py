@@ -24,7 +24,7 @@ from tests.simulation.wire import Socket
 from tests.simulation.world import Trouble, World
 from weightrelay.config import Cluster
 from weightrelay.net.client import Client
-from weightrelay.protocol.announcements import Announcement, Block, Note, pack
+from weightrelay.protocol.announcements import Announcement, Block, Note, Refusal, pack
 from weightrelay.protocol.timing import TIMING
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
@@ -243,6 +243,23 @@ def _keyframe_is_next(fleet: Linked) -> None:
 def test_a_version_does_not_wait_for_a_long_one_after_it(before: Callable[[Linked], None]) -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
         assert pool.apply(_lag_s_before_a_long_transfer, (before,)) < 20
+
+
+def _keyframe_follows_a_delta_that_never_comes(fleet: Linked) -> None:
+    lost = fleet.ledger.head + 1
+
+    def refuse(_: Socket, it: object) -> list[object]:
+        is_lost = isinstance(it, Block) and it.series.version == lost
+        return [Refusal(it.series, it.position) if is_lost and isinstance(it, Block) else it]
+
+    fleet.lie, fleet.bytes_per_s = refuse, 100 * fleet.bytes_per_s
+    fleet.publish(_USUAL)
+    fleet.is_keyframe_due = True
+    fleet.publish(_USUAL)
+
+
+def test_a_keyframe_does_not_wait_long_for_a_lost_delta_before_it() -> None:
+    assert outcome_of(_keyframe_follows_a_delta_that_never_comes).worst_lag_s < 20
 
 
 def _relays_are_parted(fleet: Linked) -> None:

@@ -92,7 +92,7 @@ async def forge(*_: object) -> Blocks:
     yield memoryview(b"forged"), True
 
 
-async def check(_source: str, item: Item, data: bytearray) -> None:
+async def check(_source: str, item: Item, data: memoryview) -> None:
     if data != body_of(item):
         raise Corrupt("these are not its bytes")
 

@@ -17,6 +17,7 @@ from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import (
     Announcement,
+    Block,
     Due,
     ItemSet,
     PendingVersion,
@@ -237,3 +238,32 @@ def test_a_compaction_of_140_gb_keeps_to_a_relay_s_5_kb_a_second_of_control_traf
     assert 3 * sent_bytes / (batches * TIMING.link_announce_s) <= 5000 / 3  # beside all the rest
     [series] = held.series
     assert relay.announced[series].held == pack(held[series])
+
+
+def asked_for_two(*positions: int) -> tuple[Fetcher[None], Mock]:
+    """Its source sends these and hangs up. The check of the first ends only after the second's."""
+    fetcher = subscribed_to(
+        Flood(*([Block(SERIES, it, memoryview(b"x"), True)] for it in positions))
+    )
+    second = asyncio.Event()
+
+    async def accept(_source: str, item: object, _data: object) -> None:
+        if item == SERIES.item_at(2):
+            second.set()
+        await second.wait()
+
+    fetcher._accept = accept
+    fetcher._scheduler = scheduler = Mock(fall_due=lambda _: [], requests=lambda _: [])
+    return fetcher, scheduler
+
+
+def test_checks_overlap_are_reported_in_order_and_outlast_the_connection() -> None:
+    fetcher, scheduler = asked_for_two(1, 2)
+    with pytest.raises(Unavailable, match="the flood is over"):
+        asyncio.run(fetcher.subscribe("peer:1", PEER))
+    assert [it.args[1] for it in scheduler.delivered.call_args_list] == [*SERIES.items(0b110)]
+
+
+def test_a_source_cannot_send_an_item_again_while_it_is_being_checked() -> None:
+    with pytest.raises(Corrupt, match="not requested"):
+        asyncio.run(asked_for_two(1, 1)[0].subscribe("peer:1", PEER))

@@ -217,6 +217,12 @@ class Waiting(_Message, frozen=True, tag=20):
     is_late: bool  # It has been saying so for as long as a stall takes.
 
 
+class Pace(_Message, frozen=True, tag=40):
+    """A relay tells a store how fast it may send on this connection. See `pacing.py`."""
+
+    bytes_per_s: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)]
+
+
 # From a source to a subscriber.
 
 
@@ -270,6 +276,21 @@ class PendingVersion(_Message, frozen=True, tag=8):
     seal: Annotated[bytes, msgspec.Meta(max_length=MAX_SEAL_BYTES)] = b""
 
 
+class Intake(_Message, frozen=True, tag=41):
+    """A busy relay tells the others of its region what it has received over the link in all."""
+
+    received_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+    capacity_bytes_per_s: Annotated[int, msgspec.Meta(ge=0, le=1 << 48)]  # see `pacing.py`
+
+
+class Congested(_Message, frozen=True, tag=42):
+    """A store has had to send much again. A relay passes this on to the others of its region."""
+
+
+class WindowFull(_Message, frozen=True, tag=43):
+    """A store has mostly been waiting for room in the relay's socket buffers."""
+
+
 # Both ways.
 
 NOTE_SERIES = 5
@@ -285,9 +306,12 @@ class Note(_Message, frozen=True, tag=21):
     is_fresh: bool = True  # If not, a store has kept it for a relay that has only now subscribed.
 
 
-FromSubscriber = Ping | Leaving | Hello | Request | StandingRequest | Due | Stalled | Waiting | Note
+FromSubscriber = (
+    Ping | Leaving | Hello | Request | StandingRequest | Due | Stalled | Waiting | Note | Pace
+)
 Advice = PeerList | PendingVersion | Lacking
-FromSource = Ping | Leaving | Announcement | Block | Refusal | Advice | Note
+LinkNews = Intake | Congested | WindowFull
+FromSource = Ping | Leaving | Announcement | Block | Refusal | Advice | Note | LinkNews
 
 # A frame is a list of messages, and is decoded in one go. A message can be as short as two bytes.
 MAX_FRAME_MESSAGES = 4096

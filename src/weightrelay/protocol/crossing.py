@@ -24,7 +24,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from enum import Enum
-from functools import lru_cache, reduce
+from functools import reduce
 from itertools import filterfalse, islice, product
 from operator import and_
 
@@ -69,8 +69,7 @@ STANDING_SERIES = 16
 # Nobody signs an announcement, so a store may claim any size. The items of a standing request
 # become owed this many at a time.
 _MOST_DUE = 1024
-# A delta is spread over one more store for each of these. They take turns at a few ranges each.
-_RANGES_PER_STORE, _RANGES_PER_TURN = 64, 8
+_RANGES_PER_STORE = 64  # A delta is spread over one more store for each of these.
 
 
 class Sibling(Enum):
@@ -393,8 +392,8 @@ class Crossing:
         # One may be busy with a keyframe.
         sources.sort(key=lambda store: (store.name == self._overtaken_store, store.owed))
         sources = sources[: -(-ranges // _RANGES_PER_STORE)]
-        for store, turn in zip(sources, _in_turns(ranges, len(sources)), strict=True):
-            store.standing[series] |= bits & turn
+        for store, turn in zip(sources, _in_turns(bits, ranges, len(sources)), strict=True):
+            store.standing[series] |= turn
         for store in sources:
             for old in store.standing.series[:-STANDING_SERIES]:
                 store.standing[old] = 0
@@ -413,6 +412,21 @@ class Crossing:
                 yield store, series, bits
 
     # The link's pace.
+
+    def busy_siblings(self) -> list[str]:
+        return [it.name for it in self._siblings() if self._awaits_pieces(it.crossing.__getitem__)]
+
+    def shares(self, *, is_beginning: bool = False) -> dict[str, float]:
+        """Each store's share of the link. Busy relays get equal ones, and so do their busy stores.
+
+        At the beginning of a version the siblings' claims are still on their way, so all count.
+        """
+        busy = {it.name for it in self.stores if self._awaits_pieces(it.asked_for)}
+        relays = 1 + len(self.busy_siblings() if busy and not is_beginning else self._siblings())
+        return {it.name: 1 / relays / len(busy | {it.name}) for it in self.stores}
+
+    def _awaits_pieces(self, bits_of: Callable[[Series], int]) -> bool:
+        return any(bits_of(series) & want.bits > 1 for series, want in self._wants.items())
 
     def oldest_version(self) -> float:
         """The oldest version of which a store owes something over the link, or infinity."""
@@ -497,11 +511,9 @@ class Crossing:
         return bool(bits) and not bits & ~self._taken(series)
 
 
-@lru_cache(maxsize=4)
-def _in_turns(ranges: int, count: int) -> list[int]:
-    """Divides the first pieces of a delta's ranges into this many bitmaps. They are interleaved, so
-    that all have work from the start. The manifest goes with the first."""
-    turns: list[list[int]] = [[] for _ in range(count)]
-    for number in range(ranges):
-        turns[number // _RANGES_PER_TURN % count].append(number * PIECES_PER_RANGE)
-    return [bitmap_of(indexes) | (indexes is turns[0]) for indexes in turns]
+def _in_turns(bits: int, ranges: int, count: int) -> list[int]:
+    """Deals those of these items that begin a range into so many bitmaps, so that all have as much
+    work, and have it from the start. The manifest goes with the first."""
+    firsts = bits & bitmap_of(range(0, ranges * PIECES_PER_RANGE, PIECES_PER_RANGE))
+    indexes = [position - 1 for position in positions(firsts)]
+    return [bitmap_of(indexes[turn::count]) | bits & (turn == 0) for turn in range(count)]

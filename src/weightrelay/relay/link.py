@@ -40,6 +40,7 @@ from weightrelay.protocol.sources import ACROSS_LINK, SERVER
 from weightrelay.protocol.timing import TIMING, Timing, sibling_silence_s
 from weightrelay.protocol.tracker import OWNER_SEEDS, owned_by
 from weightrelay.protocol.yielding import Yielding
+from weightrelay.relay.pacer import Pacer
 from weightrelay.relay.seeder import Seeder
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime import metrics
@@ -81,7 +82,7 @@ class Link:
         cluster: Cluster,
         node: RegionNode,
         client: Client,
-        keep: Callable[[Item, bytearray, bool], Awaitable[None]],
+        keep: Callable[[Item, memoryview, bool], Awaitable[None]],
         on_message: Callable[[str, Advice], None],
         held: ItemSet,
         for_workers: Seeder,
@@ -119,6 +120,8 @@ class Link:
         self.fetcher = Fetcher(client, self.scheduler, self._accept, sources_show_all=True)
         self.fetcher.on_stalled, self.fetcher.on_left = self._on_stalled, self._on_left
         self.fetcher.on_note, self.fetcher.on_message = self._on_note, on_message
+        self._pacer = Pacer(self.fetcher, self.scheduler.link, for_siblings)
+        self.fetcher.on_link_news = self._pacer.hear
         self.left_version = 0  # the newest delta that it has left to the other relays
         self.traffic = Traffic()
 
@@ -145,6 +148,7 @@ class Link:
             self._yielding.began_version(self.scheduler.link.bytes_per_s())
         if ranges and self._limit_bits_per_s == math.inf:
             self.fetcher.place_standing_requests(series, ranges, self._stores())
+            self._pacer.share_out(is_beginning=True)
 
     def note_waiting_worker(self, series: Series) -> None:
         if self.scheduler.is_wanted(series):  # A worker may name any.
@@ -287,6 +291,7 @@ class Link:
             self._unparted_at_s = now_s()
         self._review_distrust()
         self._yield_if_slow()
+        self._pacer.tick()
         self._take_notes()
         self._send_notes()
 
@@ -357,7 +362,7 @@ class Link:
 
     # What arrives.
 
-    async def _accept(self, source: str, item: Item, data: bytearray) -> None:
+    async def _accept(self, source: str, item: Item, data: memoryview) -> None:
         has_crossed = source not in self._siblings(self._client.cluster)
         if has_crossed:
             metrics.LINK_BYTES.labels("keyframe" if is_compacted(item) else "version").inc(

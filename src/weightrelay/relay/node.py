@@ -158,7 +158,7 @@ class Relay:
         await self._keep(attempt, data, has_crossed=True)
         self._link.fetcher.provide(attempt, None)
 
-    async def _keep(self, item: Item, data: bytes | bytearray, has_crossed: bool) -> None:
+    async def _keep(self, item: Item, data: bytes | memoryview, has_crossed: bool) -> None:
         if piece := await self._cache.accept(item, data):
             self._assembler.take_piece(piece)
         if self._prefetcher.is_for_workers(item):

@@ -8,15 +8,17 @@ must reach the disk.
 import asyncio
 import contextlib
 import threading
+import weakref
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator
 from concurrent.futures import Executor
 from functools import partial
 from itertools import filterfalse
 from typing import TypeVar
 
+import numpy as np
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, Piece, PieceName, attempt_of
 from weightrelay.errors import Corrupt, Missing, NoSpace, Unavailable
 from weightrelay.net.filler import Filler
 from weightrelay.net.keyring import Keyring
@@ -42,6 +44,7 @@ T = TypeVar("T")
 Upstream = Callable[[Item, int], Awaitable[None]]
 
 _SPILL_BYTES = 64 << 20
+_MOST_WHOLE = 16  # pieces that are in memory whole because they are being sent
 _SCRUB_DUTY = 0.05
 
 
@@ -78,6 +81,17 @@ class _Spill:
             self.attempts.add(attempt_of(item))
 
 
+class _Place:
+    """It lives as long as any view that it has given, which a connection may hold for long."""
+
+    def view(self, block: bytes) -> memoryview:
+        if len(block) <= BLOCK_BYTES:
+            return memoryview(block)
+        array = np.frombuffer(block, np.uint8)
+        weakref.finalize(array, id, self)
+        return array.data
+
+
 class PieceCache:
     def __init__(
         self,
@@ -101,6 +115,7 @@ class PieceCache:
         self._may_compact = may_compact
         self._spill = None if blobs.durable else _Spill()
         self._manifests: dict[Attempt, Manifest] = {}
+        self._whole = weakref.WeakSet[_Place]()
         self._removing = asyncio.Lock()
         self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
         self._flights = SingleFlight[Item, bool]()
@@ -204,12 +219,18 @@ class PieceCache:
         await self._on_file(item, partial(self.blobs.put, item, data))
 
     async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
-        """A block at a time, so that a slow reader holds little memory. See `uploader.Read`."""
+        """See `uploader.Read`. A piece is given whole, which saves its receiver a copy. But once
+        slow readers hold much memory, the next ones get a block at a time."""
+        place, block_bytes = _Place(), BLOCK_BYTES
+        if len(self._whole) < _MOST_WHOLE:
+            self._whole.add(place)
+            block_bytes = MAX_PIECE_BYTES
         try:
             if spilled := self._spilled(item):
                 blocks, left_bytes = _in_blocks(spilled), len(spilled)
             else:
-                blocks, left_bytes = self.blobs.damage.blocks(item), self.blobs.length(item)
+                blocks = self.blobs.damage.blocks(item, block_bytes)
+                left_bytes = self.blobs.length(item)
             with contextlib.closing(blocks):
                 is_last = False
                 while not is_last:  # Even a file of no bytes is read, which finds it damaged.
@@ -217,7 +238,7 @@ class PieceCache:
                         raise Missing(f"{item} has been replaced on disk")
                     left_bytes -= len(block)
                     is_last = left_bytes <= 0
-                    yield memoryview(block), is_last
+                    yield place.view(block), is_last
         except (Missing, Unreadable):
             self.held.discard(item)
             self._prune()

@@ -37,11 +37,11 @@ class Damage:
         self._files = files
         self.rot = Rot(files.root.parent)
 
-    def blocks(self, item: Item) -> Generator[bytes, None, None]:
+    def blocks(self, item: Item, block_bytes: int = BLOCK_BYTES) -> Generator[bytes, None, None]:
         """A file's bytes. If it is damaged or unreadable, it is no longer held, and this raises
         Missing or Unreadable before its last block is given."""
         try:
-            yield from _checked_blocks(self._files.name(item), item)
+            yield from _checked_blocks(self._files.name(item), item, block_bytes)
         except (FileNotFoundError, NotADirectoryError):
             raise Missing(f"{item} is not held") from None
         except Corrupt as error:
@@ -111,18 +111,20 @@ class Damage:
         return path.with_name(_SET_ASIDE + path.name)
 
 
-def _checked_blocks(path: str | Path, item: Item) -> Generator[bytes, None, None]:
+def _checked_blocks(
+    path: str | Path, item: Item, block_bytes: int = BLOCK_BYTES
+) -> Generator[bytes, None, None]:
     """Raises Corrupt before the last block, unless the file is intact and is this item."""
     with READS.watched():
         file = open(path, "rb")  # noqa: PTH123, SIM115
     with file:
         hasher, first = blake3(), b""
         left_bytes = os.fstat(file.fileno()).st_size - envelope.TRAILER_BYTES
-        while left_bytes > BLOCK_BYTES:
+        while left_bytes > block_bytes:
             with READS.watched():
-                block = file.read(BLOCK_BYTES)
+                block = file.read(block_bytes)
             hasher.update(block)
-            left_bytes -= BLOCK_BYTES
+            left_bytes -= block_bytes
             first = first or block[:NAMING_BYTES]
             yield block
         with READS.watched():

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import socket
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
@@ -21,12 +22,15 @@ from weightrelay.protocol.announcements import (
     Advice,
     Announcement,
     Block,
+    Congested,
     Due,
     FromSource,
     FromSubscriber,
+    Intake,
     ItemSet,
     Lacking,
     Leaving,
+    LinkNews,
     Note,
     PeerList,
     PendingVersion,
@@ -37,6 +41,7 @@ from weightrelay.protocol.announcements import (
     SourceFrame,
     Stalled,
     StandingRequest,
+    WindowFull,
     locate,
     pack,
     unpack,
@@ -96,7 +101,7 @@ class _Subscription:
     credited_bytes: int = 0  # that the scheduler has been told of, for the present reply
     announced_bytes: dict[int, tuple[Series, int]] = field(default_factory=dict)  # by its hash
     all_announced_bytes: int = 0
-    reply: bytearray = field(default_factory=bytearray)  # its blocks so far
+    reply: bytearray | memoryview = field(default_factory=bytearray)  # its blocks so far
     arriving_since_s: float = math.inf  # over the link: when a tick first saw a part of it
     replies: deque[_Reply] = field(default_factory=deque)  # in the order that they came
     reports: Notifier = field(default_factory=Notifier)  # of those, to the scheduler
@@ -134,9 +139,18 @@ class _Subscription:
     def is_in_mid_reply(self) -> bool:
         return bool(self.reply) or self.channel.arrived_bytes() > self.framed_bytes
 
-    def take_reply(self) -> bytearray:
+    def add_block(self, data: memoryview) -> None:
+        """A piece usually comes as one, and is then never copied."""
+        if not self.reply:
+            self.reply = data
+        elif isinstance(self.reply, bytearray):
+            self.reply += data
+        else:
+            self.reply = bytearray().join([self.reply, data])
+
+    def take_reply(self) -> memoryview:
         reply, self.reply, self.credited_bytes = self.reply, bytearray(), 0
-        return reply
+        return memoryview(reply)
 
 
 @dataclass
@@ -150,7 +164,7 @@ class Fetcher(Generic[T]):
         self,
         client: Client,
         scheduler: Scheduler,
-        accept: Callable[[str, Item, bytearray], Awaitable[T]],
+        accept: Callable[[str, Item, memoryview], Awaitable[T]],
         *,
         sources_show_all: bool,
     ) -> None:
@@ -178,6 +192,7 @@ class Fetcher(Generic[T]):
         self.changes = Notifier()  # of what is available
         self.on_message: Callable[[str, Advice], None] = lambda *_: None
         self.on_note: Callable[[str, Note], None] = lambda *_: None
+        self.on_link_news: Callable[[str, LinkNews], None] = lambda *_: None
         self.on_stalled: Callable[[Series, int], None] = lambda *_: None
         self.on_left: Callable[[Series], None] = lambda _: None
 
@@ -340,6 +355,9 @@ class Fetcher(Generic[T]):
         """Something that differs for each connection, or None."""
         return self._subscriptions.get(address)
 
+    def sockets_to(self, address: str) -> Sequence[socket.socket]:
+        return self._subscriptions[address].channel.sockets
+
     @property
     def sources(self) -> list[str]:
         return list(self._subscriptions)
@@ -485,6 +503,8 @@ class Fetcher(Generic[T]):
                         raise Unavailable("the keys have changed since the connection was made")
                     case PendingVersion() | PeerList() | Lacking():
                         self.on_message(address, message)
+                    case Intake() | Congested() | WindowFull():
+                        self.on_link_news(address, message)
                     case Note():
                         self.on_note(address, message)
                 await turns.step()
@@ -505,10 +525,10 @@ class Fetcher(Generic[T]):
             subscription.take_reply()
             subscription.replies.append(_Reply(item, None))
             self._report(address, subscription)
+        elif len(subscription.reply) + len(message.data) > limit_of(item):
+            raise Corrupt(f"its {item} is too long")
         else:
-            subscription.reply += message.data
-            if len(subscription.reply) > limit_of(item):
-                raise Corrupt(f"its {item} is too long")
+            subscription.add_block(message.data)
             if message.is_last:
                 self._begin_check(address, subscription, item)
         while not subscription.may_read_on():

@@ -17,6 +17,7 @@ from weightrelay.protocol.announcements import (
     MAX_FRAME_MESSAGES,
     Announcement,
     Block,
+    Congested,
     Due,
     FromSource,
     FromSubscriber,
@@ -24,6 +25,7 @@ from weightrelay.protocol.announcements import (
     ItemSet,
     Leaving,
     Note,
+    Pace,
     PendingVersion,
     Ping,
     Refusal,
@@ -32,6 +34,7 @@ from weightrelay.protocol.announcements import (
     Stalled,
     StandingRequest,
     SubscriberFrame,
+    WindowFull,
     locate,
     pack,
     unpack,
@@ -44,6 +47,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.waiting import Notifier, Turns
+from weightrelay.transfer.tcp import Counts, restart_congestion_control, warn_if_small
 
 # Gives an item's bytes a block at a time, each with whether it is the last. It raises if the item
 # is no longer held.
@@ -54,6 +58,9 @@ _COMPACTION_BYTES_PER_BATCH = 200
 # A relay needs an announcement of the pieces that no standing request covers. So a store sends one
 # early once they are this large together. Those of three stores then cost the link 0.3% at most.
 _PROMPT_BYTES, _PROMPT_BYTES_PER_POSITION = 256 << 10, 256
+# A sound link loses far less than this share. It is judged once it has carried this much.
+_CONGESTED_SHARE, _JUDGED_BYTES = 0.02, 1 << 20
+_JUDGED_US = 3_000_000  # for which it has been busy, likewise. Buffers take a while to grow.
 
 
 class Subscriber:
@@ -70,8 +77,10 @@ class Subscriber:
         self.has_news = asyncio.Event()  # in the outbox
         self.counted_bytes = 0
         self.unacknowledged_bytes = 0  # of blocks, as of the last count
-        self.has_pinged = self.is_leaving = self.is_sending = False
+        self.has_pinged = self.is_leaving = self.is_sending = self.is_paced = False
         self.standing = ItemSet()  # what is to be sent as soon as it is held
+        self.at_last_look = self.at_last_verdict = Counts()  # see `LinkUploader._after_reply`
+        self.looked_at_s = -math.inf
 
     @property
     def owed(self) -> int:
@@ -127,6 +136,7 @@ class Uploader:
         self._pending_version: PendingVersion | None = None
         # While this raises, subscribers are turned away, and so take this node to be down.
         self.check_is_of_use: Callable[[], None] = lambda: None
+        self.on_request: Callable[[Item], None] = lambda _: None  # It may be read much later.
         held.listeners.append(self.announce)
         self.crossing.listeners.append(self.announce)
 
@@ -158,8 +168,11 @@ class Uploader:
 
     def pass_on(self, pending: PendingVersion) -> None:
         self._pending_version = pending
+        self.tell_all(pending)
+
+    def tell_all(self, message: FromSource) -> None:
         for subscriber in self._subscribers:
-            subscriber.send(pending)
+            subscriber.send(message)
 
     async def send_announcements(self) -> None:
         """One batch. The first after a quiet spell goes at once."""
@@ -211,6 +224,9 @@ class Uploader:
     def _is_leaving(self, connection: Channel, subscriber: Subscriber) -> bool:
         return False
 
+    def _after_reply(self, connection: Channel, subscriber: Subscriber) -> None:
+        pass
+
     # Announcing.
 
     def _send_batch(self) -> None:
@@ -245,7 +261,8 @@ class Uploader:
                 await subscriber.turns.step()
                 if isinstance(message, Request):
                     self._check_may_owe(subscriber, 1)
-                    subscriber.enqueue([message.series.item_at(message.position)])
+                    subscriber.enqueue([item := message.series.item_at(message.position)])
+                    self.on_request(item)
                 elif isinstance(message, Ping):
                     self.check_is_of_use()
                     subscriber.has_pinged = True
@@ -271,6 +288,7 @@ class Uploader:
                 await _send_outbox(connection, subscriber)
             elif queue := subscriber.deltas or subscriber.snapshots:
                 await self._reply(connection, subscriber, queue.popleft())
+                self._after_reply(connection, subscriber)
             else:
                 subscriber.has_work.clear()
 
@@ -404,12 +422,17 @@ class LinkUploader(Uploader):
 
     def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
         if isinstance(message, StandingRequest):
+            if subscriber.is_paced:
+                restart_congestion_control(self._subscribers[subscriber].sockets)
             subscriber.standing[message.series] = unpack(message.items)
             for old in subscriber.standing.series[:-STANDING_SERIES]:
                 subscriber.standing[old] = 0
             self._fall_due(subscriber, message.series, self._held[message.series])
         elif isinstance(message, Due):
             self._fall_due(subscriber, message.series, unpack(message.items))
+        elif isinstance(message, Pace):
+            self._subscribers[subscriber].set_pace(message.bytes_per_s)
+            subscriber.is_paced = True
         elif isinstance(message, Leaving):
             subscriber.is_leaving = True
             subscriber.has_work.set()
@@ -424,6 +447,22 @@ class LinkUploader(Uploader):
 
     def _on_leave(self, subscriber: Subscriber) -> None:
         self._listeners.pop(subscriber, None)
+
+    def _after_reply(self, connection: Channel, subscriber: Subscriber) -> None:
+        """Only the sender's kernel knows what holds a connection back."""
+        if now_s() - subscriber.looked_at_s < TIMING.tick_s:
+            return
+        subscriber.looked_at_s, counts = now_s(), Counts.of(connection.sockets)
+        if (lately := counts.since(subscriber.at_last_look)).sent_bytes >= _JUDGED_BYTES:
+            subscriber.at_last_look = counts
+            if lately.resent_bytes > _CONGESTED_SHARE * lately.sent_bytes:
+                subscriber.send(Congested())
+        if (lately := counts.since(subscriber.at_last_verdict)).busy_us >= _JUDGED_US:
+            subscriber.at_last_verdict = counts
+            if 4 * lately.buffer_full_us > lately.busy_us:
+                warn_if_small("tcp_wmem")
+            if 4 * lately.window_full_us > lately.busy_us:
+                subscriber.send(WindowFull())
 
     def _is_own(self, subscriber: Subscriber, note: Note) -> bool:
         listener = self._listeners.get(subscriber)

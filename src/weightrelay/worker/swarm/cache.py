@@ -20,11 +20,13 @@ from weightrelay.worker.buffers import Buffers
 
 # The cache has room for two or three usual deltas. A part of it may be filled ahead of the builder.
 _CACHE_BYTES, _CACHE_SHARE_OF_MODEL, _PREFETCH_SHARE = 48 << 20, 0.025, 0.75
+# What was already on its way when fetching ahead paused is kept all the same, up to this much.
+_OVERRUN_BYTES = 512 << 20
 
 
 @dataclass(slots=True)
 class Cached:
-    data: bytes | bytearray  # as it is sent
+    data: bytes | memoryview  # as it is sent
     opened: Piece | Manifest
 
 
@@ -54,8 +56,10 @@ class Cache:
             self._untaken_bytes += len(cached.data)
             self._held.add(item)
             self.arrivals.announce()
-        while self._taken_bytes + self._untaken_bytes > self._limit_bytes():
-            self.evict([next(iter(self.taken or self.untaken))])
+        while self.taken and self._taken_bytes + self._untaken_bytes > self._limit_bytes():
+            self.evict([next(iter(self.taken))])
+        while self._untaken_bytes > self._limit_bytes() + _OVERRUN_BYTES:
+            self.evict([next(iter(self.untaken))])
         self._pace_prefetching()
 
     def take(self, item: Item) -> Piece | Manifest:

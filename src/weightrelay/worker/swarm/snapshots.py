@@ -5,7 +5,11 @@ and encodes those pieces when they are requested. Its peers hold the same part o
 where a span crosses the part's edge, the piece leaves the other chunks empty.
 """
 
-from weightrelay.codec.chunk import encode_chunk
+import asyncio
+from itertools import chain
+
+import numpy as np
+
 from weightrelay.codec.piece import (
     Attempt,
     Item,
@@ -14,6 +18,7 @@ from weightrelay.codec.piece import (
     encode_piece,
     is_compacted,
 )
+from weightrelay.codec.tables import encode_rows
 from weightrelay.errors import Missing
 from weightrelay.protocol.announcements import (
     ItemSet,
@@ -22,12 +27,15 @@ from weightrelay.protocol.announcements import (
     locate,
 )
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.timing import TIMING
+from weightrelay.runtime.tasks import mark_seen
 from weightrelay.runtime.threads import background_pool, core_count, in_thread
 from weightrelay.weights.parts import Part, select
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.swarm.cache import Cache
 
 _THREADS = min(8, core_count())
+_MOST_PREPARED = 8  # pieces that are encoded ahead of their turn on a connection
 
 
 class Snapshots:
@@ -35,6 +43,7 @@ class Snapshots:
         self._buffers, self._cache, self._held, self._part = buffers, cache, held, part
         self._pool = background_pool(_THREADS)
         self.manifests: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
+        self._prepared: dict[Item, asyncio.Task[bytes]] = {}
 
     def offer_span(self, manifest: Manifest, index: int) -> None:
         """The standby buffer now holds this span of this version, and no longer of any other.
@@ -71,7 +80,20 @@ class Snapshots:
         spans = manifest.spans[item.index : item.index + 1] if is_compacted(item) else []
         return any(self._buffers.holding(manifest, span) for span in spans)
 
+    def prepare(self, item: Item) -> None:
+        """A peer has requested it, so it is encoded while the pieces before it are sent."""
+        is_due = is_compacted(item) and not (item in self._prepared or self._cache.get(item))
+        if is_due and len(self._prepared) < _MOST_PREPARED:
+            self._prepared[item] = task = asyncio.create_task(self._read(item))
+            task.add_done_callback(mark_seen)
+            # That peer may freeze, or leave.
+            asyncio.get_running_loop().call_later(TIMING.stall_s, self._prepared.pop, item, None)
+
     async def read(self, item: Item) -> bytes:
+        prepared = self._prepared.pop(item, None)
+        return await (prepared or self._read(item))
+
+    async def _read(self, item: Item) -> bytes:
         if not self.holds(item):
             self._held.discard(item)
             raise Missing(f"{item} is no longer held")
@@ -85,9 +107,13 @@ class Snapshots:
         assert buffer is not None
 
         def encode() -> bytes:
-            own = select(self._part, manifest.layout).chunks(span)
-            coded = {c.index: encode_chunk(buffer.view(c), None, c.tensor.dtype) for c in own}
-            return encode_piece(name, span.start, [coded.get(index, b"") for index in span])
+            own = np.fromiter(chain(*buffer.selection.clip(span)), np.int64)
+            bits = buffer.contents.places(buffer.contents.rows(span))
+            sizes_bytes = np.zeros(len(span), np.int64)
+            body, sizes_bytes[own - span.start] = encode_rows(
+                bits, None, manifest.layout.chunk_dtypes[own]
+            )
+            return encode_piece(name, span.start, [body], sizes_bytes=sizes_bytes)
 
         data = await in_thread(self._pool, encode)
         # Nothing is pinned, since a peer must never hold up a build. One may have begun meanwhile.

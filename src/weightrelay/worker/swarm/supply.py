@@ -98,6 +98,7 @@ class Swarm:
         )
         self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held, self._part)
         self._assembler = Assembler(self._manifest_at_hand, self._accept_assembled)
+        self._peers.on_request = self._snapshots.prepare
         self.pending = PendingVersions(
             watcher,
             buffers,
@@ -260,7 +261,7 @@ class Swarm:
         if not self.is_within_reach(item):
             self.stalls.report_if_urgent(item)
 
-    async def _accept(self, source: str, item: Item, data: bytearray) -> Piece | Manifest:
+    async def _accept(self, source: str, item: Item, data: memoryview) -> Piece | Manifest:
         """A snapshot piece has no signature. Only what it decodes to can vouch for it."""
         opened: Piece | Manifest
         if isinstance(item, PieceName) and item.compacted:
@@ -292,12 +293,12 @@ class Swarm:
         else:
             self._assembler.take_piece(cached.opened)
 
-    async def _check_signed(self, item: Item, data: bytes | bytearray) -> Piece | Manifest:
+    async def _check_signed(self, item: Item, data: bytes | memoryview) -> Piece | Manifest:
         if len(data) > _INLINE_BYTES:
             return await in_thread(None, self._open_signed, item, data)
         return self._open_signed(item, data)
 
-    def _open_signed(self, item: Item, data: bytes | bytearray) -> Piece | Manifest:
+    def _open_signed(self, item: Item, data: bytes | memoryview) -> Piece | Manifest:
         """A manifest vouches for its pieces, even if the key that signed those has been retired."""
         if isinstance(item, Attempt):
             return open_manifest(self._keys, item, data)

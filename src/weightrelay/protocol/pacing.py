@@ -1,0 +1,63 @@
+"""How fast the stores may send to a relay. It does no I/O and reads no clock.
+
+After a rest each BBR connection starts at the best rate that it has had. Together those are far
+more than the link carries, so a router with a short queue drops up to a third, and the last pieces
+wait for their resends. Caps on the connections prevent that, if they add up to the link's rate.
+
+Nobody has to set that rate. Relays tell each other what arrives, and the most that has steadily
+arrived in all is the link's *capacity*. It may only show how fast the trainer was, so:
+
+1. There is no cap until a store reports *congestion*, which shows that the link was full.
+2. The cap is then just under the capacity. It never goes lower: BBR finds a slower link itself.
+3. While the cap is reached without congestion it rises, by twice as much each time.
+
+journal/pacing.md has the measurements.
+"""
+
+import math
+from collections import deque
+
+# A slower link has too few packets in a tick to be timed, and its queue is long beside them.
+_LEAST_BYTES_PER_S = 5e6
+_STEADY_TICKS, _STEADY_SHARE = 3, 0.85
+_MARGIN, _FIRST_RISE, _RISE_GAP_S = 0.99, 0.002, 5.0
+_TOGETHER_S = 2.0  # Congestion and a steady rate this close together are of one transfer.
+
+
+class Pacing:
+    def __init__(self) -> None:
+        self.bytes_per_s = math.inf  # for the whole region
+        self.capacity_bytes_per_s = 0.0
+        self._rates = deque([0.0], maxlen=_STEADY_TICKS)
+        self._rise = _FIRST_RISE
+        self._steady_at_s = self._congested_at_s = self._changed_at_s = -math.inf
+
+    def tick(self, bytes_per_s: float, now_s: float) -> None:
+        """With what the whole region has received since the last, or 0 if that isn't known."""
+        self._rates.append(bytes_per_s)
+        steady = min(self._rates)
+        if steady >= max(_LEAST_BYTES_PER_S, _STEADY_SHARE * max(self._rates)):
+            self._saw_steady(steady, now_s)
+
+    def adopt(self, capacity_bytes_per_s: float, now_s: float) -> None:
+        """Another relay's measurement, so that all keep the same pace."""
+        if capacity_bytes_per_s > self.capacity_bytes_per_s:
+            self._saw_steady(capacity_bytes_per_s, now_s)
+
+    def congested(self, now_s: float) -> None:
+        self._congested_at_s = now_s
+        if now_s - self._steady_at_s < _TOGETHER_S:
+            self._hold_to_capacity(now_s)
+
+    def _saw_steady(self, bytes_per_s: float, now_s: float) -> None:
+        self.capacity_bytes_per_s = max(self.capacity_bytes_per_s, bytes_per_s)
+        self._steady_at_s, is_at_cap = now_s, bytes_per_s > _STEADY_SHARE * self.bytes_per_s
+        if now_s - self._congested_at_s < _TOGETHER_S:
+            self._hold_to_capacity(now_s)
+        elif is_at_cap and now_s - self._changed_at_s > _RISE_GAP_S:
+            self.bytes_per_s = min(self.bytes_per_s * (1 + self._rise), 2 * bytes_per_s)
+            self._rise, self._changed_at_s = min(2 * self._rise, 1), now_s
+
+    def _hold_to_capacity(self, now_s: float) -> None:
+        self.bytes_per_s = _MARGIN * self.capacity_bytes_per_s
+        self._rise, self._changed_at_s = _FIRST_RISE, now_s

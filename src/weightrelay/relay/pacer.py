@@ -1,0 +1,79 @@
+"""Measures the link with the other relays, and gives each store its share of the pace.
+
+`protocol/pacing.py` decides what the pace is.
+"""
+
+import math
+
+from weightrelay.protocol.announcements import Congested, Intake, LinkNews, Pace, WindowFull
+from weightrelay.protocol.crossing import Crossing
+from weightrelay.protocol.pacing import Pacing
+from weightrelay.protocol.timing import TIMING
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
+from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.transfer.tcp import Counts, warn_if_small
+from weightrelay.transfer.uploader import Uploader
+
+_IDLE_BYTES = 256 << 10  # Less than this in a tick is not worth a message.
+
+
+class Pacer:
+    def __init__(self, fetcher: Fetcher[None], crossing: Crossing, for_siblings: Uploader) -> None:
+        self._fetcher, self._crossing, self._for_siblings = fetcher, crossing, for_siblings
+        self._pacing = Pacing()
+        self._said_bytes = 0  # that had come over the link at the last tick
+        self._counted = now_s(), 0  # when the region's were last counted, and this relay's by then
+        self._intakes: dict[str, int] = {}  # what each sibling last said that it had received
+        self._news: dict[str, int] = {}  # and how much of that is new since the last count
+        self._told: dict[object, Pace] = {}  # by connection to a store
+
+    def hear(self, source: str, news: LinkNews) -> None:
+        is_store = any(store.name == source for store in self._crossing.stores)
+        if isinstance(news, Intake):
+            new_bytes = max(0, news.received_bytes - self._intakes.get(source, 0))
+            self._intakes[source], self._news[source] = news.received_bytes, new_bytes
+            self._pacing.adopt(news.capacity_bytes_per_s, now_s())
+            self._count()
+        elif isinstance(news, WindowFull):
+            warn_if_small("tcp_rmem")
+        else:
+            self._pacing.congested(now_s())
+            if is_store:  # One relay that kept to its share would only lose it to the other.
+                self._for_siblings.tell_all(Congested())
+
+    def tick(self) -> None:
+        before_bytes, self._said_bytes = self._said_bytes, self._received_bytes()
+        if self._said_bytes - before_bytes > _IDLE_BYTES:
+            capacity = round(self._pacing.capacity_bytes_per_s)
+            self._for_siblings.tell_all(Intake(self._said_bytes, capacity))
+        self._count()
+        self.share_out()
+
+    def _received_bytes(self) -> int:
+        names = (store.name for store in self._crossing.stores)
+        return Counts.of(
+            it for name in names for it in self._fetcher.sockets_to(name)
+        ).received_bytes
+
+    def _count(self) -> None:
+        """Once every busy sibling has spoken, so that all the counts are of the same moment."""
+        (then, before_bytes), now = self._counted, now_s()
+        if now - then > TIMING.tick_s / 2 and self._news.keys() >= {
+            *self._crossing.busy_siblings()
+        }:
+            self._counted = now, self._received_bytes()
+            new_bytes = self._counted[1] - before_bytes + sum(self._news.values())
+            self._pacing.tick(new_bytes / (now - then), now)
+            self._news.clear()
+
+    def share_out(self, *, is_beginning: bool = False) -> None:
+        if self._pacing.bytes_per_s == math.inf:
+            return
+        told, self._told = self._told, {}
+        for store, share in self._crossing.shares(is_beginning=is_beginning).items():
+            connection = self._fetcher.connection_to(store)
+            pace = self._told[connection] = Pace(round(share * self._pacing.bytes_per_s))
+            if pace != told.get(connection):
+                logger.debug("pacing %s at %d bytes a second", store, pace.bytes_per_s)
+                self._fetcher.send(store, pace)

@@ -1,0 +1,66 @@
+"""What the kernel has counted on a channel's connections, and whether its buffers are too small."""
+
+import contextlib
+import socket
+import struct
+from collections.abc import Iterable
+from operator import sub
+from pathlib import Path
+from typing import NamedTuple
+
+from weightrelay.runtime.logging import logger
+
+BUFFER_BYTES = 128 << 20  # what docs/configuration.md asks for
+
+# From Linux's `tcp_info`: rcv_mss, data_segs_in, busy_time, rwnd_limited, sndbuf_limited,
+# bytes_sent and bytes_retrans.
+_INFO = struct.Struct("=20xI128xI12xQQQ8xQQ")
+
+
+class Counts(NamedTuple):
+    received_bytes: int = 0  # in whole packets, even those that wait behind a lost one
+    busy_us: int = 0  # for which there was something to send,
+    window_full_us: int = 0  # and the other end's buffer held it back,
+    buffer_full_us: int = 0  # or this end's
+    sent_bytes: int = 0
+    resent_bytes: int = 0
+
+    @classmethod
+    def of(cls, sockets: Iterable[socket.socket]) -> "Counts":
+        rows = []
+        for plain in sockets:
+            with contextlib.suppress(OSError, ValueError):  # It may just have been closed.
+                info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size)
+                packet_bytes, packets, *rest = _INFO.unpack(info.ljust(_INFO.size, b"\0"))
+                rows.append((packet_bytes * packets, *rest))
+        return cls(*map(sum, zip(*rows, strict=True)))
+
+    def since(self, earlier: "Counts") -> "Counts":
+        return Counts(*map(sub, self, earlier))
+
+
+def restart_congestion_control(sockets: Iterable[socket.socket]) -> None:
+    """Every 10 s BBR all but stops for two round trips, to time the empty link, and the other
+    connections can't make that up under their caps. This puts it off for 10 s, and has BBR forget
+    any rate that it took from a slow trainer. Without a cap it would begin with a burst."""
+    for plain in sockets:
+        with contextlib.suppress(OSError):  # It may just have been closed.
+            own = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+            for name in (b"reno", own):
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+
+
+def warn_if_small(setting: str) -> None:
+    """For `tcp_wmem` or `tcp_rmem`, once that buffer has held the link back. If it is as large as
+    is advised, it was a busy node that did so."""
+    with contextlib.suppress(OSError):
+        least, usual, most = Path("/proc/sys/net/ipv4", setting).read_text().split()
+        if int(most) < BUFFER_BYTES:
+            logger.warning(
+                "this host's socket buffers are too small for its link, and slow it down:"
+                " run `sysctl net.ipv4.%s='%s %s %d'`, and keep that in /etc/sysctl.d",
+                setting,
+                least,
+                usual,
+                BUFFER_BYTES,
+            )

@@ -1,0 +1,57 @@
+import math
+
+import pytest
+
+from weightrelay.protocol.pacing import Pacing
+from weightrelay.protocol.timing import TIMING
+
+LINK = 1e9
+
+
+class Region:
+    def __init__(self) -> None:
+        self.pacing, self.now_s = Pacing(), 0.0
+
+    def receive(self, *rates: float, is_congested: bool = False) -> float:
+        """One version after a rest, at these rates from tick to tick. Returns the next pace."""
+        self.now_s += 90
+        for rate in (0, *rates):
+            self.now_s += TIMING.tick_s
+            self.pacing.tick(min(rate, self.pacing.bytes_per_s), self.now_s)
+        if is_congested:
+            self.pacing.congested(self.now_s)
+        return self.pacing.bytes_per_s
+
+
+def test_a_slow_trainer_is_not_taken_for_a_slow_link() -> None:
+    assert Region().receive(*[LINK / 10] * 20) == math.inf
+
+
+def test_congestion_caps_the_region_just_under_what_it_has_steadily_received() -> None:
+    pace = Region().receive(LINK / 2, LINK, 1.1 * LINK, LINK, 3 * LINK, is_congested=True)
+    assert 0.98 * LINK < pace < LINK
+
+
+@pytest.mark.parametrize("rates", [[LINK / 5], [LINK / 8, LINK / 4, LINK / 2], [250e3] * 9])
+def test_a_burst_a_ramp_or_a_very_slow_link_sets_no_cap(rates: list[float]) -> None:
+    assert Region().receive(*rates, is_congested=True) == math.inf
+
+
+def test_other_traffic_on_the_link_does_not_lower_the_cap() -> None:
+    region = Region()
+    before = region.receive(*[LINK] * 5, is_congested=True)
+    assert region.receive(*[LINK / 3] * 15, is_congested=True) == before
+
+
+def test_the_cap_rises_slowly_at_first_and_soon_finds_a_link_that_has_doubled() -> None:
+    region = Region()
+    region.receive(*[LINK] * 5, is_congested=True)
+    paces = [region.receive(*[2 * LINK] * 5) for _ in range(9)]
+    assert paces[2] < 1.01 * LINK and paces[-1] > 2 * LINK
+
+
+def test_a_relay_that_saw_no_steady_rate_takes_its_sibling_s() -> None:
+    region = Region()
+    region.receive(LINK, is_congested=True)
+    region.pacing.adopt(LINK, region.now_s)
+    assert 0.98 * LINK < region.pacing.bytes_per_s < LINK

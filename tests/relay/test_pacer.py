@@ -1,0 +1,80 @@
+"""From the kernel's counts at a store and at a relay, to each connection's pace."""
+
+from pathlib import Path
+from unittest.mock import Mock, call, patch
+
+import pytest
+
+from weightrelay.codec.piece import Attempt
+from weightrelay.protocol.announcements import (
+    ALL,
+    Congested,
+    Intake,
+    ItemSet,
+    Pace,
+    Series,
+    WindowFull,
+)
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import ACROSS_LINK, SERVER
+from weightrelay.protocol.timing import TIMING
+from weightrelay.relay.pacer import Pacer
+from weightrelay.transfer.tcp import BUFFER_BYTES, Counts
+from weightrelay.transfer.uploader import LinkUploader, Subscriber
+
+SERIES, STORES, MB = Series(Attempt(2, 1, 1)), ["a", "b", "c"], 1_000_000
+
+
+def test_the_link_is_shared_equally_by_busy_relays_and_then_by_their_stores() -> None:
+    scheduler, fetcher, siblings = Scheduler(), Mock(connection_to=str), Mock()
+    for store in STORES:
+        scheduler.connected(store, ACROSS_LINK)
+    scheduler.connected("sibling", SERVER)
+    scheduler.announced("sibling", SERIES, 0, crossing=2)
+    scheduler.want(SERIES, ALL, 0, is_awaited=False)
+    scheduler.link.place_standing_requests(SERIES, 1000, STORES)
+    with (
+        patch("weightrelay.relay.pacer.now_s", return_value=0) as clock,
+        patch.object(Counts, "of") as counts,
+    ):
+        pacer = Pacer(fetcher, scheduler.link, siblings)
+        for tick in range(1, 5):
+            clock.return_value, counts.return_value = tick * TIMING.tick_s, Counts(100 * MB * tick)
+            pacer.tick()
+            pacer.hear("sibling", Intake(200 * MB * tick, 0))
+        assert not fetcher.send.called
+        pacer.hear("a", Congested())
+        siblings.tell_all.assert_called_with(Congested())
+        pacer.tick()
+        pacer.tick()
+        assert fetcher.send.call_args_list == [call(it, Pace(198 * MB)) for it in STORES]
+        scheduler.disconnected("sibling", 1)
+        pacer.tick()
+        assert fetcher.send.call_args_list[3:] == [call(it, Pace(396 * MB)) for it in STORES]
+
+
+def told_after(counts: Counts) -> list[object]:
+    relay = Subscriber()
+    with patch.object(Counts, "of", return_value=counts):
+        LinkUploader(ItemSet(), Mock())._after_reply(Mock(), relay)
+    return [*relay.take_outbox()]
+
+
+def test_a_store_tells_congestion_from_a_little_loss() -> None:
+    assert told_after(Counts(sent_bytes=100 * MB, resent_bytes=MB)) == []
+    assert told_after(Counts(sent_bytes=100 * MB, resent_bytes=10 * MB)) == [Congested()]
+
+
+@pytest.mark.parametrize(
+    ("most_bytes", "named"), [(4 << 20, ["tcp_wmem", "tcp_rmem"]), (BUFFER_BYTES, [])]
+)
+def test_a_node_says_if_its_buffers_hold_the_link_back(most_bytes: int, named: list[str]) -> None:
+    with (
+        patch.object(Path, "read_text", return_value=f"4096 16384 {most_bytes}"),
+        patch("weightrelay.transfer.tcp.logger") as logger,
+    ):
+        assert told_after(Counts(busy_us=5 * MB)) == []
+        assert told_after(Counts(busy_us=5 * MB, buffer_full_us=4 * MB)) == []
+        assert told_after(Counts(busy_us=5 * MB, window_full_us=4 * MB)) == [WindowFull()]
+        Pacer(Mock(), Scheduler().link, Mock()).hear("a", WindowFull())
+    assert [it.args[1] for it in logger.warning.call_args_list] == named
