@@ -22,6 +22,7 @@ from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
 from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.protocol.timing import TIMING, worker_timing
+from weightrelay.relay.fresh import Fresh
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.relay.prefetch import Prefetcher
@@ -67,7 +68,8 @@ class Relay:
             repair_upstream=lambda item, _: self._link.fetch_unshared(item),
         )
         held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
-        self._for_siblings = Uploader(held, read)
+        self._fresh = Fresh(self._cache.blocks)
+        self._for_siblings = Uploader(held, self._open_requests.counted_blocks(self._fresh.read))
         self._for_siblings.check_is_of_use = _check_disk
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(held, read, stall_s, self._on_lacking, self._on_waiting)
@@ -161,6 +163,8 @@ class Relay:
     async def _keep(self, item: Item, data: bytes | memoryview, has_crossed: bool) -> None:
         if piece := await self._cache.accept(item, data):
             self._assembler.take_piece(piece)
+        if has_crossed:
+            self._fresh.put(item, data)
         if self._prefetcher.is_for_workers(item):
             self._seeder.seed(item, has_crossed=has_crossed)
             if isinstance(item, PieceName) and (

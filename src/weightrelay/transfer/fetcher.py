@@ -489,7 +489,7 @@ class Fetcher(Generic[T]):
             await turns.step()
             batch: list[FromSource] = await subscription.channel.receive(SourceFrame)
             subscription.framed_bytes = subscription.channel.arrived_bytes()
-            subscription.framed_bytes -= subscription.channel.pending_bytes()  # which it overtook
+            pending_bytes = subscription.channel.pending_bytes()
             subscription.heard_at_s = self.clock_s()
             for message in batch:
                 match message:
@@ -508,6 +508,7 @@ class Fetcher(Generic[T]):
                     case Note():
                         self.on_note(address, message)
                 await turns.step()
+            subscription.framed_bytes -= pending_bytes  # Those count for the replies to come.
             if not subscription.reply:
                 subscription.arriving_since_s = math.inf
             if address in self._presence:

@@ -166,7 +166,7 @@ class Peers(Uploader):
         if not isinstance(message, Hello) or subscriber in self._addresses:
             return
         if message.part_tag != self.hello.part_tag:
-            raise Declined("this worker holds another part of the model")
+            return  # It has nothing for this worker, and will replace it like any idle peer.
         self._addresses[subscriber] = address = message.address
         if address in self._picked:  # It is subscribing back.
             return
