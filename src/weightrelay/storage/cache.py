@@ -73,7 +73,7 @@ class _Spill:
     def get(self, item: Item) -> bytes | None:
         return self._items.get(item)
 
-    def put(self, item: Item, data: bytes | bytearray) -> None:
+    def put(self, item: Item, data: bytes | bytearray | memoryview) -> None:
         with self._lock:
             while self._items and sum(map(len, self._items.values())) + len(data) > _SPILL_BYTES:
                 del self._items[next(iter(self._items))]
@@ -185,7 +185,7 @@ class PieceCache:
             size_bytes = step.size_bytes(item.index)
         await self._recover_or_fetch(item, size_bytes, upstream or self._upstream)
 
-    async def accept(self, item: Item, data: bytes | bytearray) -> Piece | None:
+    async def accept(self, item: Item, data: bytes | bytearray | memoryview) -> Piece | None:
         """Checks and keeps what another node has sent. Returns it opened, if it is a piece."""
         manifest, piece = self._manifests.get(attempt_of(item)), None
 
@@ -364,7 +364,7 @@ class PieceCache:
             except Missing as error:
                 raise unreadable or error from None
 
-    def _keep(self, item: Item, data: bytes | bytearray) -> None:
+    def _keep(self, item: Item, data: bytes | bytearray | memoryview) -> None:
         try:
             if isinstance(item, PieceName) and self._is_optional(item):
                 self._keep_optional(item, data)
@@ -375,7 +375,7 @@ class PieceCache:
                 raise
             self._spill.put(item, data)
 
-    def _keep_optional(self, name: PieceName, data: bytes | bytearray) -> None:
+    def _keep_optional(self, name: PieceName, data: bytes | bytearray | memoryview) -> None:
         """The log may record its keyframe meanwhile, which ends the reservation. NoSpace would then
         tell a repair that the disk is full."""
         try:

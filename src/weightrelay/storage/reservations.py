@@ -88,7 +88,7 @@ class Reservations:
             if self._may_have_quota:
                 self._check_quota(attempt)
 
-    def put(self, name: PieceName, data: bytes | bytearray) -> None:
+    def put(self, name: PieceName, data: bytes | bytearray | memoryview) -> None:
         """An optional write. Once the rest of its keyframe no longer fits, all of it is deleted."""
         with self._files.rearranging:
             if (reservation := self._reservations.get(name.attempt)) is None:
