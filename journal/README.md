@@ -47,6 +47,9 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [seals](seals.md): making the manifest where it is needed, so that nothing waits for it
 - [once-over-the-link](once-over-the-link.md): two relays, one crossing
 - [link](link.md): filling a long link, and sharing it
+- [pacing](pacing.md): where the link's pace comes from
+- [overlap](overlap.md): checks, snapshots and a first version that don't wait, and peers by part
+- [scheduler-cost](scheduler-cost.md): long, sparse bitmaps at 1 TB
 - [backlog](backlog.md): what a region has missed, in the order in which its workers build
 - [intake](intake.md): TLS on more than one core
 - [transport](transport.md): uvloop and plain `ssl`, in place of patches to other projects and a congestion window

@@ -169,7 +169,7 @@
 - [x-split-region-limit](x-split-region-limit.md): a split region took twice its link limit
 - [t25-slow-store](t25-slow-store.md): T25, three cases of the link that held only with some seeds
 - [t26-dense-successor](t26-dense-successor.md): T26, a small version waited for the dense one after it
-- [t27-keyframe-overtakes](t27-keyframe-overtakes.md): T27, a keyframe makes the delta before it late (open)
+- [t27-keyframe-overtakes](t27-keyframe-overtakes.md): T27, a keyframe makes the delta before it late
 - [x-vllm-stop-and-reasoning](x-vllm-stop-and-reasoning.md): a stop string moved vLLM's reasoning into the answer
 - [x-vllm-dead-ends](x-vllm-dead-ends.md): a grammar's dead end on vLLM passed for a cut
 - [x-sglang-grammar-and-reasoning](x-sglang-grammar-and-reasoning.md): with token ids, a chat with a grammar skipped its reasoning

@@ -73,7 +73,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     # The version that a rollback makes. Until this hold is lifted, no publisher gets the fence.
     hold: Natural = 0
     # The chains that the trainer's keyframes have ended, oldest first. They are kept only for
-    # rollbacks and exports, so relays and workers never look at them.
+    # rollbacks and exports, and for nodes that are still on their way to the last deltas.
     ended: tuple[Chain, ...] = ()
     skipped: Natural = 0  # at most so many of the kept numbers before `restored` are no versions
 
