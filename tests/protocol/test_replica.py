@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Unavailable
-from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.replica import (
     Agreement,
@@ -294,3 +294,21 @@ def test_what_is_absent_is_named() -> None:
     assert lack(stages[::2], stages, [])[0] == ("y",)
     assert lack(named[:2], [], named)[0] == ("x",)
     assert lack(named[:2], named[:2], [])[1].startswith("no part holds tensor 'layers.2.w'")
+
+
+@pytest.mark.parametrize("has_seen_it", [True, False])
+def test_hosts_agree_on_a_delta_that_a_keyframe_overtook_or_all_skip_it(has_seen_it: bool) -> None:
+    one, two, three = (Entry(Attempt(version, 1, 1), "hash", b"", 0) for version in (1, 2, 3))
+    old, new = (Keyframe(one, 0, False),), (Keyframe(three, 0, False),)
+    first, other, held = Agreement(is_first=True), Agreement(is_first=False), Held(one)
+    if has_seen_it:
+        other.note_log(LogState("test", head=two, keyframes=old))
+    for agreement in (first, other):
+        agreement.note_log(LogState("test", head=three, keyframes=new, ended=(Chain(old, two),)))
+    host, agreed = Host("host-2", "host:2", "2/2"), []
+    for _ in range(3):
+        named = first.choose(held, two)
+        other.order = first.make_order(held, None, None)
+        first.others[host] = Holding("replica", host, held.sound, other.declined(held), None)
+        agreed.append((named, other.to_build(held)))
+    assert agreed[1:] == 2 * [(two, two) if has_seen_it else (three, three)]

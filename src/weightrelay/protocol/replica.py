@@ -121,7 +121,7 @@ class Agreement:
             self._heads = []
         if state.head and state.head not in self._heads:
             self._heads.append(state.head)
-        self._heads = [it for it in self._heads[-_HEADS_KEPT:] if it.version >= state.floor]
+        self._heads = [it for it in self._heads[-_HEADS_KEPT:] if it.version >= state.oldest_kept]
         self._state = state
 
     def note_bootstrap(self) -> None:
@@ -147,6 +147,11 @@ class Agreement:
         """The version to build now. The first host takes the one that it prefers, and names it."""
         if not self.is_first:
             return self.to_build(held)
+        state, named = self._state, self._target.version if self._target else 0
+        is_declined = any(it.declined == preferred.version for it in self.others.values())
+        # The head of a chain that has ended never moves on, so it must not be named again.
+        if state and state.head and preferred.version < state.floor:
+            preferred = state.head if is_declined or named > preferred.version else preferred
         self._target = preferred
         return preferred
 
