@@ -1,0 +1,43 @@
+# Where the link's pace comes from
+
+**The problem.** After a rest, each BBR connection starts at the best rate that it has had, and together they overflow the router's queue. Our count of
+the link's bytes hid this, since it left out what the router dropped. Counted at the stores, a delta was sent 1.1 to 1.3 times, and on the pump up to 1.8 times.
+
+**A spike** with plain TCP sent 1.6 GB over 10 Gbit/s and 150 ms, with a queue of 25 ms. The least possible is 1.41 s.
+
+| Connections | Seconds, once used | Resent |
+|---|---|---|
+| 1 with BBR and stock buffers; 64 of those | about 89; 5.5 to 7 | none; 10 to 14% |
+| 1 with BBR and buffers of 128 MB | 2.7 | |
+| 4 or 8 of those | 1.5 to 5.1 | 1 to 25% |
+| 8, capped at 9.3 Gbit/s together; with 0.1% loss | 1.48; 1.7 | none |
+| 8 with CUBIC, capped, with 0.01% loss | 39 to 66 | |
+
+So a cap is needed, and a user should not have to know its size. We weighed these sources for it, and built only the last.
+
+- The rate of the first keyframe. It may be the trainer's rate, and a relay that restarts has none.
+- Each connection's own rate. Their shares are uneven, and their work is even.
+- The relays add up the packets that arrive, and cap the stores once one reports congestion (`protocol/pacing.py`).
+
+**What each step gained.** `benchmarks.link.delta --gbit-per-s 0.2 --pieces 70 --piece-bytes 470000`, with a queue of 25 ms, on a busy machine. The least possible is
+1.62 s, with the news and the standing request. Each row is one run of four to six deltas, once the connections had been used and any cap was in force.
+
+| | Seconds | Copies sent |
+|---|---|---|
+| The last release | 1.73 to 2.15 | 1.13 to 1.28 |
+| The pump, with no cap (two runs) | 1.87 to 2.85 | 1.45 to 1.77 |
+| Caps in proportion to what each store still owes (before the pump) | 1.81 to 2.30 | 1.06 |
+| Equal work and equal caps, and the relays' counts taken at one moment | 1.68 to 1.70, and once 2.03 | 1.065 |
+| BBR restarted at each standing request (two runs) | 1.69 to 1.76 | 1.065 |
+| That with 0.1% loss; the last release with it | 1.83 to 2.02; 1.79 to 1.87 | 1.06; 1.11 to 1.28 |
+
+**What failed.** Shares by what is owed count pieces that are already on their way, so they slowed every tail. Adding up rates that each relay had
+timed at its own ticks was so noisy that one relay never saw a steady rate, and took the link from the other. We take the single slow delta for BBR's
+probe of the round trip, every 10 s. The restart is meant to prevent that, but one case in 13 against none in 19 is weak evidence.
+
+**What it costs.** With random loss the capped link was up to 0.15 s slower than the last release. The first delta or two after a relay's start are not capped.
+A busy machine that drops packets sets the cap too low, and it takes up to nine versions to double. Links under 40 Mbit/s get no cap.
+
+**At full size it is not shown.** 1.6 GB over 10 Gbit/s reached both relays in 3.2 to 3.6 s, with 1.14 copies, where the last release took 6.3 and 8.5 s. The aim is 1.8 s.
+Three stores, two relays and the delay lines shared 8 cores of a busy machine. In a trace the link had finished after about 2 s, and the rest went on the copies between the relays.
+Sending those from memory (`relay/fresh.py`) gave the figures above, against 2.9 to 4.4 s without, which is within the noise. It needs a run on an idle machine.
