@@ -1,5 +1,6 @@
 """A commit waits for the syncs of folders, so only those with a new name in them are synced."""
 
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from unittest.mock import patch
 
@@ -43,3 +44,21 @@ def test_a_file_that_comes_during_a_sync_gets_a_sync_of_its_own(tmp_path: Path) 
     with patch("weightrelay.storage.disk_files.sync_folder", lambda _: blobs.put(late, bytes(200))):
         blobs.files.sync(CHAIN)
     assert synced(blobs) == [CHAIN[0]]
+
+
+def test_a_name_that_a_listing_shows_is_synced_though_its_writer_has_not_returned(
+    tmp_path: Path,
+) -> None:
+    blobs, late, rename = with_a_chain(tmp_path), PieceName(CHAIN[0], 1), Path.replace
+    syncs: list[Future[list[Attempt]]] = []
+
+    def rename_and_linger(source: Path, target: str) -> None:
+        rename(source, target)
+        assert blobs.holds(late)
+        syncs.append(pool.submit(synced, blobs))
+        wait(syncs, timeout=0.2)
+
+    assert synced(blobs) == CHAIN
+    with ThreadPoolExecutor() as pool, patch.object(Path, "replace", rename_and_linger):
+        blobs.put(late, bytes(200))
+    assert [sync.result() for sync in syncs] == [[CHAIN[0]]]

@@ -161,7 +161,8 @@ class DiskFiles:
 
         Each sync flushes the disk while a commit waits, so an unchanged folder gets no second.
         """
-        namings = {folder: self._namings[folder] for folder in map(str, attempts)}
+        with self._lock:  # The caller may have listed a name that its writer has yet to count.
+            namings = {folder: self._namings[folder] for folder in map(str, attempts)}
         if changed := [
             it for it, count in namings.items() if self._synced_namings.get(it) != count
         ]:
