@@ -1,16 +1,19 @@
 """The trainer's new key arrives just before a publish, or in the midst of one."""
 
 from pathlib import Path
+from typing import Any
+from unittest.mock import patch
 
 import pytest
 
-from tests.cluster.kit import Trainer, files_of, pieces_stuck
+from tests.cluster.kit import Trainer, files_of
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.authority import Authority
 from weightrelay.net.keyring import is_signed_by
+from weightrelay.protocol.manifest import Manifest
 
 WORKER = "us-worker-1"
 
@@ -56,14 +59,19 @@ def test_a_worker_starts_from_a_keyframe_whose_pieces_a_retired_key_signed(launc
     local = launch()
     authority, trainer = trust_new_keys(local), Trainer(local, 500_000)
     local.kill(WORKER)
-    with trainer.publisher as publisher:
-        with pieces_stuck(local):
-            publishing = publisher.submit(trainer.synth.tensors)
-            wait_until(lambda: files_of(local, "store-1", 1, "p*"), "the first piece")
-            authority.issue()
-            publisher._keys.renew()
-        trainer.history[publishing.result().number] = trainer.synth.data
-    assert not has_newest_signature(authority, files_of(local, "store-1", 1, "p*")[0])
+    make = Manifest.make
+
+    def switch_and_make(*arguments: Any) -> Manifest:
+        """By now every piece has been signed."""
+        authority.issue()
+        trainer.publisher._keys.renew()
+        return make(*arguments)
+
+    with trainer.publisher, patch.object(Manifest, "make", switch_and_make):
+        trainer.publish()
+    files = [path for node in local.cluster.stores for path in files_of(local, node.name, 1)]
+    signed = {(path.name == "manifest", has_newest_signature(authority, path)) for path in files}
+    assert signed == {(True, True), (False, False)}
     authority.retire()
     restart(local, "etcd-1", "etcd-2", "etcd-3")
     local.start(WORKER)
