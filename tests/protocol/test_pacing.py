@@ -55,3 +55,19 @@ def test_a_relay_that_saw_no_steady_rate_takes_its_sibling_s() -> None:
     region.receive(LINK, is_congested=True)
     region.pacing.adopt(LINK, region.now_s)
     assert 0.98 * LINK < region.pacing.bytes_per_s < LINK
+
+
+def test_only_a_long_wait_lifts_the_cap_and_then_briefly_and_seldom() -> None:
+    region = Region()
+    cap = region.receive(*[LINK] * 5, is_congested=True)
+
+    def lifted_s(waiting_s: float) -> float:
+        ticks = 0
+        for tick in range(round(waiting_s / TIMING.tick_s)):
+            region.now_s += TIMING.tick_s
+            region.pacing.tick_own(LINK / 2, region.now_s, is_waiting=tick > 0)
+            ticks += region.pacing.is_on_trial
+        return ticks * TIMING.tick_s
+
+    assert [lifted_s(it) for it in (4, 4, 4, 112, 112, 500)] == [0, 0, 0, 4, 0, 4]
+    assert region.pacing.bytes_per_s == cap

@@ -1,16 +1,21 @@
 """From the kernel's counts at a store and at a relay, to each connection's pace."""
 
+import math
+from collections.abc import Callable
+from itertools import count
 from pathlib import Path
 from unittest.mock import Mock, call, patch
 
 import pytest
 
 from weightrelay.codec.piece import Attempt
+from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import (
     ALL,
     Congested,
     Intake,
     ItemSet,
+    LinkNews,
     Pace,
     Series,
     WindowFull,
@@ -78,3 +83,49 @@ def test_a_node_says_if_its_buffers_hold_the_link_back(most_bytes: int, named: l
         assert told_after(Counts(busy_us=5 * MB, window_full_us=4 * MB)) == [WindowFull()]
         Pacer(Mock(), Scheduler().link, Mock()).hear("a", WindowFull())
     assert [it.args[1] for it in logger.warning.call_args_list] == named
+
+
+def crossing_times_s(news: Callable[[int], list[LinkNews]]) -> list[float]:
+    """Of three deltas of 1.6 GB, on a link of 1 GB/s, while a sibling says this at each tick."""
+    scheduler, fetcher, ticks = Scheduler(), Mock(connection_to=str), count(1)
+    store = Mock(owes_pieces=False)
+    scheduler.link.stores, times_s, received_bytes = [store], [], 0
+    with (
+        patch("weightrelay.relay.pacer.now_s", return_value=0) as clock,
+        patch.object(Counts, "of", lambda _: Counts(received_bytes)),
+    ):
+        pacer = Pacer(fetcher, scheduler.link, Mock())
+
+        def tick() -> int:
+            """Returns what the store may send in the next."""
+            clock.return_value = (number := next(ticks)) * TIMING.tick_s
+            for message in news(number):
+                pacer.hear("sibling", message)
+            pacer.tick()
+            told = fetcher.send.call_args.args[1] if fetcher.send.called else Pace(1000 * MB)
+            cap = messages.decode(messages.encode(told), Pace).bytes_per_s
+            return round(min(cap or math.inf, 1000 * MB) * TIMING.tick_s)
+
+        for _ in range(3):
+            store.owes_pieces = False
+            for _ in range(8):
+                tick()
+            store.owes_pieces, began_s, end_bytes = True, clock(), received_bytes + 1600 * MB
+            while received_bytes < end_bytes and clock() < began_s + 30:
+                received_bytes += tick()
+            times_s.append(clock() - began_s)
+    return times_s
+
+
+@pytest.mark.parametrize(
+    "news",
+    [
+        lambda _: [Intake(0, 1), Congested()],
+        lambda tick: [Intake(tick % 2 << 40, 6 * MB), Congested()],
+        lambda _: [Intake(1 << 62, 0), Intake(0, 0), Congested()],
+    ],
+    ids=["no rate", "a low rate, and counts that are never steady", "no end of bytes"],
+)
+def test_no_sibling_s_word_keeps_the_link_slow(news: Callable[[int], list[LinkNews]]) -> None:
+    first_s, *later_s = crossing_times_s(news)
+    assert first_s < 8 and max(later_s) < 2

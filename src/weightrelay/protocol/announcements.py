@@ -29,6 +29,7 @@ from weightrelay.protocol.manifest import MAX_SEAL_BYTES
 ALL = -1  # the bitmap that has every bit set, however many pieces there turn out to be
 ALL_PIECES = ~1  # and not the manifest
 
+MAX_BYTES_PER_S = 1 << 48  # of a link
 MAX_OUTLINE_BYTES = 768 << 10
 _SET_BYTE = re.compile(rb"[^\0]")
 
@@ -220,7 +221,7 @@ class Waiting(_Message, frozen=True, tag=20):
 class Pace(_Message, frozen=True, tag=40):
     """A relay tells a store how fast it may send on this connection. See `pacing.py`."""
 
-    bytes_per_s: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)]
+    bytes_per_s: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)] | None  # None lifts the cap.
 
 
 # From a source to a subscriber.
@@ -280,7 +281,7 @@ class Intake(_Message, frozen=True, tag=41):
     """A busy relay tells the others of its region what it has received over the link in all."""
 
     received_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
-    capacity_bytes_per_s: Annotated[int, msgspec.Meta(ge=0, le=1 << 48)]  # see `pacing.py`
+    capacity_bytes_per_s: Annotated[int, msgspec.Meta(ge=0, le=MAX_BYTES_PER_S)]  # see `pacing.py`
 
 
 class Congested(_Message, frozen=True, tag=42):

@@ -10,6 +10,8 @@ arrived in all is the link's *capacity*. It may only show how fast the trainer w
 1. There is no cap until a store reports *congestion*, which shows that the link was full.
 2. The cap is then just under the capacity. It never goes lower: BBR finds a slower link itself.
 3. While the cap is reached without congestion it rises, by twice as much each time.
+4. Random loss, a bad hour or another relay's word may leave the cap far too low. So one that has
+   kept pieces waiting for 5 s on end is put on *trial*: it is lifted, to measure afresh.
 
 journal/pacing.md has the measurements.
 """
@@ -17,11 +19,17 @@ journal/pacing.md has the measurements.
 import math
 from collections import deque
 
+from weightrelay.protocol.announcements import MAX_BYTES_PER_S
+from weightrelay.protocol.timing import TIMING
+
 # A slower link has too few packets in a tick to be timed, and its queue is long beside them.
 _LEAST_BYTES_PER_S = 5e6
 _STEADY_TICKS, _STEADY_SHARE = 3, 0.85
 _MARGIN, _FIRST_RISE, _RISE_GAP_S = 0.99, 0.002, 5.0
 _TOGETHER_S = 2.0  # Congestion and a steady rate this close together are of one transfer.
+# A trial lasts until BBR has found any rate. It overflows a router's queue, so it is rare.
+_TICKS_BEFORE_TRIAL, _TRIAL_TICKS = round(5 / TIMING.tick_s), round(4 / TIMING.tick_s)
+_TRIAL_GAP_S = 600.0
 
 
 class Pacing:
@@ -31,17 +39,35 @@ class Pacing:
         self._rates = deque([0.0], maxlen=_STEADY_TICKS)
         self._rise = _FIRST_RISE
         self._steady_at_s = self._congested_at_s = self._changed_at_s = -math.inf
+        self._own_rates = deque([0.0], maxlen=_STEADY_TICKS)
+        self._waiting_ticks, self._next_trial_s = 0, -math.inf
+
+    @property
+    def is_on_trial(self) -> bool:
+        return self._waiting_ticks > _TICKS_BEFORE_TRIAL
+
+    def tick_own(self, bytes_per_s: float, now_s: float, *, is_waiting: bool) -> None:
+        """With what this relay has received since the last, and whether a store owes it pieces."""
+        self._own_rates.append(bytes_per_s)
+        if self.is_on_trial and (least := min(self._own_rates)) > self.capacity_bytes_per_s:
+            self.capacity_bytes_per_s = least
+        if self.is_on_trial and self.bytes_per_s < _MARGIN * self.capacity_bytes_per_s:
+            self._hold_to_capacity(now_s)
+        if self._waiting_ticks >= _TICKS_BEFORE_TRIAL + _TRIAL_TICKS:
+            self._next_trial_s = now_s + _TRIAL_GAP_S
+        counts = is_waiting and self.bytes_per_s < math.inf and now_s > self._next_trial_s
+        self._waiting_ticks = self._waiting_ticks + 1 if counts else 0
 
     def tick(self, bytes_per_s: float, now_s: float) -> None:
         """With what the whole region has received since the last, or 0 if that isn't known."""
-        self._rates.append(bytes_per_s)
+        self._rates.append(min(bytes_per_s, MAX_BYTES_PER_S))
         steady = min(self._rates)
         if steady >= max(_LEAST_BYTES_PER_S, _STEADY_SHARE * max(self._rates)):
             self._saw_steady(steady, now_s)
 
     def adopt(self, capacity_bytes_per_s: float, now_s: float) -> None:
         """Another relay's measurement, so that all keep the same pace."""
-        if capacity_bytes_per_s > self.capacity_bytes_per_s:
+        if capacity_bytes_per_s > max(_LEAST_BYTES_PER_S, self.capacity_bytes_per_s):
             self._saw_steady(capacity_bytes_per_s, now_s)
 
     def congested(self, now_s: float) -> None:

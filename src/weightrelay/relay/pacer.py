@@ -23,6 +23,7 @@ class Pacer:
         self._fetcher, self._crossing, self._for_siblings = fetcher, crossing, for_siblings
         self._pacing = Pacing()
         self._said_bytes = 0  # that had come over the link at the last tick
+        self._ticked_at_s = now_s()
         self._counted = now_s(), 0  # when the region's were last counted, and this relay's by then
         self._intakes: dict[str, int] = {}  # what each sibling last said that it had received
         self._news: dict[str, int] = {}  # and how much of that is new since the last count
@@ -44,7 +45,14 @@ class Pacer:
 
     def tick(self) -> None:
         before_bytes, self._said_bytes = self._said_bytes, self._received_bytes()
-        if self._said_bytes - before_bytes > _IDLE_BYTES:
+        before_s, self._ticked_at_s = self._ticked_at_s, now_s()
+        new_bytes = self._said_bytes - before_bytes
+        self._pacing.tick_own(
+            new_bytes / max(self._ticked_at_s - before_s, TIMING.tick_s),
+            self._ticked_at_s,
+            is_waiting=any(store.owes_pieces for store in self._crossing.stores),
+        )
+        if new_bytes > _IDLE_BYTES:
             capacity = round(self._pacing.capacity_bytes_per_s)
             self._for_siblings.tell_all(Intake(self._said_bytes, capacity))
         self._count()
@@ -73,7 +81,8 @@ class Pacer:
         told, self._told = self._told, {}
         for store, share in self._crossing.shares(is_beginning=is_beginning).items():
             connection = self._fetcher.connection_to(store)
-            pace = self._told[connection] = Pace(round(share * self._pacing.bytes_per_s))
+            cap = None if self._pacing.is_on_trial else round(share * self._pacing.bytes_per_s)
+            pace = self._told[connection] = Pace(cap)
             if pace != told.get(connection):
-                logger.debug("pacing %s at %d bytes a second", store, pace.bytes_per_s)
+                logger.debug("pacing %s at %s bytes a second", store, pace.bytes_per_s)
                 self._fetcher.send(store, pace)

@@ -431,8 +431,10 @@ class LinkUploader(Uploader):
         elif isinstance(message, Due):
             self._fall_due(subscriber, message.series, unpack(message.items))
         elif isinstance(message, Pace):
-            self._subscribers[subscriber].set_pace(message.bytes_per_s)
-            subscriber.is_paced = True
+            self._subscribers[subscriber].set_pace(message.bytes_per_s or math.inf)
+            subscriber.is_paced = message.bytes_per_s is not None
+            if not subscriber.is_paced:  # Or it would gain only a quarter in eight round trips.
+                restart_congestion_control(self._subscribers[subscriber].sockets)
         elif isinstance(message, Leaving):
             subscriber.is_leaving = True
             subscriber.has_work.set()
