@@ -48,6 +48,11 @@ class Trouble:
             self._said.add(type(error))
             logger.warning(f"can't {self._what}: %s", error)
 
+    def note_respite(self, lasted_s: float) -> None:
+        """Work that ends only by failing has gone well for this long."""
+        if lasted_s > _MOMENT_S and not self._said:
+            self._began_s = None
+
     def end(self) -> None:
         if self._said and self._began_s:
             logger.info(f"can {self._what} again, after %.0f s", now_s() - self._began_s)
@@ -55,13 +60,15 @@ class Trouble:
         self._said.clear()
 
 
-async def forever(what: str, work: Callable[[], Awaitable[object]]) -> NoReturn:
+async def forever(
+    what: str, work: Callable[[], Awaitable[object]], trouble: Trouble | None = None
+) -> NoReturn:
     """Runs one of a node's loops, and starts it again with backoff after any error.
 
     Only two things end it: a cancellation of its own task, and BadConfig, which is about this host
     and which no reply is ever turned into (`net/refusals.py`).
     """
-    trouble, pause_s, task = Trouble(what), 0.05, asyncio.current_task()
+    trouble, pause_s, task = trouble or Trouble(what), 0.05, asyncio.current_task()
     assert task is not None
     while True:
         try:

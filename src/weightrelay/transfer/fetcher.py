@@ -52,7 +52,7 @@ from weightrelay.protocol.sources import PEER, Kind, State
 from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.retries import forever
+from weightrelay.runtime.retries import Trouble, forever
 from weightrelay.runtime.tasks import cancel, first_of, gather_or_cancel
 from weightrelay.runtime.waiting import Notifier, Turns
 from weightrelay.storage.paths import limit_of
@@ -298,13 +298,16 @@ class Fetcher(Generic[T]):
     ) -> NoReturn:
         """Stays subscribed to these members of the cluster, whichever they are at the moment."""
 
-        async def stay_subscribed(address: str) -> None:
+        async def stay_subscribed(address: str, trouble: Trouble) -> None:
+            began_s = self.clock_s()
             try:
                 subscribing = self.subscribe(address, kind, greeting, heartbeat_s)
                 await first_of(subscribing, self._until_redialled(address))
             finally:  # One that has hung up may be there still. The next try will tell.
                 was_up = self._presence.get(address) is Presence.UP
                 self._presence[address] = Presence.UNKNOWN if was_up else Presence.DOWN
+                if was_up:
+                    trouble.note_respite(self.clock_s() - began_s)
                 self._changed()
 
         loops: dict[str, asyncio.Task[NoReturn]] = {}
@@ -317,8 +320,9 @@ class Fetcher(Generic[T]):
                     self._last_announced.pop(address, None)
                 for address in [address for address in listed if address not in loops]:
                     self._presence[address] = Presence.UNKNOWN
-                    work = partial(stay_subscribed, address)
-                    loops[address] = asyncio.create_task(forever("reach a source", work))
+                    trouble = Trouble(what := "reach a source")
+                    work = partial(stay_subscribed, address, trouble)
+                    loops[address] = asyncio.create_task(forever(what, work, trouble))
                 await self._client.member_changes.next()
         finally:
             await cancel(loops.values())
