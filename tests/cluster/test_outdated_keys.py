@@ -32,6 +32,6 @@ def test_a_rotation_does_not_go_past_a_node_that_cannot_load_its_keys(
 
 def test_a_worker_tells_its_relay_of_outdated_keys() -> None:
     status = {"version": 1, "hash": None, "state": "serving", "has_outdated_keys": True}
-    status |= {"delay": None, "staging": False, "connected_s": 0, "members_tag": 1}
+    status |= {"delay": None, "staging": False, "connected_s": 0, "members_tag": 1, "part": None}
     told = messages.encode(Condition.of("worker", status, None))
     assert messages.decode(told, Condition).has_outdated_keys

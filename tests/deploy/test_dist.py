@@ -34,7 +34,10 @@ def test_the_wheel_is_built_from_the_sdist_and_works_alone(tmp_path: Path) -> No
         for path in tmp_path.glob("tree/src/weightrelay/**/*.*")
         if path.suffix not in (".c", ".h", ".pyc", ".so")
     }
-    assert packed == wanted | {"weightrelay/codec/_kernel.abi3.so"}
+    assert packed == wanted | {
+        "weightrelay/codec/_kernel.abi3.so",
+        "weightrelay/net/_pump.abi3.so",
+    }
     shutil.rmtree(tmp_path / "tree")
 
     run(sys.executable, "-m", "venv", "clean")

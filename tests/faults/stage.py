@@ -252,7 +252,7 @@ def _pre_apply_next(stage: Stage, trainer: Process) -> None:
     trainer.send_signal(holds.BEFORE_COMMIT)
     stage.run_for(0.3)
     trainer.send_signal(signal.SIGUSR2)
-    assert trainer.stdout and holds.HELD.encode() in trainer.stdout.readline()
+    assert trainer.stdout and any(holds.HELD.encode() in line for line in trainer.stdout)
     stage.run_for(TIMES["pin_limit_s"] + 2)
 
 

@@ -21,9 +21,14 @@ def test_a_relay_sends_four_copies_at_most_to_workers_that_are_short_of_cpu() ->
         raise BugShows(f"it sent {outcome.relay_copies:.1f}")
 
 
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="T24: relays help those that might make it")
-def test_a_relay_sends_four_copies_at_most_to_workers_whose_nics_are_slow() -> None:
-    with patch.object(Worker, "nic_per_link", Worker.nic_per_link / 16):
+T24 = pytest.mark.xfail(
+    strict=True, raises=BugShows, reason="T24: relays help those that might make it"
+)
+
+
+@pytest.mark.parametrize("slower", [16, pytest.param(20, marks=T24)])
+def test_a_relay_sends_four_copies_at_most_to_workers_whose_nics_are_slow(slower: int) -> None:
+    with patch.object(Worker, "nic_per_link", Worker.nic_per_link / slower):
         outcome = simulate(replace(FLEET900, workers=100, versions=1))
     if outcome.relay_copies > 4:
         raise BugShows(f"it sent {outcome.relay_copies:.1f}")
