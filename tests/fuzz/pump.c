@@ -105,13 +105,22 @@ static void discard(Message *message) {
     free(message);
 }
 
+/* Most frames are in their place, or the first would nearly always end the connection. */
 static void *say_frames(void *fd_pointer) {
     int fd = *(int *)fd_pointer;
+    size_t owed_bytes = 0; /* of a body */
     while (input < input_end) {
         size_t choice = next_byte(), kind = choice % 4;
         uint32_t body_size = next_size(2 * BODY_BYTES);
         size_t sizes[] = {FRAME_BYTES, 4, body_size % 8, body_size % (1 << LENGTH_BITS)};
         size_t size = sizes[choice / 4 % 4];
+        if (choice < 240) {
+            kind = !owed_bytes ? choice % 3 : choice < 16 ? HEAD_END : BODY;
+            size_t next_bytes = owed_bytes < FRAME_BYTES ? owed_bytes : FRAME_BYTES;
+            size = (size_t[]){1 + body_size % FRAME_BYTES, FRAME_BYTES, 4, next_bytes}[kind];
+            if (kind == BODY_SIZE) owed_bytes = body_size;
+            if (kind == BODY) owed_bytes -= size;
+        }
         uint8_t header[] = {size & 0xff, (kind << LENGTH_BITS | size) >> 8};
         send(fd, header, sizeof header, MSG_NOSIGNAL);
         send(fd, size == 4 ? (char *)&body_size : pattern, choice > 250 ? size / 2 : size,
