@@ -71,7 +71,7 @@ so the pump uses memory BIOs, which cost a copy within the cache each way. They 
 - **Heartbeats overtake.** They go between two frames of a piece. That is of no use if the kernel holds megabytes, so `TCP_NOTSENT_LOWAT` follows what the connection has just carried, from 16 kB to 2 MB.
   On a slow link at most three frames wait, where there was a frame of 256 kB and the send buffer. Behind a `tbf` with a queue of 0.4 s, a heartbeat in the middle of a piece of 4 MB took
   0.17 to 0.38 s at 2 Mbit/s, and 3.0 to 3.4 s at 100 kbit/s, where the piece takes 6 minutes. Smaller records would shorten that, but cost more bytes.
-- **Stripes carry whole messages,** each with its place in the order, and the C knows nothing of them. Heartbeats get a connection of their own, or they would wait behind a piece that waits for another stripe.
+- **Stripes, since deleted, carried whole messages,** each with its place in the order, and the C knew nothing of them. Heartbeats got a connection of their own, or they would wait behind a piece that waits for another stripe.
 - **Threads share one epoll,** with each socket armed for one event, so no connection is tied to a busy thread. A process starts with one thread, and adds one for each 16 MB within 2 s, up to four.
 - **aiohttp is no longer subclassed.** `net/rationing.py` stands between it and the transport instead.
 
@@ -82,3 +82,29 @@ so the pump uses memory BIOs, which cost a copy within the cache each way. They 
 - The ration of 8 kB of HTTP was first for each read, and one turn of the loop can have many. Its renewal then ran ahead of the handler that it had woken.
 - ThreadSanitizer reported over a hundred races under libFuzzer, all in libFuzzer's own counters. It now gets unguided inputs.
 - A heartbeat that overtakes a piece must not wipe out that piece's progress, which is what `pending_bytes` is for. The simulator's stand-in first gave 0 there, and a slow keyframe then crossed the link 1.2 times.
+
+## What an independent try found
+
+A second model read all of the C and its Python, and tried real nodes on a busy machine. It found no memory error, no race and no wrong admission. It found three other faults.
+
+- **One kept body kept a dead pump's whole pool.** A process gets a new pump whenever it has been without a connection, and a body holds the pump that made it.
+  Keeping 10 bytes from each of eight pumps held 1,012 MB, and three descriptors for each. A pump now frees both when it stops.
+- **Stripes multiplied every limit by 17, and no node used them.** Limits count channels, and any caller could open 17 connections as one. Five subscribers that never read cost a store
+  nothing measurable with one connection each, and 51 MB with 17. A caller that opened one of two and hung up was kept for 60 s, so 4,000 mixed connections left 570 descriptors and 30 MB.
+  Three stores and two relays give a link six connections already, so stripes were deleted. Commit f22cd52 has them.
+- **The sanitizers missed much.** They ran 97% of the lines that they were built with, but neither `module.c` nor TLS. Of ten bugs planted in the rest they missed two, one of which overflows the heap: the limits on a head and on a body.
+  The hostile peer nearly always lost its connection within a few frames. It now mostly sends frames in their place, which finds both, and the contract test runs on a sanitized module.
+
+| Tried | Result |
+|---|---|
+| 17 kinds of caller, at the subscriptions, uploads and reads of a store, a relay and a worker | Only the roles listed got in. No certificate, TLS 1.2, another authority, a wrong signature, one signed by a worker, one expired and one not yet valid were all cut off. |
+| Callers that fall silent, or send a byte a second | Dropped after 60 s before the greeting, and after 20 s (45 s at a worker) once subscribed. An upload that stops is refused after 2 s. |
+| 30 subscribers that flood a node and never read | It grew by 13 MB, and answered `/status` within 0.1 s. |
+| TLS channels cancelled at random moments, with the whole module sanitized | No report in 1,485 under ASan and UBSan, or 1,010 under TSan. OpenSSL itself was not instrumented. |
+| A cluster under ASan, with floods, and stores and relays killed and paused | No report, and 32 versions were served bit for bit. |
+| 100 forks and 20 exits amid handshakes and transfers | No crash or hang. Each child opened channels of its own. |
+| A heartbeat beside pieces of 4 MB, behind a `tbf` | At worst 0.03 s at 50 Mbit/s, 1.0 s at 2 Mbit/s, and 2.8 s at 256 kbit/s. |
+| A fresh clone, without root or OpenSSL's headers | `make demo` and `make dist` pass. So do the pump's tests on that wheel with `cryptography` 50.0.0, the oldest allowed. |
+
+Three things are looser than over HTTP, by reading, and were left. A caller that sends its first byte late has up to 120 s for its handshake, where it had 60.
+A trainer that doesn't wait for `Room` can have a store hold one item for each connection, outside its 96 MB; ours waits. And a store doesn't ask for BBR when `export` reads, so that depends on the host's default.
