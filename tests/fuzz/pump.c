@@ -160,9 +160,7 @@ static void talk_and_hang_up_at_any_moment(void) {
             Message *message = malloc(sizeof *message);
             *message = said[step];
             pump_send(&ends[side]->connection, message, step % 2);
-            size_t unsent_bytes;
-            if (pump_backlog(&ends[side]->connection, step % 2, &unsent_bytes, &(bool){0})) abort();
-            assert(unsent_bytes < STEPS * (HEAD_BYTES + BODY_BYTES));
+            if (pump_room(&ends[side]->connection, step % 2, &(bool){0})) abort();
             pump_pause(&ends[side]->connection);
             assert(ends[side]->incoming.start == ends[side]->incoming.end);
             pump_resume(&ends[side]->connection);

@@ -7,7 +7,6 @@ from typing import Any
 
 from aiohttp import web
 
-from weightrelay.errors import Unavailable
 from weightrelay.net.channel import Channel, ChannelRoute
 from weightrelay.net.compatibility import HEADERS, add_number
 from weightrelay.net.keyring import Keyring, Role
@@ -48,8 +47,4 @@ async def say_ok(_: object) -> web.Response:
 
 async def send_raw(channel: Channel, frame: bytes) -> None:
     """Bytes that need be no batch."""
-    try:
-        channel._first.send(frame or b"\xc1")  # The pump has no empty message.
-        await channel._until_room([channel._first])
-    except ConnectionError as error:
-        raise Unavailable(str(error)) from None
+    await channel._send(frame or b"\xc1", b"", is_ahead=False)  # The pump has no empty message.

@@ -38,7 +38,7 @@ class Ends:
 
 
 @contextlib.asynccontextmanager
-async def real(folder: Path | None, connections: int = 1) -> AsyncIterator[Ends]:
+async def real(folder: Path | None) -> AsyncIterator[Ends]:
     security = Security(keys_dir=str(folder / "keys")) if folder else Security()
     cluster = Cluster(cluster="c", etcd=["127.0.0.1:1"], security=security, stores=[])
     if folder:
@@ -57,9 +57,7 @@ async def real(folder: Path | None, connections: int = 1) -> AsyncIterator[Ends]
     route, client = ChannelRoute("/", keep_open, DATA_BYTES), Client(cluster, keys)
     async with (
         standing_in("127.0.0.1:0", keys, say_ok, route) as port,
-        client.connect(
-            f"127.0.0.1:{port}", "/", 60, data_bytes=DATA_BYTES, connections=connections
-        ) as opened,
+        client.connect(f"127.0.0.1:{port}", "/", 60, data_bytes=DATA_BYTES) as opened,
     ):
         yield Ends(
             await accepted,
@@ -86,7 +84,6 @@ KINDS: dict[str, Callable[[Path], contextlib.AbstractAsyncContextManager[Ends]]]
     "simulated": simulated,
     "plain": lambda _: real(None),
     "tls": real,
-    "striped": lambda folder: real(folder, 4),
 }
 Run = Callable[[Callable[[Ends], Awaitable[None]]], None]
 

@@ -99,13 +99,12 @@ def test_a_message_sent_ahead_waits_for_three_frames_of_a_piece_at_most() -> Non
     uvloop.run(scenario())
 
 
-@pytest.mark.parametrize("connections", [1, 3])
-def test_a_source_answers_a_heartbeat_in_mid_piece(tmp_path: Path, connections: int) -> None:
+def test_a_source_answers_a_heartbeat_in_mid_piece(tmp_path: Path) -> None:
     async def scenario() -> None:
         uploader = Uploader(ItemSet([SERIES.item_at(1)]), lambda _: in_blocks(bytes(DATA_BYTES)))
         uploader.heartbeat_s = 200
-        async with real(tmp_path, connections) as ends:
-            ends.server.set_pace(100_000 * connections)
+        async with real(tmp_path) as ends:
+            ends.server.set_pace(100_000)
             serving = asyncio.ensure_future(uploader.handle(ends.server))
             await ends.client.receive(Batch)
             await ends.client.send([Request(SERIES, 1)])
@@ -137,7 +136,9 @@ def test_a_sender_waits_for_a_peer_that_never_reads() -> None:
 def test_a_quiet_process_has_one_thread_which_ends_with_its_last_connection() -> None:
     async def scenario() -> threading.Thread:
         before = set(threading.enumerate())
-        async with real(None, 8) as ends:
+        async with contextlib.AsyncExitStack() as stack:
+            for _ in range(9):
+                ends = await stack.enter_async_context(real(None))
             await asyncio.gather(ends.server.send([block(0, 1 << 20)]), ends.client.receive(Batch))
             [thread] = [it for it in set(threading.enumerate()) - before if it.name == "pump"]
         return thread
@@ -222,6 +223,21 @@ def test_a_caller_of_another_release_is_told_so() -> None:
     assert uvloop.run(scenario()).startswith("incompatible releases, so upgrade the server")
 
 
+def test_no_greeting_can_have_a_connection_wait_for_others() -> None:
+    """Limits count channels, so they hold only if each connection is one."""
+
+    def call(address: str) -> int:
+        with greeted(address, None, [PROTOCOL, "/", 0, 2, b"a name"]) as (_, answer):
+            return answer.status
+
+    async def scenario() -> int:
+        route = ChannelRoute("/", lambda _: asyncio.Future())
+        async with standing_in("127.0.0.1:0", NO_KEYS, say_ok, route) as port:
+            return await asyncio.to_thread(call, f"127.0.0.1:{port}")
+
+    assert uvloop.run(scenario()) == 200
+
+
 @pytest.mark.parametrize("said", [b"", CHANNEL_PREAMBLE, CHANNEL_PREAMBLE + frame(b"ab")[:-1]])
 def test_a_caller_that_never_greets_is_dropped(
     monkeypatch: pytest.MonkeyPatch, said: bytes
@@ -241,7 +257,7 @@ def test_a_caller_that_never_greets_is_dropped(
 
 async def fork_and_exit_in_mid_transfer(folder: str) -> None:
     piece, (wait, keep) = block(0, DATA_BYTES), os.pipe()
-    async with real(Path(folder), 2) as ends:
+    async with real(Path(folder)) as ends:
         for lingers in (False, True):
             sending = asyncio.gather(*(ends.server.send([piece]) for _ in range(5)))
             await ends.client.receive(Batch)

@@ -130,7 +130,7 @@ class Socket:
     """
 
     other: "Socket"
-    width, sockets = 1, ()
+    sockets = ()
 
     def __init__(self, wire: "Wire", process: Process, *, is_server: bool) -> None:
         self.process, self.name, self.is_server = process, process.name, is_server

@@ -19,7 +19,7 @@ class Pump:
 
 @final
 class Connection:
-    """Once it has ended, `send` and `backlog` raise ConnectionError. So does `receive`, after
+    """Once it has ended, `send` and `has_room` raise ConnectionError. So does `receive`, after
     it has given what came before the end."""
 
     def __new__(
@@ -28,8 +28,8 @@ class Connection:
         """`owner` keeps the socket and the TLS objects alive."""
     def allow_bodies(self, body_bytes: int, window_bytes: int, /) -> None: ...
     def send(self, head: bytes, body: bytes | memoryview, is_ahead: bool, /) -> None: ...
-    def backlog(self, is_ahead: bool, /) -> tuple[int, bool]:
-        """The bytes unsent, and whether they are few. It lets go of the bodies that are sent."""
+    def has_room(self, is_ahead: bool, /) -> bool:
+        """Whether little is waiting to be sent. It lets go of the bodies that are sent."""
     def receive(self) -> tuple[bytes, memoryview | None] | None: ...
     def pending_bytes(self) -> int: ...
     def while_paused(self, work: Callable[[], _T], /) -> _T:

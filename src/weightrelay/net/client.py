@@ -237,7 +237,6 @@ class Client:
         timeout_s: float,
         *,
         data_bytes: int = 0,
-        connections: int = 1,
     ) -> AsyncIterator[Channel]:
         """`timeout_s` is for opening it. Closing it doesn't wait for the other node.
 
@@ -253,9 +252,7 @@ class Client:
                     start_connection, places, happy_eyeballs_delay=0.25, socket_factory=make_socket
                 )
                 try:
-                    channel = await dial(
-                        call, self.keys, peer, address, path, data_bytes, connections
-                    )
+                    channel = await dial(call, self.keys, peer, address, path, data_bytes)
                 except Unanswered:  # HTTP can tell why: any release answers it.
                     await self.request(address, "GET", "/healthz", timeout_s=None)
                     raise

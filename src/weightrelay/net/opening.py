@@ -6,16 +6,14 @@ The caller's first message is a greeting, and the reply admits or refuses it as 
 
 import asyncio
 import contextlib
-import secrets
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
-from dataclasses import dataclass, field
 from typing import Annotated
 
 import msgspec
 
 from weightrelay.config import split_address
-from weightrelay.errors import Corrupt, Missing, WeightRelayError
+from weightrelay.errors import Missing, WeightRelayError
 from weightrelay.net.access import Routes, forbidden
 from weightrelay.net.channel import MAX_CALLER_FRAME_BYTES, MAX_FRAME_BYTES, Channel, ChannelRoute
 from weightrelay.net.compatibility import check_caller, check_server
@@ -27,9 +25,7 @@ from weightrelay.net.transport import CHANNEL_PREAMBLE, HANDSHAKE_S
 from weightrelay.protocol import messages
 from weightrelay.release import PROTOCOL
 from weightrelay.runtime import metrics, unexpected
-from weightrelay.runtime.tasks import gather_or_cancel
 
-MOST_STRIPES = 16
 _ADMITTED = 200
 _REASON_LENGTH = 2048
 
@@ -42,10 +38,6 @@ class _Numbered(msgspec.Struct, frozen=True, array_like=True):
 
 class Greeting(_Numbered, frozen=True):
     path: Annotated[str, msgspec.Meta(max_length=200)]
-    # This is connection `index` of `count`, which share a name that nobody else can guess.
-    index: Annotated[int, msgspec.Meta(ge=0)] = 0
-    count: Annotated[int, msgspec.Meta(le=1 + MOST_STRIPES)] = 1
-    name: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
 
 
 class Answer(_Numbered, frozen=True):
@@ -64,51 +56,32 @@ async def dial(
     address: str,
     path: str,
     data_bytes: int,
-    stripes: int,
 ) -> Channel:
     identity, context = keys.identity, keys.channel_context()
-    count, name = (1 + stripes, secrets.token_bytes(16)) if stripes > 1 else (1, b"")
-    connections: dict[int, Connection] = {}
-    peers: set[Peer] = set()
-
-    async def open_one(index: int) -> None:
+    with contextlib.ExitStack() as on_failure:
         try:
             connected = on_failure.enter_context(await connect())
         except OSError as error:
             raise ConnectionError(f"can't connect ({type(error).__name__})") from None
         connected.send(CHANNEL_PREAMBLE, socket.MSG_MORE)
-        connections[index] = it = Connection(connected, context, server.host_name, MAX_FRAME_BYTES)
-        on_failure.callback(it.close)
-        it.allow_bodies(data_bytes)
+        connection = Connection(connected, context, server.host_name, MAX_FRAME_BYTES)
+        on_failure.callback(connection.close)
+        connection.allow_bodies(data_bytes)
         try:
-            it.send(messages.encode(Greeting(PROTOCOL, path, index, count, name)))
-            head, peer = await it.first_head()
+            connection.send(messages.encode(Greeting(PROTOCOL, path)))
+            head, peer = await connection.first_head()
         except ConnectionError as error:
             raise Unanswered(str(error)) from None
         check_server(address, messages.decode(head, _Numbered).protocol)
         if (answer := messages.decode(head, Answer)).status != _ADMITTED:
             raise error_of(address, answer.status, answer.reason)
-        if peer:
-            peers.add(peer)
-
-    with contextlib.ExitStack() as on_failure:
-        await gather_or_cancel(*map(open_one, range(count)))
         on_failure.pop_all()
     return Channel(
-        [connections[index] for index in range(count)],
+        connection,
         split_address(address)[0],
-        lambda: all(map(keys.role_of_peer, peers)),
+        lambda: not keys.is_secure or bool(keys.role_of_peer(peer)),
         lambda: keys.identity == identity,
     )
-
-
-@dataclass
-class _Gathering:
-    """The connections of one channel. The last to come serves it, and the others wait."""
-
-    identity: bytes | None  # this node's, when the first came
-    connections: dict[int, Connection] = field(default_factory=dict)
-    is_whole: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Acceptor:
@@ -120,76 +93,54 @@ class Acceptor:
             for route in group
             if isinstance(route, ChannelRoute)
         }
-        self._gatherings: dict[object, _Gathering] = {}
 
     async def serve(self, connected: socket.socket, host: str) -> None:
         """A connection whose preamble has been read."""
         identity, context = self._keys.identity, self._keys.channel_context()
         try:
-            with contextlib.ExitStack() as closing:
-                connection = Connection(connected, context, None, MAX_CALLER_FRAME_BYTES)
-                closing.callback(connection.close)
+            connection = Connection(connected, context, None, MAX_CALLER_FRAME_BYTES)
+            with contextlib.closing(connection):
                 async with asyncio.timeout(HANDSHAKE_S):
                     head, peer = await connection.first_head()
                     async with _refusing(connection):
-                        greeting = self._check(head, peer, host)
-                        gathering = await self._gather(connection, greeting, peer, identity)
-                        if gathering is None:
-                            closing.pop_all()
-                            return
-                        for each in gathering.connections.values():
-                            closing.callback(each.close)
-                        # Nothing waits between this and the handler, so it can limit their number.
-                        self._routes[greeting.path][1].check()
-                await self._run(gathering, greeting.path, host, peer)
+                        path = self._check(head, peer, host)
+                # Nothing waits between the check and the handler, so it can limit their number.
+                await self._run(connection, path, host, peer, identity)
         except (OSError, WeightRelayError):
             pass  # The caller finds its connection reset.
         except Exception as error:
             unexpected.report("serve a channel", error)
 
-    def _check(self, head: bytes, peer: Peer | None, host: str) -> Greeting:
+    def _check(self, head: bytes, peer: Peer | None, host: str) -> str:
         if role := self._keys.role_of_peer(peer):
             metrics.REQUESTS.labels(role).inc()
         check_caller(host, messages.decode(head, _Numbered).protocol)
         greeting = messages.decode(head, Greeting)
         if greeting.path not in self._routes:
             raise Missing("this node has no such channel")
-        callers, _ = self._routes[greeting.path]
+        callers, route = self._routes[greeting.path]
         if self._keys.is_secure and role not in callers:
             raise forbidden(role, callers)
-        return greeting
+        route.check()
+        return greeting.path
 
-    async def _gather(
-        self, connection: Connection, greeting: Greeting, peer: Peer | None, identity: bytes | None
-    ) -> _Gathering | None:
-        key = greeting.name, greeting.count, greeting.path, peer
-        gathering = self._gatherings.get(key) or _Gathering(identity)
-        if greeting.index >= greeting.count or greeting.index in gathering.connections:
-            raise Corrupt("it has no place among its channel's connections")
-        self._gatherings[key] = gathering
-        gathering.connections[greeting.index] = connection
-        try:
-            if len(gathering.connections) == greeting.count:
-                gathering.is_whole.set()
-                return gathering
-            await gathering.is_whole.wait()
-            return None
-        finally:
-            if self._gatherings.get(key) is gathering:
-                del self._gatherings[key]
-
-    async def _run(self, gathering: _Gathering, path: str, host: str, peer: Peer | None) -> None:
+    async def _run(
+        self,
+        connection: Connection,
+        path: str,
+        host: str,
+        peer: Peer | None,
+        identity: bytes | None,
+    ) -> None:
         keys, (callers, route) = self._keys, self._routes[path]
-        connections = [connection for _, connection in sorted(gathering.connections.items())]
         channel = Channel(
-            connections,
+            connection,
             host,
             lambda: not keys.is_secure or keys.role_of_peer(peer) in callers,
-            lambda: keys.identity == gathering.identity,
+            lambda: keys.identity == identity,
         )
-        for connection in connections:
-            connection.allow_bodies(route.data_bytes)
-            connection.send(messages.encode(Answer(PROTOCOL)), is_ahead=True)
+        connection.allow_bodies(route.data_bytes)
+        connection.send(messages.encode(Answer(PROTOCOL)), is_ahead=True)
         await route.handler(channel)
 
 

@@ -95,7 +95,7 @@ class Connection:
             native = _pump.Connection(self._pump.native, owner, self._fd, addresses, head_bytes)
             on_failure.pop_all()
         self._native = native
-        self.backlog, self.pending_bytes = native.backlog, native.pending_bytes
+        self.has_room, self.pending_bytes = native.has_room, native.pending_bytes
         self._pump.connections[self._fd] = self
 
     def allow_bodies(self, body_bytes: int) -> None:
@@ -103,7 +103,7 @@ class Connection:
             self._native.allow_bodies(body_bytes, _WINDOW_BYTES)
 
     def send(self, head: bytes, body: bytes | memoryview = b"", *, is_ahead: bool = False) -> None:
-        """The queue has no limit of its own: see `backlog`."""
+        """The queue has no limit of its own: see `has_room`."""
         self._native.send(head, body, is_ahead)
         if body:
             self._pump.count(len(body))
@@ -122,7 +122,7 @@ class Connection:
 
     def hear_news(self) -> None:
         with contextlib.suppress(ConnectionError):
-            self.backlog(False)  # which lets go of what has been sent
+            self.has_room(False)  # which lets go of what has been sent
         self.on_news()
 
     def close(self) -> None:

@@ -102,7 +102,7 @@ static PyObject *connection_send(ConnectionObject *self, PyObject *args) {
     int is_ahead;
     if (!PyArg_ParseTuple(args, "y#y*p", &head, &head_size, &body, &is_ahead)) return NULL;
     Ending ending = LOST;
-    if (is_attached(self)) ending = pump_backlog(&self->connection, 0, &(size_t){0}, &(bool){0});
+    if (is_attached(self)) ending = pump_room(&self->connection, 0, &(bool){0});
     Outgoing *out = NULL;
     if (!head_size || (uint64_t)body.len > UINT32_MAX || (is_ahead && body.len))
         PyErr_SetString(PyExc_ValueError, "no frames can carry this message");
@@ -121,14 +121,13 @@ static PyObject *connection_send(ConnectionObject *self, PyObject *args) {
     return Py_NewRef(Py_None);
 }
 
-static PyObject *connection_backlog(ConnectionObject *self, PyObject *is_ahead) {
+static PyObject *connection_has_room(ConnectionObject *self, PyObject *is_ahead) {
     if (!is_attached(self)) return raise_ending(LOST);
-    size_t unsent_bytes;
     bool has_room;
-    Ending ending = pump_backlog(&self->connection, is_ahead == Py_True, &unsent_bytes, &has_room);
+    Ending ending = pump_room(&self->connection, is_ahead == Py_True, &has_room);
     release_sent(self);
     if (ending) return raise_ending(ending);
-    return Py_BuildValue("nO", (Py_ssize_t)unsent_bytes, has_room ? Py_True : Py_False);
+    return PyBool_FromLong(has_room);
 }
 
 static PyObject *connection_allow_bodies(ConnectionObject *self, PyObject *args) {
@@ -270,7 +269,7 @@ static PyMethodDef pump_methods[] = {
 };
 static PyMethodDef connection_methods[] = {
     {"send", (PyCFunction)connection_send, METH_VARARGS, NULL},
-    {"backlog", (PyCFunction)connection_backlog, METH_O, NULL},
+    {"has_room", (PyCFunction)connection_has_room, METH_O, NULL},
     {"allow_bodies", (PyCFunction)connection_allow_bodies, METH_VARARGS, NULL},
     {"receive", (PyCFunction)connection_receive, METH_NOARGS, NULL},
     {"pending_bytes", (PyCFunction)connection_pending_bytes, METH_NOARGS, NULL},

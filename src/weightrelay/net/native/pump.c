@@ -276,9 +276,8 @@ Message *pump_take_sent(Connection *it) {
     return sent;
 }
 
-Ending pump_backlog(Connection *it, bool is_ahead, size_t *unsent_bytes, bool *is_roomy) {
+Ending pump_room(Connection *it, bool is_ahead, bool *is_roomy) {
     pthread_mutex_lock(&it->pump->lock);
-    *unsent_bytes = it->unsent_bytes[is_ahead];
     *is_roomy = has_room(it, is_ahead);
     Ending ending = it->ending;
     pthread_mutex_unlock(&it->pump->lock);

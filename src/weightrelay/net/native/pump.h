@@ -120,7 +120,7 @@ void pump_resume(Connection *it);
 void pump_detach(Connection *it);
 void pump_send(Connection *it, Message *message, bool is_ahead);
 Message *pump_take_sent(Connection *it); /* all of them, as a list */
-Ending pump_backlog(Connection *it, bool is_ahead, size_t *unsent_bytes, bool *has_room);
+Ending pump_room(Connection *it, bool is_ahead, bool *has_room);
 Message *pump_receive(Connection *it, Ending *ending);
 
 /* pump.c, for frames.c. */
