@@ -25,11 +25,12 @@ _BRIEF = """exact survives power hashed unmixed forward tagged timely cut_off be
 relay_crash quick small keyframes -"""
 _DOCUMENTS = """unserved numbered fenced publishable no_hang submit resumes export repaired rollback restore bad_log fresh_start
 available catch_up pins quiet_link copies bad_peer nothing_old disk two_buffers no_space memory_rot disk_rot layout masters files ranks - minimum gateway segments - engine_fails
-alive drain status doors - rotation - moved - bucket link_limit joining patch - -"""
-_REPLICAS = "together waits returns"
+alive drain status doors - rotation - moved - bucket link_limit joining patch - - - - - -"""
+_REPLICAS = "together waits returns - - -"
+_STARTS = "takes_up spoiled orphaned checkpoint wrong_start"
 PROMISES = {
     f"{letter}{n}": name.strip("-")
-    for letter, names in [("B", _BRIEF), ("D", _DOCUMENTS), ("R", _REPLICAS)]
+    for letter, names in [("B", _BRIEF), ("D", _DOCUMENTS), ("R", _REPLICAS), ("U", _STARTS)]
     for n, name in enumerate(names.split(), 1)
 }
 ID_OF = {name: promise for promise, name in PROMISES.items() if name}
@@ -973,7 +974,7 @@ class Checker(History):
             took = e["t"] - e["t0"]
             self.expect(
                 "drain",
-                e["code"] == 0 and took <= 35 and not e["left"] and not dropped,
+                e["code"] == 0 and took <= 35 and bool(e["left"]) == e["keeps"] and not dropped,
                 e["t0"],
                 e["node"],
                 f"exited with {e['code']} after {took:.1f} s, left {e['left']} and dropped {len(dropped)} rollouts",
@@ -1385,3 +1386,72 @@ class Checker(History):
                 "the replica",
                 f"did not serve again at {e['lacking']}",
             )
+
+    # What starts.py exercises.
+
+    def expect_fetched(self, name, e, who, owed):
+        """Half as much again as it lacked, beside handshakes, control traffic and acknowledgements."""
+        seconds = e["t"] - e["t0"]
+        allowed = 1.5 * owed + 200_000 + 2 * CONTROL_BYTES_PER_S * seconds + 0.05 * e["sent"]
+        self.expect(
+            name,
+            e["received"] <= allowed,
+            e["t0"],
+            who,
+            f"lacked {owed:,} bytes, and received {e['received']:,}; {allowed:,.0f} are allowed",
+            by=e["received"] - allowed,
+            during=(e["t0"], e["t"]),
+        )
+
+    def bytes_after(self, had, head):
+        return sum(v["size"] for v in self.versions if had < v["tag"] <= head)
+
+    def check_old_buffers(self):
+        for e in self.of["taken_up"]:
+            worker, head = e["w"], self.head(e["t"])
+            if not e["spoiled"]:
+                self.expect_fetched("takes_up", e, worker, self.bytes_after(e["had"], head))
+                continue
+            at, what = (e["t0"], worker), f"its buffers were spoiled ({e['spoiled']})"
+            names = (
+                "exact hashed unmixed tagged forward fresh_start catch_up files two_buffers alive"
+            )
+            self.expect("spoiled", self.got(worker, head) < e["t"], *at, f"{what}: no return")
+            self.expect_none("spoiled", self.breaches(names, e["t0"], who=[worker]), *at, what)
+
+    def check_orphaned(self):
+        for e in (e for e in self.served if e["e"] == "pin"):
+            for f in self.faults_of(e["w"], "down"):
+                if e["t1"] < f["t0"] < e["t"]:
+                    self.expect(
+                        "orphaned",
+                        not e["finished"] or e["t"] < f["t"] + 1,
+                        e["t0"],
+                        e["w"],
+                        f"a pin ended well {e['t'] - f['t']:.1f} s after its worker had died",
+                        during=(f["t0"], e["t"]),
+                        excused_by=1,
+                    )
+
+    def check_checkpoints(self):
+        for e in self.of["resumed"]:
+            at, head = (e["t0"], e["by"]), e["head"]
+            if e["age"] is None or e["spoiled"]:
+                # A chain has a keyframe, and the deltas that a compaction has yet to fold.
+                start = max(1, head - self.settings["keyframe_every"] - 1)
+                name, owed = "wrong_start", self.versions[0]["size"] + self.bytes_after(start, head)
+            else:
+                name, owed = "checkpoint", self.bytes_after(head - e["age"], head)
+            self.expect_fetched(name, e, e["by"], owed)
+            for call in self.of["resume"] + self.of["rank_resume"]:
+                if call["by"] == e["by"]:
+                    self.expect(name, "error" not in call, *at, f"resume raised {call.get('why')}")
+            first = next(call for call in self.publishes if call["by"] == e["by"])
+            self.expect(
+                name,
+                first.get("tag") == head + 1 and not first["whole"],
+                *at,
+                f"its first publish after {head} was no next delta: {first.get('why') or first['tag']}",
+            )
+            found = self.breaches("exact hashed small export", e["t0"])
+            self.expect_none(name, found, *at, "after it had resumed")

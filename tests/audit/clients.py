@@ -99,6 +99,21 @@ def trainer(record, config, host, seed, size, rank="0", count="1"):
                 for key, t in model.tensors.items()
             }
             arrays = {key: shard(array, rank, count) for key, array in arrays.items()}
+        elif order["do"] == "resume":
+            if order["spoiled"] == "one bit":
+                mine["embed"][12345] ^= 1
+            elif order["spoiled"] == "every chunk":
+                for data in mine.values():
+                    data[::1000] ^= 1
+            elif order["spoiled"] == "the layout":
+                arrays["another name"] = arrays.pop("embed")
+            try:
+                publisher.resume(arrays)
+            except Exception as error:
+                answer = failure(error)
+            for data in mine.values():  # The optimiser steps at once.
+                data ^= 0xA5
+            log("resume", t0=t0, by=name, **answer)
         else:
             log(
                 "call",
@@ -145,7 +160,7 @@ def seen_hash(pinned):
     )
 
 
-def pin(log, worker, name, hold_s, released=None):
+def pin(log, worker, name, hold_s, released=None, as_file=False):
     """Hashes every tensor as the pin begins and, if it is held, again as it ends."""
     event = {"w": name, "t0": now(), "hold": hold_s}
     try:
@@ -158,6 +173,8 @@ def pin(log, worker, name, hold_s, released=None):
                 "seen": [seen_hash(pinned)],
                 "files": weights.digests(pinned.files),
             }
+            if as_file:  # as an engine reads it, by its header
+                event["seen"].append(weights.hash_of(weights.read_safetensors(pinned.path)))
             while now() < event["t1"] + hold_s and not pinned.revoked:
                 if (released or threading.Event()).wait(0.2):
                     break
@@ -190,7 +207,7 @@ def reader(log, config, seed, *names):
     for order in map(json.loads, sys.stdin):
         name = order["w"]
         if "hold" in order:
-            arguments = [log, workers[name], name, order["hold"], released[name]]
+            arguments = [log, workers[name], name, order["hold"], released[name], order["as_file"]]
             threading.Thread(target=pin, args=arguments, daemon=True).start()
         else:
             released[name].set()

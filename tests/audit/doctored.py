@@ -338,6 +338,26 @@ def _(h):
     return changed(h.of["replica_back"][-1], lacking=["stage-1"])
 
 
+@lie("takes_up", "checkpoint", "wrong_start")
+def _(h):  # One more keyframe came.
+    return lambda e: (
+        e | {"received": e["received"] + h.versions[0]["size"]} if "received" in e else e
+    )
+
+
+@lie("spoiled")
+def _(h):
+    worker = last(h.of["taken_up"], lambda e: e["spoiled"])["w"]
+    return wrong_token(rollout(h, lambda e: e["w"] == worker))
+
+
+@lie("orphaned")
+def _(h):  # No pin noticed that it was revoked.
+    return lambda e: (
+        e | {"finished": True, "t": e["t"] + 3} if e["e"] == "pin" and e.get("seen") == [] else e
+    )
+
+
 assert set(LIES) == set(check.ID_OF), set(LIES) ^ set(check.ID_OF)
 
 

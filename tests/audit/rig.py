@@ -581,8 +581,9 @@ class Rig:
         )
         return self._request("roll", worker, "/v1/chat/completions", body, openai, limit, **notes)
 
-    def pin(self, worker, hold=0):
-        self.reader.stdin.write(json.dumps({"w": worker, "hold": hold}).encode() + b"\n")
+    def pin(self, worker, hold=0, as_file=False):
+        order = {"w": worker, "hold": hold, "as_file": as_file}
+        self.reader.stdin.write(json.dumps(order).encode() + b"\n")
 
     def end_pins(self, worker):
         self.reader.stdin.write(json.dumps({"w": worker}).encode() + b"\n")
@@ -809,13 +810,13 @@ class Rig:
                 found.add((str(path.relative_to(root)), len(data), zlib.crc32(data)))
         return found
 
-    async def stop(self, name):
-        """SIGTERM."""
+    async def stop(self, name, how=signal.SIGTERM):
+        """SIGUSR1 has a worker keep its buffers."""
         t0, pid, ended = now(), self.c.pid(name), None
         self.off.add(name)
         self.stopping.add(name)
         draining = Fault(self, t0, None, "doubtful", node=name)
-        os.kill(pid, signal.SIGTERM)
+        os.kill(pid, how)
         while not ended and now() < t0 + 45:
             await sleep(0.05)
             ended = os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
@@ -830,6 +831,7 @@ class Rig:
             t0=t0,
             node=name,
             left=left,
+            keeps=how == signal.SIGUSR1,
             code=ended
             and (ended.si_status if ended.si_code == os.CLD_EXITED else -ended.si_status),
         )
