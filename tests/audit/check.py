@@ -26,7 +26,7 @@ relay_crash quick small keyframes -"""
 _DOCUMENTS = """unserved numbered fenced publishable no_hang submit resumes export repaired rollback restore bad_log fresh_start
 available catch_up pins quiet_link copies bad_peer nothing_old disk two_buffers no_space memory_rot disk_rot layout masters files ranks - minimum gateway segments - engine_fails
 alive drain status doors - rotation - moved - bucket link_limit joining patch - - - - - -"""
-_REPLICAS = "together waits returns - - -"
+_REPLICAS = "together waits returns like_one - - -"
 _STARTS = "takes_up spoiled orphaned checkpoint wrong_start"
 PROMISES = {
     f"{letter}{n}": name.strip("-")
@@ -67,6 +67,10 @@ class Verdict:
 def load(path):
     with Path(path).open() as lines:
         return [json.loads(line) for line in lines]
+
+
+def replica_of(host):
+    return host.split("-")[0]
 
 
 def judge(record):
@@ -1364,10 +1368,36 @@ class Checker(History):
                     f"a rollout tagged {e['tag']} was stale, or not that version's on every host",
                 )
 
+    def asked_of(self, replica):
+        return [e for e in self.of["across"] if replica_of(e["w"]) == replica]
+
+    def check_like_one(self):
+        """A replica only moves forward. With all its hosts, it refuses nothing and is in time."""
+        lost = [f for f in self.faults if f["kind"] == "replica"]
+        for replica in {replica_of(e["w"]) for e in self.of["across"]}:
+            asked, backs, newest = self.asked_of(replica), self.of["replica_back"], 0
+            answered = sorted((e for e in asked if e["code"] == 200), key=lambda e: -e["t1"])
+            for e in asked:
+                at, tag = (e["t0"], e["w"]), e.get("tag", 0)
+                while answered and answered[-1]["t1"] <= e["t0"]:
+                    newest = max(newest, answered.pop()["tag"])
+                if tag:
+                    self.expect("like_one", tag >= newest, *at, f"gave {tag} after {newest}")
+                is_whole = backs[0]["t"] < e["t0"] < e["t"] < backs[-1]["t"]
+                if is_whole and not self.faults_in(e["t0"], e["t"], lost):
+                    may_refuse = not tag and self.highest_possible(e["t1"]) - newest > 3
+                    self.expect(
+                        "like_one",
+                        (newest if may_refuse else tag) >= max(1, self.head(e["t0"] - DUE_S)),
+                        *at,
+                        f"gave {tag or e.get('why')} with the head at {self.head(e['t0'])}",
+                        during=(e["t0"] - LEASE_S, e["t1"]),
+                    )
+
     def check_lost_hosts(self):
         """A host counts as lost after 5 s of silence."""
         for out in self.of["host_out"]:
-            for e in self.of["across"]:
+            for e in self.asked_of(replica_of(out["host"])):
                 if e["w"] != out["host"] and out["t0"] + 6 < e["t0"] < e["t"] < out["t"]:
                     self.expect(
                         "waits",

@@ -333,6 +333,12 @@ def _(h):
     return lambda e: e | {"why": "no"} if e["e"] == "across" else e
 
 
+@lie("like_one")
+def _(h):  # Its first answer comes again at the end.
+    first = next(e for e in h.of["across"] if e["code"] == 200)
+    return [first | dict.fromkeys(("t0", "t1", "t"), h.end)]
+
+
 @lie("returns")
 def _(h):
     return changed(h.of["replica_back"][-1], lacking=["stage-1"])
