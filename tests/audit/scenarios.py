@@ -313,6 +313,27 @@ async def frozen_relay(r):
         await r.versions(3)
 
 
+@scenario(130, regions=2, workers=2, megabytes=84, speed=12, long_rollouts=False)
+async def paced_link(r):
+    """Dense deltas at 72 Mbit/s, which is fast enough to be paced. A relay and a store freeze, and the rate changes."""
+
+    async def dense():
+        await r.settle()
+        await r.publish("dense", r.rng.uniform(0.3, 0.4), at=r.called + 8)
+
+    for _ in range(3):
+        await dense()
+    for names in ([r.rng.choice(r.relays(region)) for region in r.regions], [r.rng.choice(STORES)]):
+        await dense()
+        await together(*(r.hold(r.freeze(name), 6, 8) for name in names))
+    for speed in (0.5, 2):
+        await r.settle()
+        for region in r.regions:
+            await r.set_link(region, speed)
+        await dense()
+        await dense()
+
+
 @scenario(200, regions=2, workers=2, megabytes=84)
 async def woken_relay(r):
     """A relay misses two dense deltas, frozen or cut off. As it wakes, its sibling dies, and a version comes."""
