@@ -1,37 +1,51 @@
 """One real worker beside its bare kernel: a version, a restart after a kill, and a cold join.
 
-The worker is frozen while a version is published and reaches its relay. So it is timed with the
-trainer at rest, from its thaw until it serves, with the fetching over TLS and on its own cores. The
-model is one synthetic tile many times over, so that the trainer needs no memory for it. After each
-timing, every byte that the worker serves is compared with the tile.
-
-A node that finds it was frozen asks for nothing for a quarter of a second, which the times include.
+A version is timed with the trainer at rest: it waits at the relay, which is frozen before the
+worker can ask for any of it. The time runs from the relay's thaw until the worker serves. The
+worker has its cores to itself, and fetches over TLS on them too. The model is one synthetic tile
+many times over, so that the trainer needs no memory for it. After each timing, every byte that the
+worker serves is compared with the tile.
 """
 
+import json
 import mmap
 import os
-import statistics
 import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from itertools import cycle, islice
 from pathlib import Path
+from typing import NamedTuple
 
 import ml_dtypes
 import numpy as np
 
 import weightrelay
 from benchmarks.command import run
-from weightrelay.codec.tables import Places, check_rows, decode_rows, encode_rows, hash_rows
+from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
+from weightrelay.codec.tables import (
+    Buffer,
+    ByteRows,
+    Places,
+    check_rows,
+    decode_rows,
+    encode_rows,
+    hash_rows,
+)
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.synth import Synth
+from weightrelay.net.compatibility import HEADERS
+from weightrelay.protocol.timing import TIMING
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 
-_WORKER, _RELAY = "us-worker-1", "us-relay-1"
+_WORKER, _NEWCOMER, _RELAY = "us-worker-1", "us-worker-2", "us-relay-1"
 _TILE_BYTES = 256 << 20
-_BARE_TILES = 16  # far more than any cache holds
+_BARE_TILES = 8  # far more than any cache holds
+_BARE_CHUNKS = 32  # in one call
 _PATIENCE_S = 300.0
 
 
@@ -49,8 +63,8 @@ class Model:
     def step(self) -> None:
         self._synth.step()
 
-    def check(self, local: LocalCluster, version: int) -> None:
-        attachment = weightrelay.attach(local.config_path, _WORKER)
+    def check(self, local: LocalCluster, worker: str, version: int) -> None:
+        attachment = weightrelay.attach(local.config_path, worker)
         with attachment.pin() as weights, ThreadPoolExecutor(8) as pool:
 
             def is_exact(name: str) -> bool:
@@ -61,64 +75,97 @@ class Model:
             assert weights.version == version and all(pool.map(all, shares))
 
 
+class _Call(NamedTuple):
+    delta: Places
+    base: Places
+    out: Places
+    hashes: ByteRows
+
+
 class BareKernel:
-    """The worker's two passes, with one native call for each tile and nothing else running."""
+    """The worker's two passes over as many bytes as the model has, with nothing else running."""
 
     def __init__(self, model: Model, tiles: int) -> None:
         self._model, before = model, model.tile.copy()
         model.step()
-        self._sizes = np.full(_TILE_BYTES // CHUNK_BYTES, CHUNK_BYTES)
+        self._sizes = np.full(_BARE_CHUNKS, CHUNK_BYTES)
         self._dtypes = np.full_like(self._sizes, list(DTYPES).index("BF16"))
-        old, new = (Places.end_to_end(it, self._sizes) for it in (before, model.tile))
-        self._delta = Places.end_to_end(*encode_rows(new, old, self._dtypes))
-        self._hashes = hash_rows(new)
-        self._pairs = [(self._copy(before.data), self._copy(before.data)) for _ in range(tiles)]
+        starts = range(0, _TILE_BYTES, _BARE_CHUNKS * CHUNK_BYTES)
 
-    def _copy(self, data: memoryview) -> Places:
-        memory = mmap.mmap(-1, _TILE_BYTES, mmap.MAP_PRIVATE)
-        memory.madvise(mmap.MADV_HUGEPAGE)
-        memory[:] = data
-        return Places.end_to_end(memory, self._sizes)
+        def cut(tile: Buffer) -> list[Places]:
+            return [Places.end_to_end(tile, self._sizes, start) for start in starts]
+
+        pairs = zip(cut(model.tile), cut(before), strict=True)
+        deltas = [Places.end_to_end(*encode_rows(*pair, self._dtypes)) for pair in pairs]
+        hashes = [*map(hash_rows, cut(model.tile))]
+        self._calls = [
+            call
+            for _ in range(tiles)
+            for call in map(_Call, deltas, cut(_copy(before.data)), cut(_copy(before.data)), hashes)
+        ]
 
     def version_s(self, cores: list[int]) -> float:
-        def decode(base: Places, out: Places) -> None:
-            made = decode_rows([self._delta], base, out, self._dtypes)
-            assert np.array_equal(made.hashes, self._hashes)
+        def decode(call: _Call) -> None:
+            made = decode_rows([call.delta], call.base, call.out, self._dtypes)
+            assert np.array_equal(made.hashes, call.hashes)
 
-        return self._pass_s(cores, decode) + self._pass_s(cores, lambda _, out: check_rows(out))
+        return self._pass_s(cores, decode) + self._pass_s(cores, lambda it: check_rows(it.out))
 
     def hash_s(self, cores: list[int]) -> float:
-        return self._pass_s(cores, lambda _, out: hash_rows(out))
+        return self._pass_s(cores, lambda it: hash_rows(it.out))
 
-    def _pass_s(self, cores: list[int], work: Callable[[Places, Places], object]) -> float:
-        """Scaled to the model's size."""
+    def _pass_s(self, cores: list[int], work: Callable[[_Call], object]) -> float:
+        count = round(self._model.size_bytes / self._sizes.sum())
         with ThreadPoolExecutor(len(cores), "bare", os.sched_setaffinity, (0, cores)) as pool:
             began_s = time.monotonic()
-            list(pool.map(work, *zip(*self._pairs, strict=True)))
-            took_s = time.monotonic() - began_s
-        return took_s * self._model.size_bytes / (len(self._pairs) * _TILE_BYTES)
+            list(pool.map(work, islice(cycle(self._calls), count)))
+            return time.monotonic() - began_s
+
+
+def _copy(data: memoryview) -> mmap.mmap:
+    memory = mmap.mmap(-1, len(data), mmap.MAP_PRIVATE)
+    memory.madvise(mmap.MADV_HUGEPAGE)
+    memory[:] = data
+    return memory
+
+
+class _Took(NamedTuple):
+    wall_s: float
+    cpu_s: float  # of all the worker's threads
+    loop_s: float  # of its event loop
+
+    def __str__(self) -> str:
+        return f"{self.wall_s:.2f} s [cores {self.cpu_s:.1f} s, loop {self.loop_s:.2f} s]"
 
 
 def _wait(condition: Callable[[], object]) -> None:
     deadline_s = time.monotonic() + _PATIENCE_S
     while not condition():
         assert time.monotonic() < deadline_s, "the cluster is stuck"
-        time.sleep(0.01)
+        time.sleep(0.02)
 
 
-def _until_served_s(local: LocalCluster, model: Model, version: int) -> float:
-    """Thaws or starts the worker."""
+def _until_served(local: LocalCluster, model: Model, version: int, name: str = _WORKER) -> _Took:
+    """Thaws the relay, or else starts the worker."""
+
+    def used() -> list[float]:
+        is_up = local.running(name)
+        cpu_s = [read(local.pid(name)) if is_up else 0 for read in (process_cpu_s, loop_cpu_s)]
+        return [time.monotonic(), *cpu_s]
 
     def is_served() -> bool:
-        status = local.status(_WORKER)
+        connection.request("GET", "/status", headers=HEADERS)
+        status = json.load(connection.getresponse())
         return bool(status["version"] == version and status["state"] == "serving")
 
-    began_s = time.monotonic()
-    (local.resume if local.running(_WORKER) else local.start)(_WORKER)
-    _wait(is_served)
-    took_s = time.monotonic() - began_s
-    model.check(local, version)
-    return took_s
+    # One connection, or the handshakes would take a share of the worker's cores.
+    with closing(local.probe(name).connect(_PATIENCE_S)) as connection:
+        before = used()
+        local.resume(_RELAY) if local.running(name) else local.start(name)
+        _wait(is_served)
+        took = _Took(*np.subtract(used(), before))
+    model.check(local, name, version)
+    return took
 
 
 def _publish(local: LocalCluster, publisher: weightrelay.Publisher, model: Model) -> int:
@@ -133,14 +180,23 @@ def _publish(local: LocalCluster, publisher: weightrelay.Publisher, model: Model
     return version
 
 
+def _time_version(local: LocalCluster, publisher: weightrelay.Publisher, model: Model) -> _Took:
+    local.pause(_WORKER)
+    version = _publish(local, publisher, model)
+    local.pause(_RELAY)
+    local.resume(_WORKER)
+    time.sleep(2 * TIMING.tick_s)  # A node that finds it was frozen asks for nothing for one tick.
+    return _until_served(local, model, version)
+
+
 def _has_all_pages(local: LocalCluster) -> bool:
     """A new worker takes those of its second buffer after its first swap."""
     files = map(Path.stat, local.cluster.shm_dir(_WORKER).glob("*.safetensors"))
     return all(512 * file.st_blocks >= file.st_size for file in files)
 
 
-def _spell(times_s: list[float]) -> str:
-    return f"{statistics.median(times_s):.2f} s ({min(times_s):.2f} to {max(times_s):.2f})"
+def _range_of(times_s: list[float]) -> str:
+    return f"({min(times_s):.2f} to {max(times_s):.2f})"
 
 
 def main(
@@ -150,42 +206,56 @@ def main(
     repeats: int = 3,
     folder: Path = Path("/var/tmp"),
 ) -> None:
-    """It needs three times the size in memory and 9 GB more, and three times the size on disk."""
+    """It needs four times the size in memory and 5 GB more, and three times the size on disk."""
     counts, every_core = [*map(int, threads.split(","))], sorted(os.sched_getaffinity(0))
     model, cores = Model(int(size_gb * 1e9), tensors), every_core[: max(counts)]
-    bare = BareKernel(model, min(_BARE_TILES, 2 * max(counts)))
-    settings = Settings(keyframe_every=100)
-    cpus = {_WORKER: cores, _RELAY: every_core[max(counts) :] or every_core}
+    bare = BareKernel(model, min(_BARE_TILES, 1 + max(counts) // 2))
+    os.sched_setaffinity(0, others := every_core[max(counts) :] or every_core)
+    settings, cpus = Settings(keyframe_every=100), {_WORKER: cores, _NEWCOMER: list(cores)}
+    print(f"{model.size_bytes / 1e9:.1f} GB in {tensors} tensors")
     with (
         tempfile.TemporaryDirectory(dir=folder) as root,
-        LocalCluster(root, 1, 1, settings, cpus=cpus, relays=1) as local,
+        LocalCluster(root, 1, 2, settings, cpus=cpus, relays=1) as local,
         weightrelay.Publisher(local.config_path) as publisher,
     ):
         local.stop(_WORKER)
-        join_s = _until_served_s(local, model, version := _publish(local, publisher, model))
-        print(f"{model.size_bytes / 1e9:.1f} GB in {tensors} tensors: a join takes {join_s:.2f} s")
-        _wait(lambda: _has_all_pages(local))
+        local.stop(_NEWCOMER)
+        version = _publish(local, publisher, model)
+        # A virtual machine's host provides each page when it is first used, which is far slower.
+        for memory in ("new", "used"):
+            local.stop(_WORKER)
+            took = _until_served(local, model, version)
+            print(f"a join from a relay, in {memory} memory: {took}", flush=True)
+            _wait(lambda: _has_all_pages(local))
         for count in counts:
             cores[:] = every_core[:count]
-            restarts_s, versions_s, bare_s = [], [], []
+            restarts, versions, bare_s = [], [], []
             for missed in (0, 1):
                 local.kill(_WORKER)
                 version = _publish(local, publisher, model) if missed else version
-                restarts_s.append(_until_served_s(local, model, version))
+                restarts.append(_until_served(local, model, version))
             for _ in range(repeats):
                 bare_s.append(bare.version_s(cores))
-                local.pause(_WORKER)
-                version = _publish(local, publisher, model)
-                versions_s.append(_until_served_s(local, model, version))
-            took_s = statistics.median(versions_s)
+                versions.append(_time_version(local, publisher, model))
+                version += 1
+            took, usual_bare_s = sorted(versions)[repeats // 2], sorted(bare_s)[repeats // 2]
             print(
-                f"{count} threads: a version {_spell(versions_s)}, bare {_spell(bare_s)},"
-                f" {statistics.median(bare_s) / took_s:.0%};"
-                f" 140 GB would take {took_s * 140e9 / model.size_bytes:.1f} s;"
-                f" a restart {restarts_s[0]:.2f} s, or {restarts_s[1]:.2f} s one version behind,"
+                f"{count} threads: a version {took} {_range_of([it.wall_s for it in versions])},"
+                f" bare {usual_bare_s:.2f} s {_range_of(bare_s)}, {usual_bare_s / took.wall_s:.0%};"
+                f" 140 GB would take {took.wall_s * 140e9 / model.size_bytes:.1f} s;"
+                f" its heap is {memory_status(local.pid(_WORKER))['RssAnon'] / 1e6:.0f} MB\n"
+                f"  a restart {restarts[0]}, or one version behind {restarts[1]},"
                 f" where hashing takes {bare.hash_s(cores):.2f} s",
                 flush=True,
             )
+        publisher.close()
+        cores[:] = others
+        local.kill(_WORKER)
+        _until_served(local, model, version)
+        for memory in ("new", "used"):
+            took = _until_served(local, model, version, _NEWCOMER)
+            print(f"a join from a peer, in {memory} memory: {took}", flush=True)
+            local.stop(_NEWCOMER)
 
 
 if __name__ == "__main__":
