@@ -98,7 +98,6 @@ class Swarm:
         )
         self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held, self._part)
         self._assembler = Assembler(self._manifest_at_hand, self._accept_assembled)
-        self._peers.on_request = self._snapshots.prepare
         self.pending = PendingVersions(
             watcher,
             buffers,
@@ -289,6 +288,7 @@ class Swarm:
     def _keep(self, item: Item, cached: Cached) -> None:
         self._cache.put(item, cached)
         if isinstance(cached.opened, Manifest):
+            self._assembler.give_up(cached.opened.attempt)  # Or the builder would wait for that.
             self.pending.note_manifest(cached.opened)
         else:
             self._assembler.take_piece(cached.opened)
