@@ -1,9 +1,11 @@
 import pytest
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.protocol.catchup import wanted_after
+from weightrelay.protocol.catchup import Route, Step, join_spans, wanted_after
 from weightrelay.protocol.log import Keyframe, LogState
-from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 
 DELTA_BYTES = 10
 
@@ -23,3 +25,22 @@ def test_a_relay_skips_to_a_keyframe_only_when_its_workers_would(
     keyframes = tuple(Keyframe(entry(version), keyframe_bytes, True) for version in (41, 51))
     state = LogState("test", head=entry(53), keyframes=keyframes)
     assert wanted_after(state, entry(held) if held else None) == after
+
+
+def test_spans_are_joined_only_within_the_pieces_that_their_first_needs() -> None:
+    def delta(*chunk_counts: int) -> Step:
+        count = sum(chunk_counts)
+        layout = Layout([Tensor("w", DTYPES["U8"], (count * CHUNK_BYTES,))])
+        pieces = [PieceInfo(index, it, 1, b"") for index, it in enumerate(chunk_counts)]
+        return Step(
+            Manifest.make(Attempt(2, 1, 1), entry(1), layout, bytes(32 * count), pieces, {})
+        )
+
+    def joined(*steps: Step) -> list[tuple[int, int]]:
+        spans = [range(chunk, chunk + 1) for chunk in range(12) if chunk != 9]
+        runs = join_spans(Route(None, steps), steps[-1].manifest, spans)
+        return [(run.start, run.stop) for run in runs]
+
+    assert joined(delta(6, 6)) == [(0, 4), (4, 6), (6, 9), (10, 12)]
+    assert joined(delta(1, 11), delta(6, 6)) == [(0, 1), (1, 5), (5, 6), (6, 9), (10, 12)]
+    assert len(joined(delta(13), delta(12))) == 11  # Another layout numbers its chunks otherwise.

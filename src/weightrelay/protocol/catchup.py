@@ -19,6 +19,7 @@ from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import Column, Layout
 
 _HASH = f"S{HASH_BYTES}"  # as one element of an array. All zeros, for none, equal b"".
+_MOST_JOINED_SPANS = 4  # so that the threads end together
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,6 +150,23 @@ def in_building_order(pieces: Mapping[Step, Iterable[PieceName]]) -> list[PieceN
         for name in names
     ]
     return [name for *_, name in sorted(placed, key=itemgetter(0, 1))]
+
+
+def join_spans(route: Route, target: Manifest, spans: Iterable[range]) -> list[range]:
+    """Joins neighbours among these spans of the target, if they begin in the same pieces. A delta's
+    piece covers several spans, and with one call for each Python could not keep 16 threads busy."""
+    if any(step.manifest.layout != target.layout for step in route.steps):
+        return list(spans)
+    runs: list[range] = []
+    count = pieces_stop = 0  # of the last run
+    for span in spans:
+        if runs and runs[-1].stop == span.start < pieces_stop and count < _MOST_JOINED_SPANS:
+            runs[-1], count = range(runs[-1].start, span.stop), count + 1
+            continue
+        pieces = (step.piece_chunks[step.pieces_of(span.start).start] for step in route.steps)
+        count, pieces_stop = 1, min((chunks.stop for chunks in pieces), default=0)
+        runs.append(span)
+    return runs
 
 
 def trace(

@@ -29,7 +29,7 @@ from operator import or_
 
 from weightrelay.codec.piece import Attempt, Piece, PieceName
 from weightrelay.errors import Corrupt, WrongBase
-from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
+from weightrelay.protocol.catchup import Route, Step, Unclaimed, join_spans, newest_keyframe
 from weightrelay.protocol.detour import Way
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -244,7 +244,7 @@ class Bootstrap:
             pieces.extend(pieces_under(route, Step(target, compacted=True), number))
             began_s = now_s()
             await self._decode_on_arrival(standby, route.steps[0], target, number)
-            await self._build_span(standby, route, target, number)
+            await self._build_spans(standby, route, target, target.spans[number])
             self._prefers_keyframe |= is_trial and now_s() - began_s < _FILL_S / len(self._spans)
             return True
 
@@ -324,17 +324,19 @@ class Bootstrap:
         except WrongBase:  # A restore has gone on from another version.
             self._built, self._versions = {}, {}
             raise
-        await map_bounded(
-            numbers, partial(self._build_span, standby, route, target), width=self._width
-        )
+        runs = join_spans(route, target, (target.spans[number] for number in sorted(numbers)))
+        build = partial(self._build_spans, standby, route, target)
+        await map_bounded(runs, build, width=self._width)
 
-    async def _build_span(
-        self, standby: Buffer, route: Route, target: Manifest, number: int
+    async def _build_spans(
+        self, standby: Buffer, route: Route, target: Manifest, chunks: range
     ) -> None:
-        if not standby.has(target, span := target.spans[number]):
-            await self._build(standby, route, target, span)
-        self._built[number] = self._versions[target.attempt] = target
-        self._swarm.offer_span(target, number)
+        if not standby.has(target, chunks):
+            await self._build(standby, route, target, chunks)
+        span_of = Step(target, compacted=True).pieces_of
+        for number in range(span_of(chunks[0]).start, span_of(chunks[-1]).stop):
+            self._built[number] = self._versions[target.attempt] = target
+            self._swarm.offer_span(target, number)
 
 
 def _are_cut_alike(one: Manifest, other: Manifest) -> bool:

@@ -16,7 +16,7 @@ import numpy as np
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, Unavailable, WeightRelayError, WrongBase
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.protocol.catchup import Route, Step, choose_keyframe, newest_keyframe
+from weightrelay.protocol.catchup import Route, Step, choose_keyframe, join_spans, newest_keyframe
 from weightrelay.protocol.detour import Way
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
@@ -253,7 +253,7 @@ class Builder:
         return all(map(self._swarm.is_within_reach, pieces))
 
     async def _build_the_rest(self, standby: Buffer, route: Route, target: Manifest) -> None:
-        spans = standby.contents.lacking(target, target.spans)
+        spans = join_spans(route, target, standby.contents.lacking(target, target.spans))
         build = partial(self._build, standby, route, target)
         await map_bounded(spans, build, width=min(len(spans), self._passes.width))
 
