@@ -44,6 +44,7 @@ _UNMAP_BYTES_PER_S = 12e9  # For a file that could be kept, it pays to wait unti
 _SPARE = "-spare.buffer"
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _SLICE_BYTES = 4 << 20
+_KEPT_SLICES = 16  # in one call: pages that exist are mapped sooner than the GIL is won back
 _HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000  # Linux's values, which the mmap module lacks
 _POPULATE_READ, _POPULATE_WRITE, _COLLAPSE = 22, 23, 25  # the same, for madvise
@@ -128,10 +129,13 @@ class MappedFile:
 
     def take_pages(self, start_bytes: int, stop_bytes: int) -> None:
         """Raises OSError if there is no room. It changes no byte, so threads may overlap."""
-        for number in range(*_slices(start_bytes, stop_bytes)):
-            if _CAN_POPULATE and not self._is_taken[number]:
-                self._take_slice(number * _SLICE_BYTES)
-            self._is_taken[number] = True
+        first, stop = _slices(start_bytes, stop_bytes)
+        while (first := self._is_taken.find(0, first, stop)) >= 0:
+            kept_stop = min(stop, first + _KEPT_SLICES, self._kept_bytes // _SLICE_BYTES)
+            count = max(1, kept_stop - first)
+            if _CAN_POPULATE:
+                self._take_slices(first * _SLICE_BYTES, count)
+            self._is_taken[first : first + count] = [True] * count
 
     def hand_over(self, path: Path) -> "MappedFile | None":
         """Moves its pages to a mapping of which there are no views, so that the file may shrink."""
@@ -176,9 +180,9 @@ class MappedFile:
                 return 0
         return end
 
-    def _take_slice(self, start: int) -> None:
+    def _take_slices(self, start: int, count: int) -> None:
         """Only the last call is needed. Where the kernel grants the others, they make it quick."""
-        at, size_bytes = self._address + start, min(_SLICE_BYTES, self._size_bytes - start)
+        at, size_bytes = self._address + start, min(count * _SLICE_BYTES, self._size_bytes - start)
         if start < self._kept_bytes:
             _libc.madvise(at, size_bytes, _POPULATE_READ)  # A read maps 16 pages at each fault.
         elif size_bytes == _SLICE_BYTES:

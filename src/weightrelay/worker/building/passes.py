@@ -18,9 +18,11 @@ from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import Column
 from weightrelay.worker.buffers import Buffer
+from weightrelay.worker.contents import Contents
 
 _FETCHES = 7  # that go on while every thread is busy
 _SHARE_BYTES = 128 << 20  # of a whole pass. A cancellation waits for the shares that have begun.
+_DECODED_SHARE_BYTES = 64 << 20  # At the end of a version, the other threads wait for the last.
 _SHARES_PER_THREAD = 4  # so that they end together, though one may be held up
 
 
@@ -50,9 +52,7 @@ class Passes:
         self._applying += 1
         try:
             async with standby.writing(rows := contents.rows(piece.span)):
-                # The swap waits for the last piece, so one that comes alone gets every thread.
-                count = min(self.threads, -(-2 * self.threads // self._applying))
-                shares = contents.share_out(rows, count)
+                shares = contents.share_out(rows, self._share_count(piece, contents))
                 await gather_or_cancel(*(in_thread(self.pool, decode, it) for it in shares))
         finally:
             self._applying -= 1
@@ -79,6 +79,14 @@ class Passes:
                 standby.contents.find_out(wanted)
 
         await self._over_all_of(standby, look_at)
+
+    def _share_count(self, piece: Piece, contents: Contents) -> int:
+        """The swap waits for a version's last piece, so one that comes alone gets every thread.
+        Snapshot pieces come in a steady stream, and cutting them would only cost the loop time."""
+        if piece.name.compacted:
+            return 1
+        least = -(-contents.selection.whole.span_bytes(piece.span) // _DECODED_SHARE_BYTES)
+        return max(least, min(self.threads, -(-2 * self.threads // self._applying)))
 
     async def _over_all_of(self, buffer: Buffer, work: Callable[[slice], None]) -> None:
         count = max(buffer.layout.size_bytes // _SHARE_BYTES, _SHARES_PER_THREAD * self.threads)
