@@ -133,9 +133,11 @@ class _Took(NamedTuple):
     wall_s: float
     cpu_s: float  # of all the worker's threads
     loop_s: float  # of its event loop
+    own_bytes: int  # its memory at the end, without the buffers
 
     def __str__(self) -> str:
-        return f"{self.wall_s:.2f} s [cores {self.cpu_s:.1f} s, loop {self.loop_s:.2f} s]"
+        used = f"cores {self.cpu_s:.1f} s, loop {self.loop_s:.2f} s, {self.own_bytes / 1e6:.0f} MB"
+        return f"{self.wall_s:.2f} s [{used}]"
 
 
 def _wait(condition: Callable[[], object]) -> None:
@@ -163,9 +165,10 @@ def _until_served(local: LocalCluster, model: Model, version: int, name: str = _
         before = used()
         local.resume(_RELAY) if local.running(name) else local.start(name)
         _wait(is_served)
-        took = _Took(*np.subtract(used(), before))
+        wall_s, cpu_s, loop_s = np.subtract(used(), before)
+    memory = memory_status(local.pid(name))
     model.check(local, name, version)
-    return took
+    return _Took(wall_s, cpu_s, loop_s, memory["RssAnon"] + memory["RssFile"])
 
 
 def _publish(local: LocalCluster, publisher: weightrelay.Publisher, model: Model) -> int:
@@ -242,8 +245,7 @@ def main(
             print(
                 f"{count} threads: a version {took} {_range_of([it.wall_s for it in versions])},"
                 f" bare {usual_bare_s:.2f} s {_range_of(bare_s)}, {usual_bare_s / took.wall_s:.0%};"
-                f" 140 GB would take {took.wall_s * 140e9 / model.size_bytes:.1f} s;"
-                f" its heap is {memory_status(local.pid(_WORKER))['RssAnon'] / 1e6:.0f} MB\n"
+                f" 140 GB would take {took.wall_s * 140e9 / model.size_bytes:.1f} s\n"
                 f"  a restart {restarts[0]}, or one version behind {restarts[1]},"
                 f" where hashing takes {bare.hash_s(cores):.2f} s",
                 flush=True,
