@@ -1,7 +1,7 @@
 """One real worker beside its bare kernel: a version, a restart after a kill, and a cold join.
 
-A version is timed with the trainer at rest: it waits at the relay, which is frozen before the
-worker can ask for any of it. The time runs from the relay's thaw until the worker serves. The
+A version is timed with the trainer at rest: it waits at the relays, which are frozen before the
+worker can ask for any of it. The time runs from the relays' thaw until the worker serves. The
 worker has its cores to itself, and fetches over TLS on them too. The model is one synthetic tile
 many times over, so that the trainer needs no memory for it. After each timing, every byte that the
 worker serves is compared with the tile.
@@ -42,7 +42,7 @@ from weightrelay.protocol.timing import TIMING
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 
-_WORKER, _NEWCOMER, _RELAY = "us-worker-1", "us-worker-2", "us-relay-1"
+_WORKER, _NEWCOMER = "us-worker-1", "us-worker-2"
 _TILE_BYTES = 256 << 20
 _BARE_TILES = 8  # far more than any cache holds
 _BARE_CHUNKS = 32  # in one call
@@ -140,6 +140,10 @@ class _Took(NamedTuple):
         return f"{self.wall_s:.2f} s [{used}]"
 
 
+def _relays(local: LocalCluster) -> list[str]:
+    return [relay.name for relay in local.cluster.relays]
+
+
 def _wait(condition: Callable[[], object]) -> None:
     deadline_s = time.monotonic() + _PATIENCE_S
     while not condition():
@@ -148,7 +152,7 @@ def _wait(condition: Callable[[], object]) -> None:
 
 
 def _until_served(local: LocalCluster, model: Model, version: int, name: str = _WORKER) -> _Took:
-    """Thaws the relay, or else starts the worker."""
+    """Thaws the relays, or else starts the worker."""
 
     def used() -> list[float]:
         is_up = local.running(name)
@@ -163,7 +167,10 @@ def _until_served(local: LocalCluster, model: Model, version: int, name: str = _
     # One connection, or the handshakes would take a share of the worker's cores.
     with closing(local.probe(name).connect(_PATIENCE_S)) as connection:
         before = used()
-        local.resume(_RELAY) if local.running(name) else local.start(name)
+        for relay in list(local.paused):
+            local.resume(relay)
+        if not local.running(name):
+            local.start(name)
         _wait(is_served)
         wall_s, cpu_s, loop_s = np.subtract(used(), before)
     memory = memory_status(local.pid(name))
@@ -174,19 +181,24 @@ def _until_served(local: LocalCluster, model: Model, version: int, name: str = _
 def _publish(local: LocalCluster, publisher: weightrelay.Publisher, model: Model) -> int:
     model.step()
 
-    def arrived() -> list[bytes]:
-        lines = local.probe(_RELAY).ask("/metrics").splitlines()
-        return [line for line in lines if line.startswith(b"weightrelay_version_bytes_total")]
+    def arrived() -> set[tuple[str, bytes]]:
+        return {
+            (relay, line)
+            for relay in _relays(local)
+            for line in local.probe(relay).ask("/metrics").splitlines()
+            if line.startswith(b"weightrelay_version_bytes_total")
+        }
 
     before, version = arrived(), publisher.publish(model.tensors).number
-    _wait(lambda: arrived() != before)
+    _wait(lambda: not arrived() & before)
     return version
 
 
 def _time_version(local: LocalCluster, publisher: weightrelay.Publisher, model: Model) -> _Took:
     local.pause(_WORKER)
     version = _publish(local, publisher, model)
-    local.pause(_RELAY)
+    for relay in _relays(local):
+        local.pause(relay)
     local.resume(_WORKER)
     time.sleep(2 * TIMING.tick_s)  # A node that finds it was frozen asks for nothing for one tick.
     return _until_served(local, model, version)
@@ -207,9 +219,10 @@ def main(
     tensors: int = 100,
     threads: str = "1,4",
     repeats: int = 3,
+    relays: int = 2,
     folder: Path = Path("/var/tmp"),
 ) -> None:
-    """It needs four times the size in memory and 5 GB more, and three times the size on disk."""
+    """It needs four times the size in memory and 5 GB more, and four times the size on disk."""
     counts, every_core = [*map(int, threads.split(","))], sorted(os.sched_getaffinity(0))
     model, cores = Model(int(size_gb * 1e9), tensors), every_core[: max(counts)]
     bare = BareKernel(model, min(_BARE_TILES, 1 + max(counts) // 2))
@@ -218,7 +231,7 @@ def main(
     print(f"{model.size_bytes / 1e9:.1f} GB in {tensors} tensors")
     with (
         tempfile.TemporaryDirectory(dir=folder) as root,
-        LocalCluster(root, 1, 2, settings, cpus=cpus, relays=1) as local,
+        LocalCluster(root, 1, 2, settings, cpus=cpus, relays=relays) as local,
         weightrelay.Publisher(local.config_path) as publisher,
     ):
         local.stop(_WORKER)
