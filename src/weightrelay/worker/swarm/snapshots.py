@@ -24,7 +24,6 @@ from weightrelay.protocol.announcements import (
     ItemSet,
     Series,
     bitmap_of,
-    locate,
 )
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.timing import TIMING
@@ -51,9 +50,8 @@ class Snapshots:
         The snapshot piece that it was made from goes, or these would soon push every delta out of
         the cache, and the other bootstrapping workers need those to follow the head.
         """
-        self._cache.evict(
-            [it for it in self._cache.taken if is_compacted(it) and locate(it)[1] == index + 1]
-        )
+        names = (it.item_at(index + 1) for it in self._held.series if it.compacted)
+        self._cache.evict([name for name in names if name in self._cache.taken])
         for attempt in self.manifests:
             if not self._cache.get(name := PieceName(attempt, index, compacted=True)):
                 self._held.discard(name)
