@@ -19,14 +19,16 @@ SPANS, HEAD = 100, 10  # of one chunk each
 LAYOUT = Layout([Tensor("w", DTYPES["U8"], (SPANS * CHUNK_BYTES,))])
 
 
-def search(at_hand: Sequence[int], floor: int = 1, first: int = 0) -> tuple[dict[int, int], int]:
+def search(
+    at_hand: Sequence[int], floor: int = 1, first: int = 0, layout: Layout = LAYOUT
+) -> tuple[dict[int, int], int]:
     """Each byte of a chunk's hash is its version. Gives each span's start, and the oldest version
     whose manifest was needed."""
-    chain: list[Manifest] = []
+    chain, count = list[Manifest](), layout.chunk_count
     for number in range(1, HEAD + 1):
-        hashes, pieces = bytes([number]) * HASH_BYTES * SPANS, [PieceInfo(0, SPANS, 1, b"")]
+        hashes, pieces = bytes([number]) * HASH_BYTES * count, [PieceInfo(0, count, 1, b"")]
         base = chain[-1].entry if chain else None
-        chain.append(Manifest.make(Attempt(number, 1, 1), base, LAYOUT, hashes, pieces, {}))
+        chain.append(Manifest.make(Attempt(number, 1, 1), base, layout, hashes, pieces, {}))
     asked = [HEAD]
 
     async def manifest(attempt: Attempt) -> Manifest:
@@ -55,3 +57,15 @@ def test_a_version_that_is_no_longer_kept_is_no_start() -> None:
 
 def test_one_rotten_chunk_does_not_send_for_every_manifest() -> None:
     assert search([8] * 99 + [77]) == (dict.fromkeys(range(99), 8), 7)
+
+
+def test_small_adapters_in_every_span_are_not_taken_for_rot() -> None:
+    sizes_bytes = {"frozen": CHUNK_BYTES // 2 - 100, "lora": 100}
+    layout = Layout(
+        Tensor(f"{layer}.{name}", DTYPES["U8"], (size_bytes,))
+        for layer in range(SPANS)
+        for name, size_bytes in sizes_bytes.items()
+    )
+    at_hand = [6 if "lora" in tensor.name else HEAD for tensor in layout.tensors]
+    starts, oldest = search(at_hand, layout=layout)
+    assert (starts.keys(), oldest) == (search([HEAD] * 2 * SPANS, layout=layout)[0].keys(), 6)

@@ -38,6 +38,7 @@ class _Matches:
 
     def __init__(self, target: Manifest, chunks: Column, hashes: ByteRows) -> None:
         self._target, self._chunks, self._hashes = target, chunks, hashes
+        self._spans = numbers_of(target.spans, chunks)
         self._is_at_hand = np.asarray(hashes.any(axis=1))
         self._sizes_bytes = target.layout.chunk_sizes_bytes[chunks] * self._is_at_hand
         self._versions = np.zeros(len(chunks), np.int64)  # 0 while a chunk has matched none
@@ -55,13 +56,15 @@ class _Matches:
         self._manifests[manifest.version] = manifest
 
     def unmatched_share(self) -> float:
-        return float(self._sizes_bytes[self._versions == 0].sum() / max(1, self._sizes_bytes.sum()))
+        """A chunk that matches nothing costs its whole span, however small the chunk is."""
+        is_lost = np.isin(self._spans, self._spans[self._is_at_hand & (self._versions == 0)])
+        return float(self._sizes_bytes[is_lost].sum() / max(1, self._sizes_bytes.sum()))
 
     def starts(self) -> dict[int, Manifest]:
         """A span of which nothing is at hand is better taken whole."""
         if not self._is_at_hand.any():
             return {}
-        numbers = numbers_of(self._target.spans, self._chunks)
+        numbers = self._spans
         firsts = np.flatnonzero(np.diff(numbers, prepend=-1))
         oldest = np.minimum.reduceat(self._versions, firsts)
         is_held = (oldest > 0) & np.logical_or.reduceat(self._is_at_hand, firsts)
