@@ -13,6 +13,7 @@ from unittest.mock import patch
 import msgspec
 from aiohttp import web
 
+from tests.fuzz.metered import stay_on_loopback
 from tests.fuzz.values import TEXTS, distort
 from weightrelay.cli import main as run_node
 from weightrelay.codec import envelope
@@ -27,6 +28,7 @@ _STATUSES = [*STATUS_OF.values(), 500, 503]
 
 
 def main() -> None:
+    sys.addaudithook(stay_on_loopback)  # Liars hear each other's lies.
     switch = Path(sys.argv[sys.argv.index("--config") + 1]).with_name(LYING)
     rng, encode = random.Random(sys.argv[-1]), messages.encode
 

@@ -100,7 +100,7 @@ async def _meter(asked: Path) -> None:
             asked.unlink()
 
 
-def _stay_on_loopback(event: str, args: tuple[Any, ...]) -> None:
+def stay_on_loopback(event: str, args: tuple[Any, ...]) -> None:
     """A damaged address may be anyone's, so it is neither looked up nor called."""
     if event == "socket.getaddrinfo":
         host = args[0]
@@ -113,7 +113,7 @@ def _stay_on_loopback(event: str, args: tuple[Any, ...]) -> None:
 
 
 def main() -> None:
-    sys.addaudithook(_stay_on_loopback)
+    sys.addaudithook(stay_on_loopback)
     name = sys.argv[-1] if "--name" in sys.argv else MONITOR
     asked, run = (
         Path(sys.argv[sys.argv.index("--config") + 1]).with_name(f"{name}.asked"),
