@@ -2,13 +2,15 @@
 
 import os
 import signal
+import socket
+import subprocess
 
 import pytest
 
 import weightrelay
 from tests.cluster.kit import Train, exit_code, metric
 from tests.conftest import Launch
-from weightrelay.config import Settings
+from weightrelay.config import Settings, split_address
 
 WORKER = "us-worker-1"
 SIZE_BYTES = 20_000_000
@@ -40,6 +42,9 @@ def test_a_worker_that_is_killed_or_restarted_fetches_only_what_it_lacks(
 
     os.kill(local.pid(WORKER), signal.SIGUSR1)
     assert exit_code(local, WORKER) == 0
+    with socket.create_server(split_address(local.address(WORKER))):  # so that a start fails
+        failed = subprocess.run(local.node_command(WORKER), capture_output=True, check=False)
+    assert b"can't listen" in failed.stderr
     for path in folder.glob("*.safetensors"):
         with path.open("r+b") as file:
             file.seek(SIZE_BYTES // 2)

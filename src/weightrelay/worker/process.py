@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from weightrelay.config import Cluster, WorkerNode
-from weightrelay.errors import BadConfig
+from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.server import serving
@@ -27,9 +27,8 @@ from weightrelay.worker.serving.readers import serving_readers
 if TYPE_CHECKING:
     from weightrelay.worker.engine import MakeEngine
 
-RESTART_SIGNAL = (
-    signal.SIGUSR1
-)  # It stops as for SIGTERM, but leaves its buffers to the next worker.
+# It stops as for SIGTERM, but leaves its buffers to the next worker.
+RESTART_SIGNAL = signal.SIGUSR1
 
 
 async def run_worker(
@@ -122,11 +121,15 @@ def _own_shared_memory(
             if not is_owned():
                 owned = own(lock_folder(folder))
 
+        leftovers, is_untouched = list(folder.glob("*.safetensors")), False
         try:
             yield restore
+        except WeightRelayError:  # A busy port or a missing key must not cost the next try these.
+            is_untouched = any(map(Path.exists, leftovers))
+            raise
         finally:
             with contextlib.suppress(OSError):
-                if is_owned() and not is_to_stay():
+                if is_owned() and not (is_to_stay() or is_untouched):
                     try:
                         empty(folder)
                     finally:
