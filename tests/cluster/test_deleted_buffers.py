@@ -1,7 +1,8 @@
-"""A cleaner deletes a running worker's files in shared memory."""
+"""A cleaner deletes a running worker's files in shared memory, or a program edits them."""
 
 import asyncio
 import contextlib
+import os
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
@@ -20,6 +21,7 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.building.scrubber import Scrubber
 
 WORKER = "us-worker-1"
 
@@ -105,6 +107,47 @@ def test_a_pin_gives_all_of_its_files_or_raises(launch: Launch, pattern: str) ->
         return False
 
     wait_until(has_files, "the repair")
+
+
+def _replace(path: Path) -> None:
+    """As `sed -i` does."""
+    (edited := path.with_name("edited")).write_bytes(path.read_bytes()[:-1] + b"!")
+    edited.rename(path)
+
+
+def _extend(path: Path) -> None:
+    os.truncate(path, path.stat().st_size + 1)
+
+
+def test_a_file_that_is_replaced_or_resized_counts_as_rot(launch: Launch) -> None:
+    local, files = launch(), {"config.json": b"{}"}
+    trainer, reader = Trainer(local), weightrelay.attach(local.config_path, WORKER)
+    with trainer.publisher:
+        local.wait_for_version(trainer.publisher.publish(trainer.synth.tensors, files=files).number)
+    for name in ("config.json", "model.safetensors"):
+        for edit in (_replace, _extend):
+            with pytest.raises(weightrelay.PinRevoked), reader.pin() as weights:
+                published = (weights.folder / name).read_bytes()
+                edit(weights.folder / name)
+                wait_until(lambda: weights.revoked, "the worker to notice")
+            wait_until(lambda: _gives_a_whole_pin(local), "the repair")
+            with reader.pin() as again:
+                assert (again.folder / name).read_bytes() == published
+
+
+def test_a_file_that_was_cut_short_does_not_kill_the_scrubber(tmp_path: Path) -> None:
+    buffers = Buffers(tmp_path, Settings())
+
+    async def run() -> None:
+        buffer = await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (1 << 16,))]))
+        buffer.contents.find_out(buffer.contents.all_rows)
+        buffers.stage(cast(Any, SimpleNamespace(version=1, hash="")), 0)
+        buffers.swap()
+        os.truncate(buffer.path, len(buffer.header))
+        await Scrubber(buffers, 0.001, lambda: None).work_once()
+
+    asyncio.run(run())
+    assert buffers.damaged
 
 
 @pytest.mark.parametrize(("version", "is_revoked"), [(1, False), (2, True)])

@@ -286,10 +286,23 @@ def test_a_worker_waits_for_memory_that_another_program_holds_and_says_so(start:
     host = start()
     path = host.read_both_buffers()[0].path
     with path.open("rb"):
-        host.local.kill(WORKER)
+        host.local.stop(WORKER)  # After a kill the next worker would take the file up.
         host.local.start(WORKER)
         wait_until(lambda: "a deleted buffer" in str(host.local.status(WORKER)["reason"]))
     host.assert_serves_the_head()
+
+
+def test_both_buffers_are_taken_up_with_no_page_to_spare(start: Start) -> None:
+    host = start()
+    host.publish()
+    host.assert_serves_the_head()
+    folder = host.local.cluster.shm_dir(WORKER)
+    left = {path.stat().st_ino for path in folder.glob("*.safetensors")}
+    wait_until(lambda: not shutil.disk_usage(folder).free, "both buffers to have their pages")
+    host.local.kill(WORKER)
+    host.local.start(WORKER)
+    host.assert_serves_the_head()
+    assert {path.stat().st_ino for path in folder.glob("*.safetensors")} == left
 
 
 def test_a_change_to_the_small_files_costs_no_new_buffer(start: Start) -> None:

@@ -51,8 +51,7 @@ def _restart(missed: int, harm: str, workers: int) -> tuple[int, set[int], float
 @pytest.mark.parametrize("missed", [0, 1, 6])
 def test_it_fetches_only_the_deltas_that_it_missed(missed: int, workers: int) -> None:
     whole, ages, took_s, crossed = _apart(_restart, missed, "", workers)
-    # Its relays tell it of the last pending version, which it fetches while it is still hashing.
-    assert (whole, ages - {0}, crossed) == (0, set(range(1, missed)), 0)
+    assert (whole, ages, crossed) == (0, set(range(missed)), 0)
     assert took_s < 3
 
 

@@ -4,7 +4,6 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any, cast
 
 from weightrelay.codec.piece import Attempt, PieceName
@@ -38,7 +37,6 @@ class Region:
         self.starts: list[int] = []  # the version that each of those was taken at
         self.peers_hold: Callable[[int], bool] = lambda version: version >= self.version - 1
         self.changes, self.detour = Notifier(), Detour()
-        self.stalls = SimpleNamespace(is_resuming=False)
         self.commit()
 
     @property

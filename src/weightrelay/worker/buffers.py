@@ -10,6 +10,7 @@ Readers in other processes notice that its file is gone and unmap it too (see `a
 
 A cleaner may delete a buffer's files. Its bytes stay, but no reader can open them, and Linux can't
 give them a name again. So that buffer is replaced in the same way, once it is the standby one.
+So is one with a file that someone has replaced or resized, which no check of the mapping can see.
 """
 
 import asyncio
@@ -74,10 +75,12 @@ class Buffer:
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
         self.is_deleted = False  # by someone else, as far as `look_for_files` has found
+        self._is_edited = False
         self.is_overdue = False  # The time of its pins is up.
         self._weights_file: MappedFile | None = None
         self._private: MappedFile | None = None
         self._small_files: dict[str, MappedFile] = {}
+        self._named: dict[Path, MappedFile] = {}  # what a reader must find under each name
         weights, known = slice(layout.weights.chunk_count), None  # The files' rows come later.
         try:
             if replaces:
@@ -112,10 +115,12 @@ class Buffer:
         pins_file(self.path).touch(0o640)
         self.folder.mkdir(0o750)
         (self.folder / WEIGHTS_FILE).symlink_to(Path("..", self.path.name))
+        self._named = dict.fromkeys((self.path, self.folder / WEIGHTS_FILE), self._weights_file)
         for name, file in self.layout.files.items():
             path = place_for(self.folder, name, 0o750)
-            self._small_files[file.name] = MappedFile.create(path, file.size_bytes)
-            self._small_files[file.name].take_pages(0, file.size_bytes)
+            mapped = MappedFile.create(path, file.size_bytes)
+            self._small_files[file.name] = self._named[path] = mapped
+            mapped.take_pages(0, file.size_bytes)
         return self._weights_file.view
 
     def lacks_pages(self, rows: slice) -> bool:
@@ -139,7 +144,14 @@ class Buffer:
         """Whether all that a reader opens is still there."""
         in_folder = (self.folder / name for name in (WEIGHTS_FILE, *self.layout.files))
         self.is_deleted |= not all(map(Path.exists, (self.path, pins_file(self.path), *in_folder)))
+        self.is_deleted |= self.look_for_edits()
         return not self.is_deleted
+
+    def look_for_edits(self) -> bool:
+        """Whether a reader may have found, under one of its names, other bytes than it maps."""
+        for path, file in self._named.items():
+            self._is_edited |= file.notice_edit(path)
+        return self._is_edited
 
     def map_privately(self) -> MappedFile:
         """The weights' file for an engine, whose code must not be able to change it."""
@@ -165,6 +177,7 @@ class Buffer:
         self._remove_folder()
 
     def _remove_folder(self) -> None:
+        self._named = {}
         shutil.rmtree(self.folder, ignore_errors=True)
         for file in self._small_files.values():
             file.release()
@@ -246,6 +259,7 @@ class Buffers:
         self.damaged = False  # The active buffer has rotted, or its files have been deleted.
         self.staged: Manifest | None = None  # verified in the standby buffer, and not yet served
         self.rot_count = 0  # in buffers that had been served
+        self.is_resuming = False  # It serves nothing yet, but has weights that need only deltas.
         self._kept: Pin | None = None
         self.on_condemned: Callable[[Buffer], None] = lambda _: None
         self.on_deleted: Callable[[], None] = lambda: None
@@ -319,12 +333,15 @@ class Buffers:
         """Once, at the start, and on a thread. Returns the standby buffer, if that has bytes."""
         made: list[Buffer] = []
         for path, layout, files in find_leftovers(self._folder):
+            # There may be no room for a third copy of the small files.
+            shutil.rmtree(path.with_suffix(""), ignore_errors=True)
             with contextlib.suppress(OSError):
                 made.append(Buffer(self._folder, select(WHOLE, layout), spare=path))
                 made[-1].write_small_files(files)
         empty(self._folder, but=[buffer.path for buffer in made])
         self._standby, self.active = [*made, None, None][:2]
         if self._standby:
+            self.is_resuming = True
             mark_newest(self._standby.path)
         return self._standby
 
@@ -468,7 +485,7 @@ class Buffers:
         self._standby.is_overdue, self.staged = False, None
         mark_newest(self._standby.path)
         self.active, self._standby = self._standby, self.active
-        self.damaged = False
+        self.damaged = self.is_resuming = False
         if self._pin_timer:
             self._pin_timer.cancel()
         if not is_repair:  # Pins on the active version last until a newer one needs their buffer.
@@ -497,9 +514,12 @@ class Buffers:
             self.on_condemned(buffer)
 
     def notice_deletion(self) -> None:
-        """Has the active buffer repaired if it has lost files. Its pins are sound, and stay."""
+        """Has the active buffer repaired if it has lost files. Its pins are sound, and stay,
+        unless something else has taken a file's place."""
         if self.damaged or not (self.active and self.manifest) or self.active.look_for_files():
             return
+        if self.active.look_for_edits():
+            self.condemn(self.active, None)
         self.damaged = True
         self.changes.announce()
         self.on_deleted()
@@ -530,4 +550,6 @@ def _as_no_space(folder: Path, layout: Layout) -> Iterator[None]:
     except OSError as error:
         if error.errno not in (errno.ENOSPC, errno.ENOMEM):
             raise
-        raise NoSpace(advice(folder, layout)) from None
+        # The room was there when it was checked, and pages are taken later.
+        hint = "if it has that room, look for other files there"
+        raise NoSpace(f"{advice(folder, layout)}; {hint}") from None

@@ -137,6 +137,19 @@ class MappedFile:
                 self._take_slices(first * _SLICE_BYTES, count)
             self._is_taken[first : first + count] = [True] * count
 
+    def notice_edit(self, path: Path) -> bool:
+        """Whether its name now leads to another file, or to one of another size. A file that was
+        cut short gets its size back, since reading beyond its end would kill the process."""
+        try:
+            status = path.stat()
+        except OSError:
+            return False
+        is_ours = os.path.samestat(status, self._status)
+        if is_ours and status.st_size < self._size_bytes:
+            with contextlib.suppress(OSError):
+                os.truncate(path, self._size_bytes)
+        return not is_ours or status.st_size != self._size_bytes
+
     def hand_over(self, path: Path) -> "MappedFile | None":
         """Moves its pages to a mapping of which there are no views, so that the file may shrink."""
         with contextlib.suppress(OSError), path.open("r+b") as file:

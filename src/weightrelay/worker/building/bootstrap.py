@@ -112,7 +112,7 @@ class Bootstrap:
         else:
             self._built = await find_starts(self._swarm, self._state, *at_hand)
             self._versions = {it.attempt: it for it in self._built.values()}
-            self._swarm.stalls.is_resuming &= bool(self._built)
+            self._buffers.is_resuming &= bool(self._built)
         self._spans = list(standby.selection.touching(target.compacted_chunks))
         self._target, self._is_outdated = target, False
         if not kept and len(self._built) < len(self._spans):  # Otherwise the swap soon offers all.

@@ -72,7 +72,6 @@ class Builder:
 
     async def take_up_leftovers(self) -> None:
         self._unhashed = await in_thread(None, self._buffers.take_up_leftovers)
-        self._swarm.stalls.is_resuming = self._unhashed is not None
 
     async def work_once(self) -> None:
         await self._hash_leftover()

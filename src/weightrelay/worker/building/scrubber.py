@@ -51,7 +51,7 @@ class Scrubber:
         manifest = buffer.manifest
         if manifest is None:
             return
-        if not buffer.header_is_intact():
+        if buffer.look_for_edits() or not buffer.header_is_intact():
             self._condemn(buffer, None)
         contents, count = buffer.contents, buffer.layout.size_bytes // _STEP_BYTES
         for rows in contents.share_out(contents.all_rows, count):

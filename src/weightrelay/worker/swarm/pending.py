@@ -52,6 +52,7 @@ class PendingVersions:
         self._watcher, self._buffers, self._cache = watcher, buffers, cache
         self._held, self._prefetch = held, prefetch
         self._by_relay: dict[str, list[PendingVersion]] = {}
+        self._put_off: dict[str, PendingVersion] = {}  # until the head is known
         self._verify_trainer, self._part, self._assembler = verify_trainer, part, assembler
         # What to fetch of a delta. It takes a layout to tell which ranges touch a part.
         self._own_items, self._newest_version = ALL if part == WHOLE else 1, 0
@@ -59,7 +60,13 @@ class PendingVersions:
         self.first_layout: Layout | None = None  # that one's, while the log shows it to be pending
 
     def add(self, relay: str, pending: PendingVersion) -> None:
-        if pending.base and pending.attempt.version > self._buffers.version:
+        is_resuming = self._buffers.is_resuming
+        # A relay tells a newcomer of its last pending version, however old. Old buffers may hold
+        # that one already, so what has been committed is left to the builder, who will know.
+        newest = self._watcher.version if is_resuming else self._buffers.version
+        if pending.base and is_resuming and self._watcher.state is None:
+            self._put_off[relay] = pending
+        elif pending.base and pending.attempt.version > newest:
             if not self.has(Series(pending.attempt)):
                 self._begin(pending)
             self._assembler.take_seal(pending)
@@ -94,6 +101,8 @@ class PendingVersions:
         self._prefetch(Series(attempt), wanted & ~self._held[Series(attempt)])
 
     def drop_ended(self) -> None:
+        while self._put_off and self._watcher.state:
+            self.add(*self._put_off.popitem())
         state, before = self._watcher.state, self.live()
 
         def is_live(pending: PendingVersion) -> bool:

@@ -72,7 +72,6 @@ class Stalls:
         self._was_receiving = deque[bool](maxlen=5)  # at each of the last few seconds
         self._lateness = Lateness()
         self.detour = Detour()
-        self.is_resuming = False  # It serves nothing yet, but has weights that need only deltas.
 
     def ask_relays_for(self, keyframe: Keyframe) -> None:
         """As a second source, beside peers that are too slow."""
@@ -95,7 +94,7 @@ class Stalls:
         (series, position), version = locate(item), self._buffers.version
         is_urgent = series.compacted or 1 < self._watcher.version - version <= MAX_BEHIND
         if not version:
-            is_urgent = self.is_resuming and not series.compacted
+            is_urgent = self._buffers.is_resuming and not series.compacted
         occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
         if is_urgent and not self._pending.has(series) and occasion not in self._hurried:
             self._hurried[occasion] = None
@@ -119,7 +118,7 @@ class Stalls:
         else:
             own, takes_deltas = (
                 series.version - 1,
-                self.is_resuming and not self._is_keyframe(series),
+                self._buffers.is_resuming and not self._is_keyframe(series),
             )
         if not (state and takes_deltas):
             return False
