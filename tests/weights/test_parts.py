@@ -1,4 +1,7 @@
+import re
 from itertools import pairwise, starmap
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from hypothesis import given
@@ -77,11 +80,17 @@ def test_a_pattern_matches_anywhere_in_a_name() -> None:
 
 def test_parts_that_leave_a_tensor_out_are_refused_with_its_name() -> None:
     layout = model(3, HEAD)
-    assert left_out({Part(n, 5) for n in range(1, 6)}, layout) is None
-    assert left_out({Part.by_name("^model"), Part.by_name("head")}, layout) is None
-    assert left_out({Part.by_name("^model")}, layout) == f"no part holds tensor {HEAD!r}"
-    assert left_out({Part(1, 3), Part(3, 3)}, layout) == f"no part holds tensor {layer(1)!r}"
-    assert left_out({Part(2, 3), Part(3, 3)}, model(3)) == f"no part holds tensor {layer(0)!r}"
+    assert left_out(frozenset({Part(n, 5) for n in range(1, 6)}), layout) is None
+    assert left_out(frozenset({Part.by_name("^model"), Part.by_name("head")}), layout) is None
+    assert left_out(frozenset({Part.by_name("^model")}), layout) == f"no part holds tensor {HEAD!r}"
+    assert (
+        left_out(frozenset({Part(1, 3), Part(3, 3)}), layout)
+        == f"no part holds tensor {layer(1)!r}"
+    )
+    assert (
+        left_out(frozenset({Part(2, 3), Part(3, 3)}), model(3))
+        == f"no part holds tensor {layer(0)!r}"
+    )
 
 
 @pytest.mark.parametrize("part", [WHOLE, Part(2, 12), Part.by_name("1/2"), Part.by_name("")])
@@ -112,3 +121,23 @@ def test_a_selection_finds_exactly_its_own_chunks(
     assert {n: selection.chunks(span) for n, span in spans.items()} == inside
     assert selection.touching(spans) == {n: span for n, span in spans.items() if inside[n]}
     assert [chunk.key for chunk in selection.layout.chunks] == [chunk.key for chunk in own]
+
+
+@pytest.mark.parametrize("pattern", [r"experts\.{}\.", r"layers\.{}\."])
+def test_checking_many_patterns_takes_a_few_searches_for_each_tensor(pattern: str) -> None:
+    """It runs on the event loop, and a host that is silent for 5 s counts as lost."""
+    searched: list[str] = []
+
+    def counting(text: str) -> SimpleNamespace:
+        def search(name: str) -> object:
+            searched.append(name)
+            return re.search(text, name)
+
+        return SimpleNamespace(search=search)
+
+    every = [f"model.layers.{n}.mlp.experts.{e}.weight" for n in range(48) for e in range(48)]
+    layout = Layout(Tensor(name, DTYPES["U8"], (8,)) for name in [*every, "value.weight"])
+    parts = frozenset(Part.by_name(pattern.format(number)) for number in range(48))
+    with patch("weightrelay.weights.parts.re", SimpleNamespace(compile=counting, Pattern=list)):
+        assert left_out(parts, layout) == "no part holds tensor 'value.weight'"
+    assert len(every) <= len(searched) <= 3 * len(every)

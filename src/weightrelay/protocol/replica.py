@@ -219,7 +219,7 @@ def first_unlisted(own: Host, heard: Iterable[Host], layout: Layout | None) -> l
     hosts = [own, *(host for host in others if _go_together(host, own))]
     if others and not hosts[1:]:
         raise Unavailable(objection(own, others, []))
-    parts = {Part.parse(host.part) for host in hosts}
+    parts = _parts_of(hosts)
     if (ours := Part.parse(own.part)).pattern is None:
         first_part = str(Part(1, ours.count))
     elif layout is None:
@@ -253,7 +253,7 @@ def absent(
 ) -> Wait | None:
     """What the connected hosts lack of a whole replica. The first host comes first in `present`.
     `former` are hosts that have been connected, and they only lend their names."""
-    names, parts = {host.name for host in present}, {Part.parse(host.part) for host in present}
+    names, parts = {host.name for host in present}, _parts_of(present)
     gone = {part: it.name for it in former if (part := Part.parse(it.part)) not in parts}
     own, hole = Part.parse(present[0].part), left_out(parts, layout)
     missing = (
@@ -264,6 +264,10 @@ def absent(
     if missing:
         return Wait.on(missing, f"not connected, so {hole}" if hole else "not connected")
     return Wait((), f"{hole}: {_MEND_HOLE}"[:MAX_TEXT]) if hole else None
+
+
+def _parts_of(hosts: Iterable[Host]) -> frozenset[Part]:
+    return frozenset(Part.parse(host.part) for host in hosts)
 
 
 def _go_together(one: Host, other: Host) -> bool:

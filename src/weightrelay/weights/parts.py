@@ -6,14 +6,15 @@ part also holds the model's small files.
 
 import re
 from bisect import bisect_right
-from collections import Counter
-from collections.abc import Mapping, Set
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import chain, islice, pairwise
 from operator import attrgetter
 
 from weightrelay.errors import BadConfig
-from weightrelay.weights.layout import Chunk, Layout, Tensor, layer_of
+from weightrelay.weights.layout import Chunk, Layout, Tensor, layer_of, within_layer
 
 MAX_PARTS = 1024
 MAX_PATTERN_LENGTH = 1000
@@ -72,7 +73,8 @@ class Part:
             return tuple(t for t in layout.tensors if t.is_file or search(t.name))
         if self.count == 1:
             return layout.tensors
-        elsewhere = self._of_other_stages(layout.weights)
+        places = _places(layout.weights)
+        elsewhere = set(places.of_stage(WHOLE)).difference(places.of_stage(self))
         return tuple(tensor for tensor in layout.tensors if tensor.name not in elsewhere)
 
     def layers(self, layer_count: int) -> range:
@@ -81,23 +83,6 @@ class Part:
         each, left_over = divmod(layer_count, self.count)
         sizes = [each + (1 <= self.count - n <= left_over) for n in range(1, self.count + 1)]
         return range(sum(sizes[: self.number - 1]), sum(sizes[: self.number]))
-
-    def _of_other_stages(self, weights: Layout) -> set[str]:
-        """A tensor that is not recognised, such as a vision tower's, goes to every stage."""
-        stack, layers = _decoder_layers(weights)
-        numbers = sorted(set(layers.values()))
-        mine = {numbers[index] for index in self.layers(len(numbers))}
-        names = {name for name, layer in layers.items() if layer not in mine}
-        outer = [tensor.name for tensor in weights.tensors if layer_of(tensor.name) is None]
-        embeddings, norms, heads = (
-            _beside(stack, kind, outer) for kind in (_EMBEDDING, _FINAL_NORM, _HEAD)
-        )
-        is_first, is_last = self.number == 1, self.number == self.count
-        if not (is_first or (is_last and not heads)):  # With no head, the embedding is tied.
-            names.update(embeddings)
-        if not is_last:
-            names.update(norms, heads)
-        return names
 
 
 WHOLE = Part()
@@ -155,21 +140,77 @@ def select(part: Part, whole: Layout) -> Selection:
     return Selection(part, whole)
 
 
-def left_out(parts: Set[Part], layout: Layout) -> str | None:
+@lru_cache(maxsize=4)
+def left_out(parts: frozenset[Part], layout: Layout) -> str | None:
     """Names a tensor that is in none of the parts, which are stages of one pipeline or patterns."""
-    tensors = layout.weights.tensors
-    if pipeline := next(iter(parts)).pipeline:
-        if (missing := next((it for it in pipeline if it not in parts), None)) is None:
-            return None
-        # A tensor that two stages share is on all of them, or on the first and the last.
-        ends = (pick(parts, key=lambda part: part.number) for pick in (min, max))
-        tensors, parts = missing.tensors(layout.weights), set(ends)
-    names = {tensor.name: None for tensor in tensors}
-    for part in parts:
-        for tensor in part.tensors(layout):
-            names.pop(tensor.name, None)
-    others = " and others" if len(names) > 1 else ""
-    return f"no part holds tensor {next(iter(names))!r}{others}" if names else None
+    is_pipeline = next(iter(parts)).pattern is None
+    names = list(islice((_in_no_stage if is_pipeline else _unmatched)(parts, layout.weights), 2))
+    others = " and others" if names[1:] else ""
+    return f"no part holds tensor {names[0]!r}{others}" if names else None
+
+
+def _in_no_stage(stages: frozenset[Part], weights: Layout) -> Iterator[str]:
+    places = _places(weights)
+    held = {name for stage in stages for name in places.of_stage(stage)}
+    for missing in (it for it in next(iter(stages)).pipeline if it not in stages):
+        yield from sorted(set(places.of_stage(missing)) - held, key=weights.numbers.__getitem__)
+
+
+def _unmatched(parts: frozenset[Part], weights: Layout) -> Iterator[str]:
+    """Trying 48 patterns on each of 140,000 names would stop the event loop for so long that the
+    hosts lost each other. So two are tried first: the one that took this tensor in another layer,
+    and the one that took the tensor before it."""
+    patterns = [re.compile(part.pattern or "") for part in parts]
+    last, by_kind = patterns[0], dict[str, re.Pattern[str]]()
+    for name in weights.numbers:
+        likely = by_kind.get(kind := within_layer(name), last)
+        for pattern in chain((likely, last), patterns):
+            if pattern.search(name):
+                last = by_kind[kind] = pattern
+                break
+        else:
+            yield name
+
+
+@dataclass(frozen=True)
+class _Places:
+    """The names of the tensors that only some stages hold. One that is not recognised, such as a
+    vision tower's, goes to every stage."""
+
+    layers: list[list[str]]
+    embeddings: list[str]
+    norms: list[str]
+    heads: list[str]
+
+    def of_stage(self, stage: Part) -> Iterator[str]:
+        is_last = stage.number == stage.count
+        if stage.number == 1 or (is_last and not self.heads):  # With no head, it is tied.
+            yield from self.embeddings
+        for index in stage.layers(len(self.layers)):
+            yield from self.layers[index]
+        if is_last:
+            yield from self.norms + self.heads
+
+
+@lru_cache(maxsize=2)
+def _places(weights: Layout) -> _Places:
+    """A multimodal model has several stacks of layers. The largest is the one that is dealt."""
+    stacks: dict[str, dict[int, list[str]]] = defaultdict(lambda: defaultdict(list))
+    sizes_bytes, outer = Counter[str](), list[str]()
+    for name, (start, end) in zip(
+        weights.numbers, pairwise(weights.tensor_edges_bytes.tolist()), strict=True
+    ):
+        if (layer := layer_of(name)) is None:
+            outer.append(name)
+        else:
+            stack = f".{name}".partition(f".{layer}.")[0]  # as in `.model.layers`
+            stacks[stack][layer].append(name)
+            sizes_bytes[stack] += end - start
+    largest = max(sizes_bytes, key=sizes_bytes.__getitem__, default="")
+    layers = [names for _, names in sorted(stacks[largest].items())]
+    return _Places(
+        layers, *(_beside(largest, it, outer) for it in (_EMBEDDING, _FINAL_NORM, _HEAD))
+    )
 
 
 def _beside(stack: str, kind: re.Pattern[str], names: list[str]) -> list[str]:
@@ -179,17 +220,3 @@ def _beside(stack: str, kind: re.Pattern[str], names: list[str]) -> list[str]:
     return [
         name for name, it in found if it and f"{stack}.".startswith(it.string[: it.start() + 1])
     ]
-
-
-def _decoder_layers(weights: Layout) -> tuple[str, dict[str, int]]:
-    """The largest stack of layers, as in `.model.layers`, and the layer of each of its tensors. A
-    multimodal model has several stacks."""
-    found: list[tuple[str, Tensor, int]] = []
-    sizes_bytes: Counter[str] = Counter()
-    for tensor in weights.tensors:
-        if (layer := layer_of(tensor.name)) is not None:
-            stack = f".{tensor.name}".partition(f".{layer}.")[0]
-            found.append((stack, tensor, layer))
-            sizes_bytes[stack] += tensor.size_bytes
-    largest = max(sizes_bytes, key=sizes_bytes.__getitem__, default="")
-    return largest, {tensor.name: layer for stack, tensor, layer in found if stack == largest}
