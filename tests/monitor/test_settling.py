@@ -106,3 +106,16 @@ def test_a_store_with_no_room_for_older_versions_may_leave_them_to_two_machines(
 def test_stores_that_share_one_machine_would_not_survive_its_loss() -> None:
     [reason] = reasons("other", machine="store")
     assert "one copy" in reason
+
+
+@pytest.mark.parametrize(("state", "is_awaited"), [("serving", False), ("stale", True)])
+def test_a_spare_host_is_waited_for_only_while_its_replica_refuses(
+    state: Any, is_awaited: bool
+) -> None:
+    workers = [
+        WorkerReport(name="host", replica="a", part="2/2", state=state),
+        WorkerReport(name="spare", replica="a", part="2/2", state="stale"),
+        WorkerReport(name="peer", replica="b", part="2/2", state="serving"),
+    ]
+    found = unsettled(FleetStatus(stores=[StoreReport(name="store")], workers=workers), 0)
+    assert any("replica a refuses" in reason for reason in found) == is_awaited

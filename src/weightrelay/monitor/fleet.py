@@ -145,6 +145,14 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     workers: list[WorkerReport] = []
 
 
+def refusing_hosts(fleet_status: FleetStatus) -> list[WorkerReport]:
+    """Of the replicas that span hosts. A spare is stale too, but another host serves its part."""
+    hosts = [worker for worker in fleet_status.workers if worker.part]
+    served = {(it.region, it.replica, it.part) for it in hosts if it.state == "serving"}
+    stale = (host for host in hosts if host.state == "stale")
+    return [it for it in stale if (it.region, it.replica, it.part) not in served]
+
+
 def conclude(fleet_status: FleetStatus, ages_s: Mapping[int, float]) -> FleetStatus:
     """Fills in what follows from the nodes' reports, given the ages of the last few versions."""
     head = fleet_status.head.version if fleet_status.head else 0

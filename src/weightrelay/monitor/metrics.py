@@ -7,7 +7,13 @@ from typing import Any
 
 from prometheus_client.core import GaugeMetricFamily, Metric
 
-from weightrelay.monitor.fleet import PROMISES, WORKER_STATES, FleetStatus, NodeReport
+from weightrelay.monitor.fleet import (
+    PROMISES,
+    WORKER_STATES,
+    FleetStatus,
+    NodeReport,
+    refusing_hosts,
+)
 from weightrelay.monitor.history import VersionRecord
 from weightrelay.protocol.reports import ALARMED
 
@@ -24,9 +30,7 @@ def gauges(fleet_status: FleetStatus, history: Sequence[VersionRecord]) -> Itera
     )
     yield _gauge("nodes", "By their state.", _census(fleet_status), "role", "region", "state")
     yield _gauge("able_stores", "That could take a version.", {(): _able_stores(fleet_status)})
-    refusing = {
-        (it.region, it.replica) for it in fleet_status.workers if it.part and it.state == "stale"
-    }
+    refusing = {(it.region, it.replica) for it in refusing_hosts(fleet_status)}
     yield _gauge("replicas_refusing", "Of those that span hosts.", {(): len(refusing)})
     if fleet_status.head and fleet_status.head.version:
         yield from _of_head(fleet_status, fleet_status.head.version, fleet_status.head.hash)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from weightrelay.monitor.fleet import FleetStatus, NodeReport, key_trouble
+from weightrelay.monitor.fleet import FleetStatus, NodeReport, key_trouble, refusing_hosts
 from weightrelay.monitor.history import VersionRecord
 from weightrelay.storage.stores import COPIES
 
@@ -43,9 +43,8 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
             yield f"{store.name} has not yet found every version in the bucket"
     serving = [worker for worker in fleet_status.workers if worker.state == "serving"]
     yield from (f"{it.name} lacks version {version}" for it in serving if it.version < version)
-    for host in fleet_status.workers:
-        if host.part and host.state == "stale":
-            yield f"replica {host.replica} refuses rollouts: {host.reason}"
+    for host in refusing_hosts(fleet_status):
+        yield f"replica {host.replica} refuses rollouts: {host.reason}"
 
 
 def unaware(
