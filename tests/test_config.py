@@ -71,3 +71,11 @@ def test_a_worker_holds_the_whole_model_unless_it_is_given_a_part() -> None:
 def test_a_replica_goes_with_exactly_one_valid_part(fields: dict[str, str]) -> None:
     with pytest.raises(BadConfig, match="worker 'w'"):
         parse_cluster(worker(**fields), Path("cluster.toml"))
+
+
+@pytest.mark.parametrize("part", ["part = '2/3'", "tensors = 'mlp'"])
+def test_the_listed_hosts_of_a_replica_split_it_alike(part: str) -> None:
+    other = f"[[workers]]\nname = 'x'\nregion = 'eu'\naddress = 'x:1'\nreplica = 'a'\n{part}"
+    with pytest.raises(BadConfig, match="'w' and 'x' split 'a' differently"):
+        parse_cluster(worker(replica="a", part="1/2") + other, Path("cluster.toml"))
+    parse_cluster(worker(replica="b", part="1/2") + other, Path("cluster.toml"))

@@ -321,8 +321,15 @@ def _check(cluster: Cluster) -> None:
     for name in cluster.engine.worker_options if cluster.engine else ():
         if all(worker.name != name for worker in cluster.workers):
             raise BadConfig(f"engine.worker_options names {name!r}, which is no worker")
+    firsts: dict[tuple[str, str | None], WorkerNode] = {}
     for worker in cluster.workers:
         worker.check()
+        first = firsts.setdefault((worker.region, worker.replica), worker)
+        if not worker.model_part.goes_with(first.model_part):
+            raise BadConfig(
+                f"{first.name!r} and {worker.name!r} split {worker.replica!r} differently: give"
+                " both `tensors`, or both a `part` with the same N"
+            )
     split = ((it.region, it.replica, it.model_part) for it in cluster.workers if it.replica)
     for (_, replica, part), count in Counter(split).items():
         if count > 1:

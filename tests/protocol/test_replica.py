@@ -279,6 +279,14 @@ def test_a_part_has_one_host_and_the_listed_one_has_the_better_claim() -> None:
     assert objection(twin, [first, second], [])
 
 
+def test_a_host_does_not_join_beside_another_of_its_name() -> None:
+    first, second = hosts("1/2", "2/2")
+    clone = Host(second.name, "elsewhere:1", second.part)
+    for listed in ([], [first, second]):
+        assert f"{second.address} is also called" in str(objection(clone, [first, second], listed))
+        assert not objection(clone, [first], listed)
+
+
 def test_what_is_absent_is_named() -> None:
     layout = Layout([Tensor(f"layers.{n}.w", DTYPES["U8"], (1,)) for n in range(3)])
     stages, named = hosts("1/3", "2/3", "3/3"), hosts("~0", "~1", "~[12]")

@@ -239,6 +239,8 @@ def objection(host: Host, present: Sequence[Host], listed: Sequence[Host]) -> st
     first = present[0]
     if host.name == first.name:
         return f"the first host is also called {host.name}: rename one"
+    if twin := next((it for it in present if it.name == host.name and it != host), None):
+        return f"the host at {twin.address} is also called {host.name}: rename one"[:MAX_TEXT]
     if not _go_together(host, first):
         return f"its part does not go with that of {first.name}, which is {first.part}"[:MAX_TEXT]
     for hosts in (listed, present):
@@ -271,6 +273,4 @@ def _parts_of(hosts: Iterable[Host]) -> frozenset[Part]:
 
 
 def _go_together(one: Host, other: Host) -> bool:
-    """A replica's parts are all of one kind: stages of one pipeline, or patterns."""
-    ours, theirs = Part.parse(one.part), Part.parse(other.part)
-    return (ours.count, ours.pattern is None) == (theirs.count, theirs.pattern is None)
+    return Part.parse(one.part).goes_with(Part.parse(other.part))

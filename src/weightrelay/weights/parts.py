@@ -66,6 +66,10 @@ class Part:
         """All the stages, if this is one."""
         return [Part(n + 1, self.count) for n in range(self.count)] if self.pattern is None else []
 
+    def goes_with(self, other: "Part") -> bool:
+        """A replica's parts are all of one kind: stages of one pipeline, or patterns."""
+        return (self.count, self.pattern is None) == (other.count, other.pattern is None)
+
     def tensors(self, layout: Layout) -> tuple[Tensor, ...]:
         """In the layout's order."""
         if self.pattern is not None:
@@ -151,9 +155,11 @@ def left_out(parts: frozenset[Part], layout: Layout) -> str | None:
 
 def _in_no_stage(stages: frozenset[Part], weights: Layout) -> Iterator[str]:
     places = _places(weights)
-    held = {name for stage in stages for name in places.of_stage(stage)}
-    for missing in (it for it in next(iter(stages)).pipeline if it not in stages):
-        yield from sorted(set(places.of_stage(missing)) - held, key=weights.numbers.__getitem__)
+    seen = {name for stage in stages for name in places.of_stage(stage)}
+    for stage in next(iter(stages)).pipeline:
+        names = set(places.of_stage(stage)) - seen
+        yield from sorted(names, key=weights.numbers.__getitem__)
+        seen |= names
 
 
 def _unmatched(parts: frozenset[Part], weights: Layout) -> Iterator[str]:
