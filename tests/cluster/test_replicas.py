@@ -309,6 +309,18 @@ def test_parts_that_leave_a_tensor_out_are_refused_with_its_name(
                 wait_until(lambda: ask(local, body).get("version") == 2, "a rollout")
 
 
+def test_a_replica_serves_once_the_tensor_that_it_left_out_is_dropped(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(workers=0)
+    trainer = train(local, size_bytes=1_000_000)
+    trainer.publisher.publish({**trainer.synth.tensors, "value.weight": np.ones(8, np.float32)})
+    with unlisted(local, "a", "--tensors=^model"), unlisted(local, "b", "--tensors=head") as head:
+        wait_until(lambda: "'value.weight':" in ask(local, head).get("error", ""), "a refusal")
+        trainer.publisher.publish(trainer.synth.tensors, new_layout=True)
+        wait_until(lambda: ask(local, head).get("version") == 2, "a rollout")
+
+
 def test_a_second_host_of_a_stage_stands_by_and_one_that_does_not_fit_is_told_why(
     launch: Launch, train: Train
 ) -> None:

@@ -51,7 +51,12 @@ class Worker:
         self._watcher = HeadWatcher(cluster, node.address, relays, high_water, self._condition)
         self._swarm = Swarm(node, settings, relays, self._watcher, self._buffers)
         self.replica: Replica = Replica(
-            node, relays, self._watcher, self._buffers, lambda: self.admission.check_host(now_s())
+            node,
+            relays,
+            self._watcher,
+            self._buffers,
+            self._swarm,
+            lambda: self.admission.check_host(now_s()),
         )
         self._builder = Builder(
             settings, self._swarm, self._watcher, high_water, self._buffers, self.replica

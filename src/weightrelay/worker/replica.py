@@ -35,6 +35,8 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
+from weightrelay.storage.chain import Supply, named_manifest
+from weightrelay.weights.layout import Layout
 from weightrelay.weights.parts import MAX_PARTS
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.head_watcher import HeadWatcher
@@ -57,11 +59,13 @@ class Replica:
         relays: Sources,
         watcher: HeadWatcher,
         buffers: Buffers,
+        supply: Supply,
         check_host: Callable[[], object],
     ) -> None:
         """`check_host` raises Stale if this host would refuse, whatever the others hold."""
         self._node, self._relays, self._client = node, relays, relays.client
         self._watcher, self._buffers, self._check_host = watcher, buffers, check_host
+        self._supply = supply
         self.name = node.replica or node.name
         self.host = _host_of(node)
         self._listed_in: Cluster | None = None
@@ -325,17 +329,26 @@ class Replica:
         if listed := first_listed(self._listed):
             return [listed]
         lists = await asyncio.gather(*map(self._ask_relay, self._relays.addresses))
-        manifest = self._buffers.staged or self._buffers.manifest
+        layout = None if part.pattern is None else await self._newest_layout()
         found: list[Host] = []
         hole = None
         for heard in lists:
             try:
-                hosts = first_unlisted(own, heard, manifest.layout if manifest else None)
-                found += hosts[:_TRIED_OF_EACH_RELAY]
+                found += first_unlisted(own, heard, layout)[:_TRIED_OF_EACH_RELAY]
             except Unavailable as error:
                 hole = str(error)[:MAX_TEXT]
         self._hole = None if found else hole
         return sorted(set(found), key=lambda it: (it.part, it != own, it.name, it.address))
+
+    async def _newest_layout(self) -> Layout | None:
+        """Hosts with no first host build nothing new. If they went by the version that they hold,
+        they would wait for ever for a tensor that the trainer has since dropped."""
+        manifest, state = self._buffers.staged or self._buffers.manifest, self._watcher.state
+        if manifest and state and state.head and state.version > manifest.version:
+            with contextlib.suppress(WeightRelayError, TimeoutError):
+                async with asyncio.timeout(_SILENCE_S):
+                    manifest = await named_manifest(self._supply, state.head)
+        return manifest.layout if manifest else None
 
     async def _until_another_is_first(self, host: Host) -> None:
         """The file may change, and unlisted hosts may have gathered round two first hosts."""
