@@ -27,3 +27,8 @@ A third buffer would end the wait, but the memory that a worker may use has room
 With an engine that maps its buffer, a swap that has had a long drain may pause for as long again if the head is still on its way.
 
 **Trying to break it.** On real processes, with loads of 12 and 14 s and rollouts that never end, the longest of 24 versions waited 29.8 s. None was cut early.
+
+**The edge is a cliff.** With other random draws, loads of 14.8 s and builds of 0.1 s once made a version wait 47 s. That is T23 too: a load begins on a thread, which the simulator
+delays by up to 0.2 s, so that load took 14.9 s. Of 60 seeds, 3 missed with loads of 14.8 s, by up to 19 s. None did with 14.6 s, where the delay still fits.
+Just past the edge, one of two versions must be late. The worker keeps the older in time, and the newer then waits for that load, a whole drain and its own load.
+Waiting for the newer one's build would have made the older only 0.1 s late, but the worker can't tell a build that is about to end from one whose pieces are slow to come.

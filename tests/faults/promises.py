@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -500,9 +500,11 @@ def _gaps_between_faults(t: Timeline, workers: list[str]) -> Iterator[tuple[floa
 
 def forwarded(t: Timeline) -> Verdicts:
     """Until the first fault, no relay sends more than 4 copies of the deltas, for each way in which
-    the model is split: a host's only peers are those with the same part."""
-    splits = {frozenset(map(t.run.parts.get, hosts)) for hosts in t.run.replicas}
-    limit = RELAY_COPIES * (len(splits) + (t.run.parts.keys() != t.run.workers.keys()))
+    the model is split: a host's only peers are those with the same part. A way that fewer hosts use
+    adds only one copy for each of them."""
+    ways = {it: frozenset(map(t.run.parts.get, hosts)) for hosts in t.run.replicas for it in hosts}
+    users = Counter(map(ways.get, t.run.workers)).values()
+    limit = max(RELAY_COPIES, sum(min(RELAY_COPIES, count) for count in users))
     calm_until = min((outage.fault.at for outage in t.outages), default=math.inf)
     # Relays are no longer asked in the last moments before it, so a stretch mustn't end there.
     samples = [sample for sample in t.history.of(LinkSample) if sample.relay_bytes]

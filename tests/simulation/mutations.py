@@ -167,6 +167,8 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "self._unconnected() or self._absent_hosts() or", "self._unconnected() or"),
     ("a host builds whatever the first host names", "replicas", "protocol/replica.py",
      " and target in self._heads and ", " and "),
+    ("a staged version is not read again after a wait", "replicas", "worker/building/builder.py",
+     "_CHECK_LASTS_S = 1.0", "_CHECK_LASTS_S = 999.0"),
     ("a frozen host is noticed late", "stages", "worker/replica.py",
      "_SILENCE_S = 5.0", "_SILENCE_S = 7.0"),
 ]]

@@ -158,7 +158,9 @@ def test_the_30_seconds_hold_while_a_load_and_two_builds_take_15(
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T23: a load holds one of two buffers")
-@pytest.mark.parametrize(("load_s", "build_s", "maps_buffer"), [(5, 5, True), (1, 11, False)])
+@pytest.mark.parametrize(
+    ("load_s", "build_s", "maps_buffer"), [(5, 5, True), (1, 11, False), (14, 1, True)]
+)
 def test_the_30_seconds_hold_with_slow_builds_and_a_quick_trainer(
     tmp_path: Path, load_s: float, build_s: float, maps_buffer: bool
 ) -> None:
