@@ -80,6 +80,7 @@ class Seal(msgspec.Struct, frozen=True, array_like=True):
 
     piece_count: int
     labels: dict[str, str]
+    body_hash: bytes  # A cluster without keys has no signature to show that the result is right.
     signature: bytes
 
     @classmethod
@@ -145,16 +146,24 @@ class Manifest:
     @property
     def seal(self) -> bytes:
         """Encoded. It is empty if the labels are too long to be sent unasked."""
-        seal = Seal(len(self._body.pieces), self.labels, self.sealed.signature)
+        sealed = self.sealed
+        seal = Seal(len(self._body.pieces), self.labels, sealed.body_hash, sealed.signature)
         return encoded if len(encoded := msgspec.msgpack.encode(seal)) <= MAX_SEAL_BYTES else b""
 
     def encode_successor(
         self, attempt: Attempt, chunk_hashes: memoryview, pieces: list[PieceInfo], seal: Seal
     ) -> bytes:
-        """The manifest of a delta on this version, with the same layout. It is not yet checked."""
+        """The manifest of a delta on this version, with the same layout. Raises Corrupt unless it
+        is the one that the seal names. The signature is not yet checked."""
+
+        def sign(body_hash: bytes) -> bytes:
+            if body_hash != seal.body_hash:
+                raise Corrupt("its pieces and its base do not give what its seal names")
+            return seal.signature
+
         own = self._body
         body = _Body(attempt, self.entry, seal.labels, own.layout, chunk_hashes, pieces, own.spans)
-        return envelope.seal([MAGIC, msgspec.msgpack.encode(body)], lambda _: seal.signature)
+        return envelope.seal([MAGIC, msgspec.msgpack.encode(body)], sign)
 
     @cached_property
     def hash(self) -> str:

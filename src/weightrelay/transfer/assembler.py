@@ -143,6 +143,8 @@ class Assembler:
 
 
 def _assemble(attempt: Attempt, base: Manifest, draft: _Draft, seal: Seal) -> bytes:
+    if len(draft.hashes) != base.layout.chunk_count:
+        raise Corrupt("its base has another layout than was announced")
     np.copyto(draft.hashes, np.frombuffer(base.chunk_hashes, _HASH), where=~draft.is_changed)
     pieces = [draft.pieces[index] for index in sorted(draft.pieces)]
     return base.encode_successor(attempt, draft.hashes.view(np.uint8).data, pieces, seal)
