@@ -33,6 +33,7 @@ from weightrelay.weights.layout import Column, Layout
 
 _BATCH_BYTES = 4 << 20  # of edges, that a thread codes at one go
 _UNSENT_BYTES = 4 << 20  # of coded edges. With more than this, the lender sends what it has.
+_BATCHES_AT_ONCE = 16  # All may be for one owner, and must then fit in one message.
 
 
 class Edges:
@@ -73,10 +74,11 @@ class Edges:
             message = messages.encode(unsent.pop(owner))
             await self._group.send(owner, message, f"edges-{sent[owner]}")
 
-        for start in range(0, len(batches), threads):
-            await gather_or_cancel(*map(code, batches[start : start + threads]))
+        width = min(threads, _BATCHES_AT_ONCE)
+        for start in range(0, len(batches), width):
+            await gather_or_cancel(*map(code, batches[start : start + width]))
             unsent_bytes = sum(len(loan.body) for loans in unsent.values() for loan in loans)
-            if unsent_bytes > _UNSENT_BYTES or start + threads >= len(batches):
+            if unsent_bytes > _UNSENT_BYTES or start + width >= len(batches):
                 await gather_or_cancel(*map(send, list(unsent)))
 
     def borrower(self, own: Tensors, base: Base) -> "Borrower":

@@ -16,6 +16,7 @@ from typing import TypeVar
 from aiohttp import web
 
 from weightrelay import errors
+from weightrelay.codec.placement import MAX_RANGE_BYTES
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Unavailable, Uncertain, WeightRelayError
 from weightrelay.net.access import Routes
@@ -23,7 +24,6 @@ from weightrelay.net.bodies import read_body
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.publisher.ranks.meeting import ANSWER_S, HOLD_S, Meeting
 from weightrelay.publisher.ranks.messages import Ending
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
@@ -35,6 +35,8 @@ from weightrelay.runtime.waiting import Notifier
 T = TypeVar("T")
 V = TypeVar("V", bound=Version | None)
 
+# The longest has a range's worth of codings that don't shrink at all, with their sizes and hashes.
+MAX_MESSAGE_BYTES = 2 * MAX_RANGE_BYTES
 _LINGER_S = 2.0
 _UNREAD_MESSAGES = 4  # from each rank. Beyond these, its sends wait.
 _ENDINGS_KEPT = 64
@@ -254,7 +256,7 @@ class Group:
 
     async def _put_message(self, request: web.Request) -> web.Response:
         """Empty while the sender is to wait. A message that comes twice, or late, is dropped."""
-        message = await read_body(request, MAX_MANIFEST_BYTES)
+        message = await read_body(request, MAX_MESSAGE_BYTES)
         number, sender = await self._await_call(request)
         inbox, topic = self._call.inboxes[sender], request.match_info["topic"]
 
