@@ -1,7 +1,10 @@
+from unittest.mock import Mock
+
+import numpy as np
 import pytest
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.protocol.catchup import Route, Step, join_spans, wanted_after
+from weightrelay.protocol.catchup import Route, Step, join_spans, trace, wanted_after
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.weights.dtypes import DTYPES
@@ -44,3 +47,18 @@ def test_spans_are_joined_only_within_the_pieces_that_their_first_needs() -> Non
     assert joined(delta(6, 6)) == [(0, 4), (4, 6), (6, 9), (10, 12)]
     assert joined(delta(1, 11), delta(6, 6)) == [(0, 1), (1, 5), (5, 6), (6, 9), (10, 12)]
     assert len(joined(delta(13), delta(12))) == 11  # Another layout numbers its chunks otherwise.
+
+
+def test_a_span_is_traced_through_many_layouts_without_a_look_at_the_other_tensors() -> None:
+    steps, lookups = [], []
+    for version in range(1, 21):  # Each adds a tensor, which comes first.
+        layout = Layout(Tensor(f"w{n}", DTYPES["U8"], (1,)) for n in range(200 - version, 300))
+        count, attempt = layout.chunk_count, entry(version).attempt
+        hashes, pieces = bytes([version]) * 32 * count, [PieceInfo(0, count, 1, b"")]
+        steps.append(Step(Manifest.make(attempt, None, layout, hashes, pieces, {})))
+        layout.numbers = numbers = Mock(wraps=layout.numbers)
+        lookups.append(numbers.get)
+    for chunk in range(0, 120, 12):
+        _, moves = trace(Route(None, tuple(steps)), layout, np.array([chunk]))
+        assert [move.chunks.item() for move in moves] == [*range(max(chunk - 19, 0), chunk + 1)]
+    assert max(it.call_count for it in lookups) <= 10

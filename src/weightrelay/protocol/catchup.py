@@ -3,6 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cache, partial
 from itertools import compress
 from operator import attrgetter, itemgetter
 from typing import NamedTuple
@@ -197,10 +198,12 @@ def _through(route: Route, layout: Layout, chunks: Column) -> tuple[Column, NDAr
     indexes = np.empty((1 + len(route.steps), len(chunks)), np.int64)
     indexes[:] = chunks
     hashes = np.zeros((*indexes.shape, HASH_BYTES), np.uint8)
+    # A route may have more layouts than `Layout.chunks_in` remembers.
+    chunks_in = cache(partial(layout.some_chunks_in, chunks=chunks))
     for line, manifest in enumerate([route.origin, *(step.manifest for step in route.steps)]):
         if manifest and manifest.layout == layout:
             hashes[line] = manifest.hashes.take(chunks, axis=0)
         elif manifest:
-            there = indexes[line] = layout.chunks_in(manifest.layout)[chunks]
+            there = indexes[line] = chunks_in(manifest.layout)
             hashes[line, there >= 0] = manifest.hashes[there[there >= 0]]
     return indexes, hashes.view(_HASH)[:, :, 0]

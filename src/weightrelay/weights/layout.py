@@ -187,6 +187,21 @@ class Layout:
         """For each chunk here, the index of the one with the same key there, or else -1."""
         return _match_chunks(self, other)
 
+    def some_chunks_in(self, other: "Layout", chunks: Column) -> Column:
+        """`chunks_in` for these alone, at a cost that doesn't grow with the rest."""
+        if self == other:
+            return chunks
+        own, rows = np.unique(self.chunk_tensors[chunks], return_inverse=True)
+        numbers = [other.numbers.get(self.tensors[it].name, -1) for it in own.tolist()]
+        tensors, edges = np.array(numbers, np.int64)[rows], other.tensor_chunk_edges
+        indexes = edges[tensors] + self.chunk_offsets_bytes[chunks] // CHUNK_BYTES
+        here = np.flatnonzero((tensors >= 0) & (indexes < edges[tensors + 1]))
+        here = here[self.chunk_sizes_bytes[chunks[here]] == other.chunk_sizes_bytes[indexes[here]]]
+        here = here[self.chunk_dtypes[chunks[here]] == other.chunk_dtypes[indexes[here]]]
+        matched = np.full(len(chunks), -1)
+        matched[here] = indexes[here]
+        return matched
+
     def find(self, key: ChunkKey) -> Chunk | None:
         indexes = self.chunks_of(key.tensor) if key.tensor in self.numbers else ()
         position = key.offset_bytes // CHUNK_BYTES
@@ -265,17 +280,7 @@ def _edges(sizes: Column) -> Column:
 
 @lru_cache(maxsize=8)
 def _match_chunks(layout: Layout, other: Layout) -> Column:
-    if layout == other:
-        return _frozen(np.arange(layout.chunk_count))
-    numbers = np.array([other.numbers.get(t.name, -1) for t in layout.tensors], np.int64)
-    tensors, edges = numbers[layout.chunk_tensors], other.tensor_chunk_edges
-    indexes = edges[tensors] + layout.chunk_offsets_bytes // CHUNK_BYTES
-    here = np.flatnonzero((tensors >= 0) & (indexes < edges[tensors + 1]))
-    here = here[layout.chunk_sizes_bytes[here] == other.chunk_sizes_bytes[indexes[here]]]
-    here = here[layout.chunk_dtypes[here] == other.chunk_dtypes[indexes[here]]]
-    matched = np.full(layout.chunk_count, -1)
-    matched[here] = indexes[here]
-    return _frozen(matched)
+    return _frozen(layout.some_chunks_in(other, np.arange(layout.chunk_count)))
 
 
 def _in_order(tensors: Iterable[Tensor]) -> tuple[list[Tensor], list[Tensor]]:
