@@ -44,14 +44,10 @@ class Packer:
         await self._changes.until(lambda: len(self.hashes) >= count)
 
     async def put_all(self, packs: dict[int, range], codings: list[Codings]) -> None:
-        """`put` of each run of chunks, by its number. The codings come in any order."""
-        starts, dealt = (
-            [chunks.start for chunks in packs.values()],
-            [list[Codings]() for _ in packs],
-        )
-        codings.sort(key=attrgetter("first"), reverse=True)
-        while codings:
-            dealt[bisect_right(starts, codings[-1].first) - 1].append(codings.pop())
+        """`put` of each run of chunks, by its number. The codings come in any order, and one may
+        lie across several runs."""
+        dealt = _deal(sorted(codings, key=attrgetter("first")), list(packs.values()))
+        codings.clear()
         await gather_or_cancel(*map(self.put, packs, dealt))
 
     async def put(self, number: int, codings: list[Codings]) -> None:
@@ -98,3 +94,13 @@ class Packer:
             hashes=b"".join(it.hashes for it in codings) if self._is_delta else b"",
         )
         return data, PieceInfo.of(name.index, range(0) if position else chunks, data)
+
+
+def _deal(codings: list[Codings], runs: list[range]) -> list[list[Codings]]:
+    starts, dealt = [run.start for run in runs], [list[Codings]() for _ in runs]
+    for coded in codings:
+        first, last = (bisect_right(starts, coded.run[end]) - 1 for end in (0, -1))
+        for number in range(first, last + 1):
+            if part := coded.within(runs[number]):
+                dealt[number].append(part)
+    return dealt
