@@ -5,12 +5,13 @@
 
 Each rank is a process on `--threads` cores of its own, and the stores have the cores that are left.
 It needs twice the model's size in memory, at 1.7 GB for each layer, or three times with `--kernel`,
-and twice its size on disk.
+and twice its size on disk. With TMPDIR=/dev/shm, the stores' one disk is left out of the figures.
 """
 
 import argparse
 import multiprocessing
 import os
+import secrets
 import socket
 import statistics
 import tempfile
@@ -32,11 +33,13 @@ from weightrelay.codec.tables import Places, capture_rows
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.publisher.ranks.group import Group
+from weightrelay.runtime.writing import write_file
 from weightrelay.weights.dtypes import DTYPES
 
 _LEASE_S = 1.5
 _CHANGED = 0.03
 _SPAN_WORDS = 8 << 20
+_PIECE_BYTES = 2 << 20
 
 Words = npt.NDArray[np.uint16]
 
@@ -102,6 +105,16 @@ class BareKernel:
         return capture_rows(new, kept, [list(DTYPES).index("BF16")] * len(new.sizes), checks).checks
 
 
+def _write_bare(folder: Path, size_bytes: int) -> float:
+    """The stores share this disk, as real ones don't."""
+    data = os.urandom(_PIECE_BYTES)
+    paths = [folder / secrets.token_hex(8) for _ in range(0, size_bytes, _PIECE_BYTES)]
+    began_s = time.monotonic()
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(partial(write_file, data=data, durable=True), paths))
+    return time.monotonic() - began_s
+
+
 def _spans_of(words: Words, size: int = _SPAN_WORDS) -> list[Words]:
     return [words[start : start + size] for start in range(0, len(words), size)]
 
@@ -126,8 +139,16 @@ def _train(
         rows.append({f"{name}, {key}": figure for key, figure in figures.items()})
 
     def publish(name: str, publisher: weightrelay.Publisher, step: int) -> None:
+        def work() -> None:
+            began_s = time.monotonic()
+            outcome = publisher.submit(shard.tensors, step=step)
+            coded_s = time.monotonic() - began_s
+            rows.append(
+                {f"{name}, s until coded": coded_s, f"{name}, bytes": outcome.result().size_bytes}
+            )
+
         shard.go_to(step)
-        timed(name, partial(publisher.publish, shard.tensors, step=step))
+        timed(name, work)
 
     with opened() as publisher:
         for step in range(last := options.versions + 2):
@@ -190,6 +211,10 @@ def main() -> None:
             theirs.close()
             pipes.append(ours)
         calls = list(zip(*(pipe.recv() for pipe in pipes), strict=True))
+        size_bytes = max(row.get("delta, bytes", 0) for row, *_ in calls)
+        for _ in range(options.versions):
+            bare_s = _write_bare(Path(folder), len(local.cluster.stores) * size_bytes)
+            calls.append(({"bare writes of a delta's copies, s": bare_s},))
     print(f"{'the most of any rank':48}{'median':>12}{'least':>12}{'most':>12}")
     for key in dict.fromkeys(key for call in calls for row in call for key in row):
         each = [most for call in calls if (most := max(row.get(key, 0) for row in call))]

@@ -55,22 +55,21 @@ class Team(NamedTuple):
 def measure(conditions: Conditions) -> Figures:
     cores = conditions.cores.of_host
     workers = [cores[host.name] for host in conditions.hosts if host.role == "worker"]
-    teams = [Team(cores["trainer"], workers[0])]
+    teams = [Team(cores["trainer"], workers[0]), Team(cores["trainer"], workers[0], beside=workers)]
     if not conditions.profile.links_scale:
         many = conditions.all_cores[:PROJECTED_THREADS]
-        teams += [Team(many, many), Team(cores["trainer"], workers[0], beside=workers)]
+        teams.append(Team(many, many))
     with borrowing(conditions.all_cores):
-        (rows, *others), deltas = _time_codec(conditions, teams)
+        (rows, crowded, *projected), deltas = _time_codec(conditions, teams)
     with _links(conditions) as links:
         for row, delta in zip(rows, deltas, strict=True):
             row["link_s"] = min(links.cross(delta) for _ in range(LINK_TRIES))
     figures: Figures = {f"{stage}_s": median(row[f"{stage}_s"] for row in rows) for stage in STAGES}
     figures["slowest"] = max(STAGES, key=lambda stage: figures[f"{stage}_s"])
     figures["threads"] = {"encode": len(teams[0].encode), "apply": len(teams[0].apply)}
-    if others:
-        projected, crowded = others
-        figures["at_140_gb"] = _project(conditions, projected, len(teams[1].encode))
-        figures["encode_beside_workers_s"] = median(row["encode_s"] for row in crowded)
+    if projected:
+        figures["at_140_gb"] = _project(conditions, projected[0], len(teams[-1].encode))
+    figures["encode_beside_workers_s"] = median(row["encode_s"] for row in crowded)
     return figures | {"versions": rows}
 
 
