@@ -164,8 +164,9 @@ TARGET static size_t hash_row(const byte *at, size_t size, Row row, uint32_t (*h
         hash_lanes(at + done * step, step, done, row, hashes + done);
     if (size && done * step == size) return whole;
 
-    byte rest[2 * LANES * LEAF_BYTES];
-    memset(rest, 0, 2 * LANES * step), memcpy(rest, at + done * step, size - done * step);
+    byte rest[2 * LANES * LEAF_BYTES]; /* The lanes beyond the last node hash whatever is there. */
+    size_t left = size - done * step;
+    memcpy(rest, at + done * step, left), memset(rest + left, 0, BLOCK_BYTES);
     if (done < whole) hash_lanes(rest, step, done, row, hashes + done);
     if (size && whole * step == size) return whole;
     hash_lanes(rest + (whole - done) * step, size % step, whole, row, hashes + whole);
