@@ -39,7 +39,7 @@ from weightrelay.weights.layout import CHUNK_BYTES, Layout
 _PIECES_AT_ONCE = 16
 _MESSAGES_AT_ONCE = 8
 # Each job costs the same handovers between threads. The outbox must have room for the largest.
-_LEAST_JOB_BYTES, _MAX_JOB_BYTES = CHUNK_BYTES, 3 * MAX_SPAN_BYTES
+_LEAST_JOB_BYTES, _MAX_JOB_BYTES = 4 * CHUNK_BYTES, 3 * MAX_SPAN_BYTES
 _JOBS_PER_THREAD = 12  # With fewer, threads would stand idle for long while the last job ends.
 
 
@@ -207,7 +207,7 @@ class Share:
         if most_bytes not in self._jobs:
             extents, jobs = self._base.extents, []
             least_bytes = extents.size_bytes // (_JOBS_PER_THREAD * self._threads)
-            least_bytes = min(max(least_bytes, _LEAST_JOB_BYTES), MAX_SPAN_BYTES)
+            least_bytes = max(least_bytes, _LEAST_JOB_BYTES)
             skipped = extents.chunks - np.arange(len(extents))  # It is the same throughout a run.
             for task in self._assignment.tasks:
                 own = slice(

@@ -13,12 +13,14 @@ class Notifier:
 
     def announce(self) -> None:
         self._event.set()
-        self._event = asyncio.Event()
+        self._event.clear()
 
     async def next(self) -> None:
         await self._event.wait()
 
     async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
+        if condition():
+            return True
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while not condition():

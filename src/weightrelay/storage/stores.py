@@ -12,7 +12,7 @@ import math
 import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Mapping
-from functools import partial, reduce
+from functools import lru_cache, partial, reduce
 from itertools import combinations, starmap
 from typing import Any, NamedTuple
 
@@ -399,6 +399,12 @@ async def ask_head(
 
 def count_machines(boot_ids: Mapping[StoreNode, str]) -> int:
     """Stores under one kernel count once, unless the configuration gives each its `machine`."""
+    return _count_machines(tuple(boot_ids.items()))
+
+
+@lru_cache(maxsize=256)  # It is asked five times for each piece.
+def _count_machines(pairs: tuple[tuple[StoreNode, str], ...]) -> int:
+    boot_ids = dict(pairs)
 
     def are_apart(one: StoreNode, other: StoreNode) -> bool:
         shares_kernel = boot_ids[one] and boot_ids[one] == boot_ids[other]
