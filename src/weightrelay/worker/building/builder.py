@@ -65,7 +65,12 @@ class Builder:
         self._rebuilder = Rebuilder(swarm, passes.pool, passes.threads)
         self._pre_applier = PreApplier(swarm, buffers, passes)
         self._bootstrap = Bootstrap(swarm, watcher, buffers, self._build, passes)
-        self.scrubber = Scrubber(buffers, settings.scrub_pause_s, watcher.changes.announce)
+        self.scrubber = Scrubber(
+            buffers,
+            settings.scrub_pause_s,
+            watcher.changes.announce,
+            lambda: self.is_pre_applying or watcher.version > buffers.version,
+        )
         self.trouble: str | None = None
         self.swap_pause_s = 0.0
         self._unhashed: Buffer | None = None

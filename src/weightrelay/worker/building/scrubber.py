@@ -1,7 +1,8 @@
 """Reads again every buffer that rollouts can read: the active one, and the other while it is pinned
 or staged. Each chunk must still have the check that it had when it was hashed.
 
-It keeps its own time. A builder that is busy, or stuck behind a slow link, doesn't put it off.
+It slows down while a version is being built, since it may share that core. A builder may be busy
+for ever, or stuck behind a slow link, so this lengthens a pass by half a pause at most.
 """
 
 import asyncio
@@ -16,16 +17,23 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import Column
 from weightrelay.worker.buffers import Buffer, Buffers
 
-_DUTY = 0.1
+_DUTY, _DUTY_WHILE_BUILDING = 0.1, 0.01
+_LONGEST_REST_S = 1.0
 _LOOKS_PER_PAUSE = 5
 _STEP_BYTES = 64 << 20
 
 
 class Scrubber:
-    def __init__(self, buffers: Buffers, pause_s: float, on_rot: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        buffers: Buffers,
+        pause_s: float,
+        on_rot: Callable[[], None],
+        is_building: Callable[[], bool],
+    ) -> None:
         self._buffers = buffers
         self._pause_s = pause_s
-        self._on_rot = on_rot
+        self._on_rot, self._is_building = on_rot, is_building
 
     async def work_once(self) -> None:
         await asyncio.sleep(self._pause_s / _LOOKS_PER_PAUSE)
@@ -54,12 +62,18 @@ class Scrubber:
         if buffer.look_for_edits() or not buffer.header_is_intact():
             self._condemn(buffer, None)
         contents, count = buffer.contents, buffer.layout.size_bytes // _STEP_BYTES
+        spare_s = self._pause_s / 2
         for rows in contents.share_out(contents.all_rows, count):
             if buffer.manifest is not manifest or buffer not in self._buffers.readable():
                 return
             began_s = now_s()
             await self.check(buffer, np.arange(rows.start, rows.stop))
-            await asyncio.sleep(min(1.0, (now_s() - began_s) / _DUTY))
+            took_s = now_s() - began_s
+            rest_s = usual_s = min(_LONGEST_REST_S, took_s / _DUTY)
+            if self._is_building():
+                rest_s = min(_LONGEST_REST_S, took_s / _DUTY_WHILE_BUILDING, usual_s + spare_s)
+                spare_s -= rest_s - usual_s
+            await asyncio.sleep(rest_s)
         if buffer.manifest is manifest:
             buffer.scrubbed_at_s = now_s()
 
