@@ -28,6 +28,7 @@ class Outbox:
         # With less than the largest task, one that is half coded might never be finished.
         self._free_bytes = _ROOM_BYTES + max([int(_ROOM_SHARE * sum(sizes_bytes)), *sizes_bytes])
         self._cost = _DELTA_COST if delta else _KEYFRAME_COST
+        self._has_sample = False  # Until one job has ended, a delta may be as dense as a keyframe.
         self._coded = defaultdict[int, list[Codings]](list)  # by task
         self._finished = defaultdict[int, asyncio.Event](asyncio.Event)
         self._line = asyncio.Lock()  # Room is given in the order that it was asked for.
@@ -36,9 +37,13 @@ class Outbox:
     @contextlib.asynccontextmanager
     async def room_to_code(self, raw_bytes: int) -> AsyncIterator[None]:
         """Waits for as much as coding a job should take. `put` counts what it did take."""
-        size_bytes = int(self._cost * raw_bytes)
+
+        def guess_bytes() -> int:
+            return int((self._cost if self._has_sample else _KEYFRAME_COST) * raw_bytes)
+
         async with self._line:
-            await self._changes.until(lambda: size_bytes <= self._free_bytes)
+            await self._changes.until(lambda: guess_bytes() <= self._free_bytes)
+            size_bytes = guess_bytes()
             self._free_bytes -= size_bytes
         yield
         self._free(size_bytes)
@@ -47,6 +52,7 @@ class Outbox:
         size_bytes = sum(len(it.body) for it in coded)
         cost = _COPIES * size_bytes / max(1, raw_bytes)
         self._cost = min(max(cost, _COST_FADE * self._cost), _KEYFRAME_COST)
+        self._has_sample = True
         self._free_bytes -= size_bytes
         self._coded[index] += coded
         self._uncoded[index] -= 1

@@ -207,7 +207,7 @@ class Share:
         if most_bytes not in self._jobs:
             extents, jobs = self._base.extents, []
             least_bytes = extents.size_bytes // (_JOBS_PER_THREAD * self._threads)
-            least_bytes = max(least_bytes, _LEAST_JOB_BYTES)
+            least_bytes = min(max(least_bytes, _LEAST_JOB_BYTES), MAX_SPAN_BYTES)
             skipped = extents.chunks - np.arange(len(extents))  # It is the same throughout a run.
             for task in self._assignment.tasks:
                 own = slice(
