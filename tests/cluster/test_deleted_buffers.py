@@ -144,7 +144,7 @@ def test_a_file_that_was_cut_short_does_not_kill_the_scrubber(tmp_path: Path) ->
         buffers.stage(cast(Any, SimpleNamespace(version=1, hash="")), 0)
         buffers.swap()
         os.truncate(buffer.path, len(buffer.header))
-        await Scrubber(buffers, 0.001, lambda: None).work_once()
+        await Scrubber(buffers, 0.001, lambda: None, lambda: False).work_once()
 
     asyncio.run(run())
     assert buffers.damaged
