@@ -45,7 +45,7 @@ The benchmark takes the first 16 processors, which may be 8 cores. The run was a
 A trace on the Zen 5 showed where the rest goes there. Every chunk was decoded once, the kernel's calls took 0.88 s of processor time, and the second pass began 1 ms
 after the first had ended. But during the first pass the four threads were inside a call for only 78% of the time, and running for 58%. They share their
 cores with TLS, the pieces' signatures and the event loop. With the pieces already at hand, the builder's two passes over 4.3 GB took 0.36 to 0.53 s on those
-four cores, and the bare kernel 0.35 to 0.59 s, in four alternating runs. So there the loss is in getting the pieces. The larger loss on the Zen 3 has not been traced.
+four cores, and the bare kernel 0.35 to 0.59 s, in four alternating runs. So there the loss is in getting the pieces. The larger loss on the Zen 3 [was traced later](whole-worker.md).
 
 The number of tensors costs little. On four threads of the busy Zen 5, 1.4 GB took 0.88 s (0.83 to 0.88) in 140,000 tensors, and 0.49 s (0.47 to 0.85) in 100.
 A program that attaches still needs 3 s to make that many arrays, once for each buffer.
