@@ -23,7 +23,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tests.cluster.kit import Trainer
 from tests.fuzz.examples import SCALE, examples
 from tests.fuzz.hostile import LIED, LYING
-from tests.fuzz.metered import Metered
+from tests.fuzz.metered import Metered, stay_on_loopback
 from tests.fuzz.test_routes import tiny_cluster
 from tests.fuzz.values import TEXTS, draw
 from weightrelay.cli import explain, log, status
@@ -162,7 +162,16 @@ def look_as_an_operator(local: LocalCluster) -> None:
             show(status.screen(await collector.collect(), every=True))
             await collector.history(9)
 
-    asyncio.run(look())
+    def connect(link: socket.socket, place: Any) -> None:
+        """It calls the workers at the addresses that the liars gave."""
+        stay_on_loopback("socket.connect", (link, place))
+        socket.SocketType.connect(link, place)
+
+    with (
+        patch("socket.getaddrinfo", lambda host, port, *_, **__: _RESOLVE(host, port)),
+        patch("socket.socket.connect", connect),
+    ):
+        asyncio.run(look())
     for path in ("/fleet", "/metrics", "/targets/worker"):
         local.probe(MONITOR).ask(path, timeout_s=30)
 
