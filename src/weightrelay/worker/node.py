@@ -88,7 +88,7 @@ class Worker:
         self._buffers.notice_deletion()
 
     def _wake_builder_for_repair(self) -> None:
-        logger.warning("a buffer's files have been deleted: keep cleaners out of shm_dir")
+        logger.warning("a buffer's files have been deleted or edited: keep others out of shm_dir")
         self._watcher.changes.announce()
 
     async def _build_until_closed(self) -> None:
