@@ -9,7 +9,7 @@ some host is always restarting. Hashing those buffers takes 2 to 6 s.
 
 `storage/matching.py` is given the hash of each chunk at hand. It walks back from the head through the kept manifests, and gives each span the newest version
 from which deltas are enough. The worker's bootstrap does the rest, as it does for spans that it has gathered itself. Pieces of a first keyframe that were decoded
-before its commit are recognised in the same way. The walk ends when all has matched, when a keyframe would be cheaper, or when under 2% is left and one
+before its commit are recognised in the same way. The walk ends when all has matched, when a keyframe would be cheaper, or when the spans left are under 2% and one
 more version has not helped. Without that last rule, one rotten chunk would send for every manifest.
 
 | Question | Chosen | Otherwise |
@@ -36,5 +36,28 @@ in its region, and was fed by one relay.
 ## What went wrong
 
 - Checking both buffers' headers as a file's are checked took 5.1 s with 140,000 tensors, and stalled the loop for 0.9 s. A header is only a guess here, so one quick parse serves both: 0.46 s.
-- A worker that has missed nothing still fetches the newest delta from its region. Its relays tell it of the last pending version before it knows what it holds.
 - A chunk that matches nothing costs its whole span, of up to 16 MiB.
+
+## What an independent try found
+
+A second model tried real processes with a model of 38 MB, in 130 uneven tensors and two small files, and compared every pin with its own digest. Each figure is from one run.
+
+| Case | Before | After | The cause |
+|---|---|---|---|
+| A running worker's `config.json` is replaced, as by `sed -i`, or extended | Readers got the wrong file, and the replaced one two versions later too. | Pins are revoked, and it is repaired. | Checks read the mapping, and readers open the name. |
+| A small file, or the standby buffer, is cut short | The worker died. | It is repaired. | The same. The file now gets its size back first. A read that comes before the worker's next look still dies of SIGBUS. |
+| A start fails on a busy port, and the next succeeds | 40.5 MB fetched | 0.01 MB | Every exit but SIGUSR1's freed the buffers. |
+| A restart at version 1 in full shared memory | 37.1 MB | 0.01 MB | The small files were copied before the old ones were deleted, so the newest buffer was given up. |
+| Three versions missed, in which only small adapters changed | 5.9 MB | 0.09 MB | The 2% rule counted chunks, where the cost is in spans. Both figures include a peer's deltas. |
+| No version missed | 0.68 MB | 0.01 MB | Relays tell a newcomer of their last pending version, however old. A resuming worker now waits for the head before it heeds that. |
+
+These held:
+
+- One worker was killed or restarted 33 times in 100 s, with its buffers flipped and torn meanwhile. Trainers died around their calls of `publish`, and layouts and files changed. All 429 pins on it and its peer were exact, and none went back.
+- Shared memory was filled under a first keyframe, and the worker was restarted on that buffer. It refused, with no SIGBUS, and served once there was room.
+- Buffers made by the last release were taken up whole. Random bytes and another part's buffers were replaced.
+- None of 32,768 flipped bits in a leftover's header raised an error.
+- The simulation still catches its three mutations whose code had moved, at seeds 1, 0 and 76.
+
+Two costs are left. A worker whose version a `restore` has dropped fetches the whole model, though its other buffer may hold the restored one.
+And SIGTERM during Python's imports ends the process before it can free the old buffers.
