@@ -16,7 +16,7 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.runtime import metrics
-from weightrelay.runtime.disk_calls import READS
+from weightrelay.runtime.disk_calls import READS, WRITES
 from weightrelay.runtime.logging import logger
 from weightrelay.storage.blobs import items_named
 from weightrelay.storage.checks import NAMING_BYTES, is_misnamed
@@ -84,6 +84,21 @@ class Damage:
             ) from None
         self._files.move(self._aside(item), self._files.path(item))
         return self._files.holds(item)
+
+    def mend(self, item: Item, data: bytes | bytearray | memoryview) -> bool:
+        """Writes a good copy over one of its length that is set aside, which needs no room. That
+        may be intact, and if it were deleted another program might take its room first."""
+        if self.aside_bytes(item) != len(data):
+            return False
+        try:
+            with WRITES.watched(), self._aside(item).open("r+b") as file:
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+        except OSError:  # A file system that copies on write needs room all the same.
+            return False
+        self._files.move(self._aside(item), self._files.path(item))
+        return True
 
     def aside_bytes(self, item: Item) -> int:
         with contextlib.suppress(FileNotFoundError, NotADirectoryError):

@@ -48,7 +48,7 @@ class DiskBlobStore(BlobStore):
                 try:
                     self._write(item, data)
                 except NoSpace:
-                    if not self._give_way_to(item):
+                    if not (self.damage.mend(item, data) or self._give_way_to(item)):
                         raise
 
     def read(self, item: Item) -> bytes:
