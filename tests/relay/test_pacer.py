@@ -129,3 +129,16 @@ def crossing_times_s(news: Callable[[int], list[LinkNews]]) -> list[float]:
 def test_no_sibling_s_word_keeps_the_link_slow(news: Callable[[int], list[LinkNews]]) -> None:
     first_s, *later_s = crossing_times_s(news)
     assert first_s < 8 and max(later_s) < 2
+
+
+def test_a_relay_that_was_frozen_does_not_blame_its_buffers() -> None:
+    with (
+        patch("weightrelay.relay.pacer.now_s", return_value=0) as clock,
+        patch("weightrelay.relay.pacer.warn_if_small") as warn,
+    ):
+        pacer = Pacer(Mock(), Scheduler().link, Mock())
+        clock.return_value = 12
+        pacer.hear("a", WindowFull())
+        pacer.tick()
+        pacer.hear("a", WindowFull())
+    assert not warn.called

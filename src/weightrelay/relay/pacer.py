@@ -23,7 +23,7 @@ class Pacer:
         self._fetcher, self._crossing, self._for_siblings = fetcher, crossing, for_siblings
         self._pacing = Pacing()
         self._said_bytes = 0  # that had come over the link at the last tick
-        self._ticked_at_s = now_s()
+        self._ticked_at_s, self._woke_at_s = now_s(), -math.inf
         self._counted = now_s(), 0  # when the region's were last counted, and this relay's by then
         self._intakes: dict[str, int] = {}  # what each sibling last said that it had received
         self._news: dict[str, int] = {}  # and how much of that is new since the last count
@@ -37,7 +37,8 @@ class Pacer:
             self._pacing.adopt(news.capacity_bytes_per_s, now_s())
             self._count()
         elif isinstance(news, WindowFull):
-            warn_if_small("tcp_rmem")
+            if not self._was_lately_paused():  # That fills a buffer of any size.
+                warn_if_small("tcp_rmem")
         else:
             self._pacing.congested(now_s())
             if is_store:  # One relay that kept to its share would only lose it to the other.
@@ -46,6 +47,8 @@ class Pacer:
     def tick(self) -> None:
         before_bytes, self._said_bytes = self._said_bytes, self._received_bytes()
         before_s, self._ticked_at_s = self._ticked_at_s, now_s()
+        if self._ticked_at_s - before_s > TIMING.deadline_s:
+            self._woke_at_s = self._ticked_at_s
         new_bytes = self._said_bytes - before_bytes
         self._pacing.tick_own(
             new_bytes / max(self._ticked_at_s - before_s, TIMING.tick_s),
@@ -57,6 +60,10 @@ class Pacer:
             self._for_siblings.tell_all(Intake(self._said_bytes, capacity))
         self._count()
         self.share_out()
+
+    def _was_lately_paused(self) -> bool:
+        has_just_woken = now_s() - self._ticked_at_s > TIMING.deadline_s
+        return has_just_woken or now_s() - self._woke_at_s < TIMING.disconnect_s
 
     def _received_bytes(self) -> int:
         names = (store.name for store in self._crossing.stores)
