@@ -29,7 +29,10 @@ def _restart(missed: int, harm: str, workers: int) -> tuple[int, set[int], float
         fleet.world.run(5)
         for path in fleet._cluster.shm_dir(name).glob("*.safetensors"):
             data = bytearray(path.read_bytes())
-            for at in {"rot": [-1], "foreign": range(4096, len(data), 999)}.get(harm, ()):
+            spoiled = {"rot": [-1], "foreign": range(4096, len(data), 999)}
+            if path.with_name("newest").resolve().stem == path.stem:
+                spoiled["foreign newest"] = spoiled["foreign"]
+            for at in spoiled.get(harm, ()):
                 data[at] ^= 0x40
             with path.open("r+b") as file:
                 file.write(data)
@@ -67,3 +70,8 @@ def test_bytes_that_match_no_version_are_replaced_from_a_peer() -> None:
 def test_it_takes_a_peer_s_snapshot_if_the_region_has_lost_the_deltas() -> None:
     whole, _, took_s, crossed = _apart(_restart, 12, "relays", 2)
     assert whole > 1 and crossed == 0 and took_s < 45
+
+
+@pytest.mark.xfail(strict=True, reason="only the newest buffer is hashed")
+def test_it_starts_from_the_other_buffer_if_the_newest_matches_no_version() -> None:
+    assert _apart(_restart, 1, "foreign newest", 2)[0] == 0
