@@ -153,6 +153,8 @@ def _started(shape: Shape = _SHAPE, range_tensors: int = 2) -> Iterator[Linked]:
             transfer.left_bytes = max(0, transfer.left_bytes) + size_bytes
             while size_bytes and transfer.left_bytes > 2 * fleet.bytes_per_s * _STEP_S:
                 await asyncio.sleep(_STEP_S / 2)
+            if size_bytes:  # What `step` has counted of it is no longer pending.
+                end.other._whole_bytes = end.other._arrived_bytes
         await send(end, batch)
 
     with (
