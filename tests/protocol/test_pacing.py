@@ -69,5 +69,5 @@ def test_only_a_long_wait_lifts_the_cap_and_then_briefly_and_seldom() -> None:
             ticks += region.pacing.is_on_trial
         return ticks * TIMING.tick_s
 
-    assert [lifted_s(it) for it in (4, 4, 4, 112, 112, 500)] == [0, 0, 0, 4, 0, 4]
+    assert [lifted_s(it) for it in (4, 4, 4, 12, 12, 112)] == [0, 0, 0, 4, 4, 8]
     assert region.pacing.bytes_per_s == cap

@@ -29,7 +29,7 @@ _MARGIN, _FIRST_RISE, _RISE_GAP_S = 0.99, 0.002, 5.0
 _TOGETHER_S = 2.0  # Congestion and a steady rate this close together are of one transfer.
 # A trial lasts until BBR has found any rate. It overflows a router's queue, so it is rare.
 _TICKS_BEFORE_TRIAL, _TRIAL_TICKS = round(5 / TIMING.tick_s), round(4 / TIMING.tick_s)
-_TRIAL_GAP_S = 600.0
+_TRIAL_EVERY_TICKS = round(60 / TIMING.tick_s)  # of one long wait
 
 
 class Pacing:
@@ -40,11 +40,11 @@ class Pacing:
         self._rise = _FIRST_RISE
         self._steady_at_s = self._congested_at_s = self._changed_at_s = -math.inf
         self._own_rates = deque([0.0], maxlen=_STEADY_TICKS)
-        self._waiting_ticks, self._next_trial_s = 0, -math.inf
+        self._waiting_ticks = 0
 
     @property
     def is_on_trial(self) -> bool:
-        return self._waiting_ticks > _TICKS_BEFORE_TRIAL
+        return 0 < self._waiting_ticks % _TRIAL_EVERY_TICKS - _TICKS_BEFORE_TRIAL <= _TRIAL_TICKS
 
     def tick_own(self, bytes_per_s: float, now_s: float, *, is_waiting: bool) -> None:
         """With what this relay has received since the last, and whether a store owes it pieces."""
@@ -53,9 +53,7 @@ class Pacing:
             self.capacity_bytes_per_s = least
         if self.is_on_trial and self.bytes_per_s < _MARGIN * self.capacity_bytes_per_s:
             self._hold_to_capacity(now_s)
-        if self._waiting_ticks >= _TICKS_BEFORE_TRIAL + _TRIAL_TICKS:
-            self._next_trial_s = now_s + _TRIAL_GAP_S
-        counts = is_waiting and self.bytes_per_s < math.inf and now_s > self._next_trial_s
+        counts = is_waiting and self.bytes_per_s < math.inf
         self._waiting_ticks = self._waiting_ticks + 1 if counts else 0
 
     def tick(self, bytes_per_s: float, now_s: float) -> None:
