@@ -41,3 +41,28 @@ A busy machine that drops packets sets the cap too low, and it takes up to nine 
 **At full size it is not shown.** 1.6 GB over 10 Gbit/s reached both relays in 3.2 to 3.6 s, with 1.14 copies, where the last release took 6.3 and 8.5 s. The aim is 1.8 s.
 Three stores, two relays and the delay lines shared 8 cores of a busy machine. In a trace the link had finished after about 2 s, and the rest went on the copies between the relays.
 Sending those from memory (`relay/fresh.py`) gave the figures above, against 2.9 to 4.4 s without, which is within the noise. It needs a run on an idle machine.
+
+## What an independent try found
+
+**One relay could stop its region.** It had only to say that the link was congested and carried a byte a second. The other relay adopted that, and nothing
+raised a cap while congestion was reported. An absurdly high count made a pace that the stores refused. Rates are now held between limits.
+
+**An honest cap could stay far too low.** We sent a keyframe over 60 Mbit/s with a queue of 25 ms, raised the link to 800, and sent 399 MB. Each row is one run on a busy machine.
+
+| | Seconds |
+|---|---|
+| The cap only rises by steps | 45.2 |
+| It is lifted for 4 s after 5 s of waiting, once in ten minutes | 51.1, probably as the slow keyframe had used that up |
+| The same in each transfer, and once a minute within one | 10.7 |
+
+We kept the last. A transfer of over 5 s now overflows the router's queue for 4 s in each minute. We have not counted those resends.
+
+**The slow links** of `benchmarks.link` ran once, at a load of 80 to 170 on 32 cores, and all were exact. At 200 Mbit/s a delta cost 1.06 to 1.07 copies. At 2 Mbit/s it cost 1.08 to 1.11,
+and once 1.27. Three of those ten deltas began 5 s late. The benchmark freezes both relays for each publish, and in a rerun with logs both had given up their share for freezing twice in a row.
+A frozen store made a delta take 3.1 s, and a frozen relay 4.4, against 2.6 to 2.7 when they were killed.
+
+Under a limit of 80 Mbit/s two relays took 75 to 91, but one alone took 42 to 54, where it once took 80. We think that pieces have become smaller, now that they end at layers,
+while a limit allows one request for each 100 Mbit/s. That is still open.
+
+**900 workers** ran once, on 32 cores whose host was busy. All were exact, with a median of 7.98 s and a worst of 9.15, where earlier runs had 7.40 to 7.97, and 8.17 to 8.48.
+A link carried 1.082 times a delta towards its region and 1.154 both ways, against 1.076 and 1.130. A delta had crossed after 2.0 s, and took until 6.5 to spread.

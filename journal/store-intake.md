@@ -37,3 +37,12 @@ over two calls of `statvfs`. There is one now, outside the lock. The load differ
 
 **What is left.** A piece costs the loop about 1 ms, mostly in waking and in taking the GIL back from sixteen writers. So large pieces come within a fifth of the disk, and small ones
 within a factor of two. Checking and writing in one job, or writing natively, would come next.
+
+## What an independent try found
+
+We ran three stores under `strace`, and published 24 versions of an uneven model, killing or freezing a store or a relay in most of them. Whenever `publish` returned, at least two stores had
+fsynced each of its files, renamed it, and then fsynced its folder and the one above. None of 655 pins was wrong or refused. Two faults were found in other ways.
+
+- By reading: a listing could show a renamed file before its writer had marked the folder as changed, and the folder's sync was then skipped. The marks are now read under the writers' lock.
+- By the simulation's `roles` seed 1084: a store whose reads failed had set its files aside. Its disk then filled, so it deleted them to make room for good copies, and couldn't write those.
+  A version was committed with one copy. The good copy is now written over the old one. Where even that fails, as it may on a file system that copies on write, the old one is still deleted.
