@@ -57,3 +57,8 @@ With equal shares the slowest core sets the time, and here that ran at half the 
 With equal shares both passes would take 12.0 s for 140 GB on 16 threads, and 7.5 s on 32.
 From a queue, on another VM with 8 GB, they ran at 20.2 and 70 GB/s on 16 threads, which is **8.95 s and misses the goal of 8**. On 32 it was 7.4 s. A first run there gave no figure within our limit of 35 s.
 Sixteen threads get 11 times the speed of one, and we don't know what holds them back. The output was in pages of 4 KiB.
+
+## What an independent try found
+
+Nothing in the kernel. Under AddressSanitizer and UndefinedBehaviorSanitizer, with the instructions drawn anew for each call, it coded 22,000 chunks of every dtype at odd sizes and alignments, decoded 88,000 chains,
+most of them damaged, and was given 76,000 tables with odd rows. Every hash was the library's, the three sets of instructions agreed, and a refused chain wrote nothing.

@@ -158,3 +158,12 @@ about 0.2 ms on each job: going from 328 jobs to 131 took it from 235 to about 2
   three pieces of a keyframe. We have not measured how often it happens on separate machines.
 - Rank 0 still exchanges seven small requests with every rank in each publish. At 64 ranks those and the manifest are nearly half
   of its loop's time, and at some hundreds it will need a tree.
+
+## What an independent try found
+
+- **A sharded Llama 70B could publish no delta.** A rank's codings run on across the ranges of a bundle, and the packer gave each whole to the range of its first chunk. Pieces then grew past what a manifest allows,
+  with the plans for 2, 8, 16 and 64 ranks. Where a range was left empty, as in an uneven model of 100 MB on 2 real ranks, `publish` raised `IndexError`. The tests had checked the plan at full size, and the packer only at a small one.
+  The packer now cuts codings where ranges end, and is tested with the full plan.
+- **A lender with many threads could send no first version.** It sent 4 MB of edges for each thread in one message. With 64 threads and 450 experts on 2 ranks that passed the limit, and the error said that the owner was lost.
+  It now codes at most 16 batches before it sends. The limit also left no room for the sizes and hashes of a range that does not shrink.
+- No wrong bit was found in 211 versions on 1 to 5 ranks, among failed publishes, rot in bases, edges and disks, tensors that changed during the call, new layouts and shardings, resumes and rollbacks, nor after 35 interrupted calls.

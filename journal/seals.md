@@ -42,3 +42,13 @@ A host of a part fetches the manifest from its region: 3% beside a twelfth of a 
 - Relays first waited up to 2.5 s after the commit for the pieces. Nothing stalls until a manifest is asked for, so a slow store then cost 8.3 s where 7 are allowed. Now they wait only while pieces keep coming.
 - Workers first raced assembly against a fetch. The commit comes before the last piece when the link is the limit, so they fetched it anyway.
 - A seal is one more message from each relay to each worker. In a fleet with 9 pieces to a version that is no saving, so workers assemble only from 32 ranges on. That limit is reasoned, not measured.
+
+## What an independent try found
+
+- **Without keys, nothing checked an assembled manifest.** A restarted trainer that packs the same layout into other bytes, as another release of zstandard may, left both relays with a manifest that the log
+  did not name. On real processes the region was still stuck on the version before when the try gave up, after 40 s. A seal now carries the hash of the manifest's body, for 34 bytes more.
+- A new layout that was falsely announced as the old one made the next version's assembly raise `ValueError`. It now costs a fetch.
+- A route through more than 8 other layouts matched every tensor again for each span, since only 8 matches were remembered. With 10 layouts of a 141 GB model, a span took 17 ms of the event loop,
+  which makes 150 s for all 8,815. Matching only the span's chunks takes 0.33 ms. With 8 layouts it costs 0.27 ms where the remembered matches took 0.09 (a busy Zen 5).
+- Four clusters that 6cb05e6 and e7a5425 had left, with dense deltas and added tensors, without keys or with only their bucket, were served, exported, resumed, rolled back and continued exactly.
+- 277 pairs of files patched exactly, and all 1,385 deltas with a flipped bit were refused.

@@ -26,3 +26,6 @@ the bug, so it stays out until the cache and `Rebuilder` count the opened size. 
 
 **Trying to break that** found no wrong bit in 710,000 chunks of every dtype. But each span of a piece now opens all of its chunks, in Python. With 65,536 small tensors, a worker that
 had missed 19 deltas took 113 s where it takes 19, and so missed its 90. That is worse than the bug too. `Pool.open` would have to build only the chunks that are wanted.
+
+**The hashes stay.** A worker could compute them as it decodes, but a relay decodes nothing, and needs them to [assemble the manifest](../seals.md). Without them it would fetch the manifest,
+which has a hash for every chunk, changed or not. So a cure needs relays that decode each delta, or that take manifests from their workers. Neither was built.
