@@ -1,15 +1,16 @@
 """Single items, to and from a real store."""
 
 import asyncio
+import contextlib
 import os
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from unittest.mock import patch
 
 import pytest
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName, encode_piece
-from weightrelay.config import Settings
-from weightrelay.errors import Corrupt
+from weightrelay.config import Settings, split_address
+from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
@@ -109,5 +110,36 @@ def test_an_item_takes_no_more_room_than_it_was_given(
         ):
             await put(client, address, name, data)
         assert not (local.data_dir(STORE) / "attempts" / str(name)).exists()
+
+    as_the_trainer(local, work)
+
+
+@contextlib.asynccontextmanager
+async def flipping_a_bit(address: str, at_byte: int) -> AsyncIterator[str]:
+    async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, left: int) -> None:
+        with contextlib.suppress(OSError), contextlib.closing(sink):
+            while block := bytearray(await source.read(1 << 16)):
+                if 0 <= left < len(block):
+                    block[left] ^= 1
+                left -= len(block)
+                sink.write(block)
+
+    async def join(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        far_reader, far_writer = await asyncio.open_connection(*split_address(address))
+        await asyncio.gather(carry(reader, far_writer, at_byte), carry(far_reader, writer, -1))
+
+    async with await asyncio.start_server(join, "127.0.0.1") as proxy:
+        yield f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+
+
+def test_a_bit_flipped_on_the_way_ends_the_connection(local: LocalCluster) -> None:
+    """A store that had read the piece would refuse it as Corrupt."""
+
+    async def work(client: Client, address: str) -> None:
+        async with flipping_a_bit(address, 3_000_000) as proxy:
+            with patch.object(client, "role_at", return_value=Role.STORE):
+                assert await put(client, proxy, *piece(client, 40)) == STORE
+                with pytest.raises(Unavailable):
+                    await requests.put(client, proxy, *piece(client, 41, 11))
 
     as_the_trainer(local, work)
