@@ -59,6 +59,7 @@ We kept the last. A transfer of over 5 s now overflows the router's queue for 4 
 
 **The slow links** of `benchmarks.link` ran once, at a load of 80 to 170 on 32 cores, and all were exact. At 200 Mbit/s a delta cost 1.06 to 1.07 copies. At 2 Mbit/s it cost 1.08 to 1.11,
 and once 1.27. Three of those ten deltas began 5 s late. The benchmark freezes both relays for each publish, and in a rerun with logs both had given up their share for freezing twice in a row.
+A second run at 2 Mbit/s gave 1.06 to 1.12, and 1.29 for its late delta. Before the pump, one run gave 1.10 to 1.11, and had a late delta too, which cost only 1.13.
 A frozen store made a delta take 3.1 s, and a frozen relay 4.4, against 2.6 to 2.7 when they were killed.
 
 Under a limit of 80 Mbit/s two relays took 75 to 91, but one alone took 42 to 54, where it once took 80. We think that pieces have become smaller, now that they end at layers,
