@@ -1,6 +1,7 @@
 """Pins the weights of workers on this host until SIGTERM, and hashes all that it sees."""
 
 import argparse
+import json
 import os
 import random
 import threading
@@ -8,9 +9,11 @@ import traceback
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
+from http.client import HTTPException
+from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
 import weightrelay
-from tests.faults import client, reference
+from tests.faults import client, load, reference
 from tests.faults.history import Recorder, Rollout, Stage, now
 
 LOOK_EVERY_S = 1.0
@@ -79,21 +82,34 @@ class Pipeline(Reader):
         stop: threading.Event,
     ) -> None:
         super().__init__(options, hosts[0], recorder, stop)
-        self._others = {host: weightrelay.attach(options.config, host) for host in hosts[1:]}
+        self._hosts = {host: weightrelay.attach(options.config, host) for host in hosts}
+        self._fleet, self._first_host = load.fleet_of(options.config), hosts[0]
+
+    def _find_first_host(self) -> str:
+        """Hosts that are chosen by name may have another first host while they are not listed."""
+        fleet = self._fleet
+        request = Request(f"{fleet.urls[self._worker]}/status", headers=fleet.headers)
+        tls = HTTPSHandler(context=None if isinstance(fleet.tls, bool) else fleet.tls)
+        opener = build_opener(ProxyHandler({}), tls)
+        with suppress(OSError, HTTPException), opener.open(request, timeout=1) as reply:
+            self._first_host = json.load(reply)["first_host"] or self._first_host
+        return self._first_host
 
     def _pin(self, hold_s: float) -> Rollout:
-        record = partial(Rollout, now(), self._worker, "pin")
+        others = dict(self._hosts)
+        on_first = others.pop(first_host := self._find_first_host())
+        record = partial(Rollout, now(), first_host, "pin")
         stages: list[Stage] = []
 
         def run_stage(host: str, weights: weightrelay.Weights) -> None:
-            seen = self._look(weights, hold_s / (1 + len(self._others)))
+            seen = self._look(weights, hold_s / len(self._hosts))
             stages.append(Stage(host, weights.version, weights.hash, seen=seen))
 
         try:
-            with self._attachment.pin() as first, ExitStack() as stack:
+            with on_first.pin() as first, ExitStack() as stack:
                 answered = partial(record, "answered", now(), first.version, first.hash)
-                run_stage(self._worker, first)
-                for host, attachment in self._others.items():
+                run_stage(first_host, first)
+                for host, attachment in others.items():
                     try:
                         pin = attachment.pin(version=first.version, hash=first.hash)
                         weights = stack.enter_context(pin)
@@ -108,7 +124,7 @@ class Pipeline(Reader):
             return record("refused", reason=str(error))
         except weightrelay.WeightRelayError as error:
             return record("silent", reason=client.describe(error))
-        if len(stages) <= len(self._others) or not all(stage.seen for stage in stages):
+        if len(stages) <= len(others) or not all(stage.seen for stage in stages):
             return record("broken", reason="leaving a revoked pin did not raise")
         return answered(stages=tuple(stages))
 

@@ -80,8 +80,24 @@ def unlisted(
         with second(rig):
             yield
         rig.settle()
+        if rig.local.status(hosts[0])["first_host"] != hosts[0]:
+            damage = Damage(starved=Names(hosts))
+            with rig.within_a_fault("first_host_changes", damage, _listed_again(rig, hosts)):
+                pass
     finally:
         rig.local.list_workers()
+
+
+@contextmanager
+def _listed_again(rig: Rig, hosts: Sequence[str]) -> Iterator[None]:
+    """The file names another first host, so the replica refuses while its hosts change over."""
+
+    def have_changed_over() -> bool:
+        return all(rig.local.status(host)["first_host"] == hosts[0] for host in hosts)
+
+    rig.local.list_workers()
+    confirm(within(15, have_changed_over), "the hosts kept their first host")
+    yield
 
 
 @contextmanager
