@@ -79,9 +79,33 @@ and the audit's `replica` cover the rest. A planted replica that mixes versions 
 One simulated schedule failed on a host that swapped to wrong bits. The simulator flips no bit while a build is due, since no worker could notice one between its check and its swap, but a
 staged version is no longer due. It still flips staged buffers. A flip within the second for which a check stands now counts as one just after the swap, and any older one must have been found.
 
+## What an independent try found
+
+Clients asked all three hosts, and pinned stage after stage, while one host at a time was killed, stopped, wiped, frozen, restarted or damaged near a swap. The trainer never
+rested, added and dropped layers, and was rolled back. Every answer was recomputed from the trainer's bits. In 52 faults, 14,070 answers and 183 pipelines, by layer and by name, listed and not,
+none mixed versions, went back or was over 3 behind, and every refusal named the lost host. Only answers within 3 s of planted rot were wrong.
+
+The mistakes that people make did find faults:
+
+| Found | Change |
+|---|---|
+| Unlisted hosts whose patterns left a tensor out refused for ever, even once the trainer had dropped it. With no first host they built nothing, and went by the layout that they held. | They go by the head's manifest. Having them build each head was weighed too, but a first host that is away for long would then cost a keyframe for each version. |
+| At 140,000 tensors, checking 16 patterns stopped the first host's loop for 2 to 3 s, and 48 for 6 to 9 s, at each join. Hosts leave after 5 s of silence. With a stage missing it took 0.5 to 1.1 s. | The pattern that took a tensor in another layer is tried first, and the search ends at the second name: 0.15 to 0.2 s. A layout's layers are found once: 0.14 s, and then 0.01. The machine was busy. |
+| A spare is stale, so it kept `wait` from returning, and counted as a replica that refuses. | A stale host doesn't count while another serves its part. |
+| Two hosts with one name and one part could both join, and their tokens would cancel. | The second is refused. |
+| A file could list `1/2` beside `2/3`, and the first host would call the other not connected. | The file is refused. |
+
+**The limit on a relay's copies.** The campaign's limit of 12 could hardly fail, as it has nine workers. A limit of 4 can't hold for any number of ways to split, since a part with one host has no peer.
+So a way now counts for no more copies than it has hosts, which makes 7. `tests/simulation/test_part_copies.py` holds each part to 4 among 15 replicas, and fails if nobody forwards.
+
+**The campaign, with all 18 kinds.** At a load of up to 170 on 24 cores, the lease of 4 s ran out 75 times, on the whole worker too. That run and the next also showed two mistakes of the harness.
+While the hosts that are chosen by name are unlisted, the other one is first, but the reader still pinned the listed one first, and was once refused. It now asks which is first.
+Listing them again makes them change over, which refused rollouts for 0.3 s. The manual says so, but the harness had not recorded that edit as a fault. It now does.
+
 ## Left open
 
 - A version that adds a tensor which no part takes is swapped to, and refused. Staying on the old version would serve for three more steps,
   but would hide the mistake until then.
-- Checking that patterns cover a layout runs on the event loop, for each new layout and each host that joins. Stages need no such check while all are there.
+- Checking that the parts cover a layout runs on the event loop, for each new layout and each host that joins. At 140,000 tensors that takes up to 0.2 s.
+- An unlisted host whose pattern adds nothing to the others' may be left out of a replica that is whole without it. It then says that no part holds some tensor.
 - A worker in the wrong hands can join any replica of its cluster, and so stop it. Preventing that needs a certificate for each replica.
