@@ -66,6 +66,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 
 - [pins](pins.md): two buffers, long rollouts, and 30 seconds
 - [worker-passes](worker-passes.md): a worker's two passes over memory, staging, and huge pages
+- [whole-worker](whole-worker.md): where a whole worker's time goes, in a version, a restart and a join
 - [start-from-what-you-have](start-from-what-you-have.md): restarting on old buffers
 - [buffers](buffers.md): allocating and freeing them without a stall, in room for only two
 - [layout-while-joining](layout-while-joining.md): keeping what a worker has gathered when the layout changes
