@@ -50,3 +50,20 @@ allowed a keyframe's room until one has ended. Jobs above 16 MiB on many threads
 
 **What is left** is the cost of a piece itself, at the trainer, the stores and the workers. Half as many pieces would save the stand-in's trainer about 0.1 s, and on paper delay the last piece by 0.08 s, so we did not build that.
 A store that checked and wrote pieces natively would help `publish` on many threads the most.
+
+## Afterwards
+
+`python -m benchmarks.fleet --versions 4 --seed 1 --compare none`, on one Zen 3 VM, in this order. The new code has other changes to the worker too.
+
+| | Time-to-fleet of each delta, s | `publish`, s | The host kept its cores waiting, s |
+|---|---|---|---|
+| 6cb05e6 | 5.0, 5.1, 5.2 | 3.6, 3.3, 3.9 | 1 |
+| 538f29c | 2.69, 3.99, 3.72 | 2.15, 2.37, 2.33 | 0.4 |
+| 6cb05e6 | 5.0, 4.5, 4.7 | 3.8, 3.2, 3.5 | 0.3 |
+| 538f29c | 4.06, 4.13, 3.53 | 3.46, 3.58, 2.92 | 71 |
+
+**The aim is missed, and these runs show no gain over the 3.41 and 3.50 s from before.** In the second row the slowest worker swapped a median of 1.3 s after its last piece. That is more than the
+threads above account for, and we have not traced it.
+
+The host was busy during the rest too. With 12 GB on 16 threads, `publish` took 1.32 s (1.26 to 1.90) against its kernel's 0.65, and `resume` took 2.06 s.
+287 MB in 100 tensors published in 0.92 to 1.07 s, where 6cb05e6 took 0.47 to 0.82 on a quieter host. In 140,000 numpy arrays they took 1.16 to 1.58 s.
