@@ -1223,13 +1223,25 @@ class Checker(History):
             self.truth.tokens.get((part["model"], part["prompt"], part["asked"])) == part["tokens"]
         )
 
+    def is_exact_segment(self, part):
+        """Requests in a row on one version make one segment, and the stand-in begins anew at each prompt."""
+        made = part["tokens"]
+        if part["model"] is None:
+            return False
+        self.truth.work_out([key := (part["model"], part["prompt"], len(made))], [])
+        wrong = [at for at, token in enumerate(self.truth.tokens[key]) if token != made[at]]
+        if not wrong or wrong[0] == 0:
+            return not wrong
+        prompt = part["prompt"] + "".join(f" {token:08x}" for token in made[: wrong[0]])
+        return self.is_exact_segment(part | {"prompt": prompt, "tokens": made[wrong[0] :]})
+
     def check_segments(self):
         for e in self.of["segments"]:
             tags, count = (
                 [part["tag"] for part in e["parts"]],
                 sum(len(part["tokens"]) for part in e["parts"]),
             )
-            exact = all(map(self.is_exact, e["parts"]))
+            exact = all(map(self.is_exact_segment, e["parts"]))
             self.expect(
                 "segments",
                 exact and tags == sorted(tags) and count == e["asked"] and e["finish"] == "length",
