@@ -195,7 +195,7 @@ and what `log`, `explain`, `doctor` and the page report.
 - `replaced_trainer` has not yet hit the race in which a worker mixes a failed attempt with its retry, in four runs of 24 rounds. A clean run proves no fix of that.
 - `undone_commit` needs a window of a few seconds, and missed it in run 1.
 - `rollbacks` fills the disks, but no rollback has yet been refused there. Nothing forges a mark in the bucket, and no node here lies about pieces: `make faults` has those that do.
-- B19, D30, D34, D40, D42, D44, D49 and D50 have no check here, and D19, D27 and D43 only one of a part. [The list](../docs/guarantees.md) names the test of each.
+- B19, D30, D34, D40, D42, D44, D49, D50, D52, D54, D55 and R5 to R7 have no check here, and D19, D27 and D43 only one of a part. [The list](../docs/guarantees.md) names the test of each.
 - The first version crosses on a quick link, and no link is slower than 500 kbit/s. So T21 and T22 don't show here.
 
 ## Run 30, at eb9a2639
@@ -266,6 +266,34 @@ Joining the short window to the next was tried first, and was too lax: it let 60
 Seed 577816, once, three at a time beside other load: the 20 scenarios on stores, disks, rollbacks, restores and buckets at 3426c9f, and `rotation` at 0e05989. Nothing was broken or unsure.
 42 promises were exercised, by 272 faults, 400 publishes, 18,103 rollouts and 3,043 pins. 41 of 42 lies were caught: D26's needs `layouts`, which was not run. The check of D8 still
 excused a keyframe, short disks and a restore. With those excuses removed, the same records held.
+
+## Run 33, with the pump, replicas and restarts
+
+All 69 scenarios ran once with seed 767197, 6 to 10 at a time on 8 cores. The package was that of 7ef3dc3 at first, then of 1a293c0, and last of 9c15d81, so this is no verdict on one commit.
+There were 619 faults, 1,262 publishes, 69,010 rollouts and 11,697 pins. Of the 70 promises that it checks, 67 held, and nothing was unsure. With D33's check mended, the same records give 68, and all 70 lies are caught.
+**It lost no version, and gave no wrong bits, wrong tag or step back.**
+
+| Scenario | Promises | What happened |
+|---|---|---|
+| `rot_beside_empty_relays` | B13, D20 | Known as T29. One version cost 2.41 copies. |
+| `long_rollouts` | D33 | "Gave 80 wrong tokens of versions [3, 6]". It was the checker's mistake. |
+
+`segments` joins requests in a row on one version, and the stand-in begins anew at each prompt. The checker took a segment for one request. Here the first 34 tokens were version 3's for the prompt,
+and the next 42 were version 3's for the prompt with those 34. The check now follows that. It still fails if token 0, 33, 34 or 75 has one bit flipped, or if those 42 are the next version's.
+
+`overtaken_delta` and `small_tensors` now hold. So did `frozen_relay` and `slow_relay`, but one seed doesn't show that T13 and T14 are fixed.
+
+Four scenarios were written for this run, from the documents, and held at their first try:
+
+- `old_buffers` spoils buffers in nine ways. A worker with sound ones that missed up to five deltas received 0.6 to 2.5 MB, where a keyframe has 18.5.
+- `checkpoints`: a trainer received 0.2, 1.3 and 2.7 MB with a checkpoint that was 0, 2 and 5 versions old, and 19.5 to 20.8 MB with a useless one or none.
+- `two_replicas` has parts by expert, partitions, a keyframe, a rollback, and stores and relays that fail.
+- `paced_link`: relays set no pace under 40 Mbit/s, and no other scenario fills a faster link. It doesn't check that a pace was set.
+
+`paced_link` was starved for 98 s, and for 61 s in a second run that was made to find out why, and also held. A dense delta of 29 MB has about 325 pieces, and costs a store or a relay about 2 CPU seconds.
+That is not new: on four cores, its `publish` took 5.0 to 5.4 s, and 5.3 to 6.6 s at fef97b2. Ten scenarios at once filled the 8 cores, and stalled `full_disks` for 62 s.
+
+A relay that had been frozen for 12 s wrongly warned that its socket buffers were too small for a link of 8 Mbit/s.
 
 ## How long it takes
 
