@@ -10,8 +10,10 @@ from weightrelay.worker.building import scrubber
 PAUSE_S, STEP_S, STEPS = 10.0, 0.004, 40
 
 
-def steps_begin_at_s(monkeypatch: pytest.MonkeyPatch, building_s: float) -> list[float]:
-    """Of one pass, in virtual time. A build begins together with it."""
+def steps_begin_at_s(
+    monkeypatch: pytest.MonkeyPatch, building_s: float, idle_s: float = 0, passes: int = 1
+) -> list[float]:
+    """In virtual time, from the first pass. A build lasts from `idle_s` until `building_s`."""
     clock_s, begun_s = -PAUSE_S / 5, list[float]()
 
     async def sleep(seconds: float) -> None:
@@ -28,9 +30,10 @@ def steps_begin_at_s(monkeypatch: pytest.MonkeyPatch, building_s: float) -> list
     monkeypatch.setattr(scrubber, "now_s", lambda: clock_s)
     monkeypatch.setattr(scrubber, "asyncio", MagicMock(sleep=sleep, gather=asyncio.gather))
     monkeypatch.setattr(scrubber.Scrubber, "check", check)
-    it = scrubber.Scrubber(buffers, PAUSE_S, lambda: None, lambda: clock_s < building_s)
-    asyncio.run(it.work_once())
-    assert len(begun_s) == STEPS
+    it = scrubber.Scrubber(buffers, PAUSE_S, lambda: None, lambda: idle_s <= clock_s < building_s)
+    while len(begun_s) < passes * STEPS and clock_s < 10 * PAUSE_S * (passes - 1):
+        asyncio.run(it.work_once())
+    assert len(begun_s) == passes * STEPS
     return begun_s
 
 
@@ -41,3 +44,13 @@ def test_it_takes_a_hundredth_of_a_core_from_a_build(monkeypatch: pytest.MonkeyP
 def test_a_build_that_never_ends_costs_it_half_a_pause(monkeypatch: pytest.MonkeyPatch) -> None:
     usual_s, slowed_s = (steps_begin_at_s(monkeypatch, it)[-1] for it in (0, float("inf")))
     assert slowed_s - usual_s == pytest.approx(PAUSE_S / 2)
+
+
+@pytest.mark.parametrize("idle_s", [0, 0.5, 1, 5])
+def test_each_chunk_is_read_again_within_a_pause_and_one_pass(
+    monkeypatch: pytest.MonkeyPatch, idle_s: float
+) -> None:
+    """A build may slow both the end of one pass and the beginning of the next."""
+    at_s = steps_begin_at_s(monkeypatch, float("inf"), idle_s, passes=2)
+    slowed_pass_s = STEPS * STEP_S * (1 + 1 / scrubber._DUTY) + PAUSE_S / 2
+    assert max(at_s[STEPS + n] - at_s[n] for n in range(STEPS)) <= PAUSE_S + slowed_pass_s + 1e-6

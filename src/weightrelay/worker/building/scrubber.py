@@ -75,7 +75,8 @@ class Scrubber:
                 spare_s -= rest_s - usual_s
             await asyncio.sleep(rest_s)
         if buffer.manifest is manifest:
-            buffer.scrubbed_at_s = now_s()
+            # The next pass may be slowed too, so the time that this one lost comes off the pause.
+            buffer.scrubbed_at_s = now_s() - (self._pause_s / 2 - spare_s)
 
     def _condemn(self, buffer: Buffer, row: int | None) -> None:
         metrics.BAD_CHUNKS.labels("scrub").inc()
