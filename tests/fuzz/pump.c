@@ -161,6 +161,10 @@ static void talk_and_hang_up_at_any_moment(void) {
             *message = said[step];
             pump_send(&ends[side]->connection, message, step % 2);
             if (pump_room(&ends[side]->connection, step % 2, &(bool){0})) abort();
+            Connection *sender = &ends[side]->connection;
+            pthread_mutex_lock(&sender->pump->lock);
+            assert(sender->unsent_bytes[step % 2] < STEPS * (HEAD_BYTES + BODY_BYTES));
+            pthread_mutex_unlock(&sender->pump->lock);
             pump_pause(&ends[side]->connection);
             assert(ends[side]->incoming.start == ends[side]->incoming.end);
             pump_resume(&ends[side]->connection);
