@@ -42,7 +42,7 @@ A profile shows no one cause: the loop, two handovers to threads, opening, synci
 | Change | What it gained | What it costs |
 |---|---|---|
 | The scrub runs at a hundredth of a core while a version is built, and not a tenth. It falls due 8 to 10 s after a swap, which in `standin` is just when the next version comes. | Up to 0.2 s of a worker's core. It was not timed by itself. | Rot may be found later, by half of `scrub_pause_s` at most. At first it was nearly a whole pause, since two passes in a row can be slowed: 19.8 s between two reads of a chunk, where 16.8 are promised. So the time that a pass loses comes off the next pause. |
-| Experts that must share ranges anyway get at most 128 small ranges, and not 512. A job is at least 4 MiB, and not 1. A short chunk's hash no longer clears 32 kB. | Together, for 140,000 tensors on a busy Zen 5: 2.0 to 2.3 processor seconds became 1.3 with numpy, and 3.6 became 2.3 with a state dict. They were not timed apart. | A host with a part of such a model, which is under 2 GB, fetches more of its neighbours' bytes. |
+| Experts that must share ranges anyway get at most 128 small ranges, and not 512. A job is at least 4 MiB, and not 1. A short chunk's hash no longer clears 32 kB. | Together, for 140,000 tensors on a busy Zen 5: 2.0 to 2.3 processor seconds became 1.3 with numpy, and 3.6 became 2.3 with a state dict. They were not timed apart. | A host with a part of such a model, which is under 2 GB, fetches more of its neighbours' bytes. By the planned ranges of 12 layers of 64 experts, 0.65 GB in all, the worst of 2, 4 and 8 hosts fetches 2.0, 3.9 and 7.6 times its part, where it fetched 1.13, 1.4 and 1.8. That is nearly every expert. |
 | The count of machines that have answered is cached, and a wait whose condition holds sets no timer. | The count was 5% of the loop's profile. | |
 
 **What failed.** With larger jobs, 24 threads were given all of a dense delta of 100 MB before the first job had shown it to be dense, and a test of the outbox's limit caught it. So a job is now
