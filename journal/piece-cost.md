@@ -48,6 +48,9 @@ A profile shows no one cause: the loop, two handovers to threads, opening, synci
 **What failed.** With larger jobs, 24 threads were given all of a dense delta of 100 MB before the first job had shown it to be dense, and a test of the outbox's limit caught it. So a job is now
 allowed a keyframe's room until one has ended. Jobs above 16 MiB on many threads would raise the same risk, and we had no figure for their gain, so they were taken back.
 
+The limit of 128 ranges was taken back too. With 0.65 GB and 64 experts a layer, a host of 2, 4 or 8 would have fetched 2.0, 3.9 and 7.6 times its part, and not 1.1, 1.4 and 1.8.
+The figures for 140,000 tensors on this page were taken with it.
+
 **What is left** is the cost of a piece itself, at the trainer, the stores and the workers. Half as many pieces would save the stand-in's trainer about 0.1 s, and on paper delay the last piece by 0.08 s, so we did not build that.
 A store that checked and wrote pieces natively would help `publish` on many threads the most.
 

@@ -94,9 +94,3 @@ def test_a_piece_costs_what_has_changed_and_not_how_many_chunks_it_has() -> None
     assert len(data) < 256
     assert decode_piece(data).coded == coded
     assert decode_piece(data).hashes == hashes[32_000:32_032]
-
-
-def test_tiny_experts_take_no_more_pieces_than_the_same_bytes_in_a_few_tensors() -> None:
-    names = [f"layers.{n // 2304}.experts.{n // 3 % 768}.w{n % 3}" for n in range(14_000)]
-    layout = Layout(Tensor(name, DTYPES["BF16"], (10_240,)) for name in names)
-    assert len(plan_delta_pieces(layout)) <= 100

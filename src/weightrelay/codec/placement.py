@@ -39,7 +39,6 @@ _LEAST_RANGES, _LEAST_RANGE_BYTES = 64, 4 * CHUNK_BYTES
 _STRANGERS_BYTES, _SUCCESSORS_BYTES = CHUNK_BYTES // 4, _LEAST_RANGE_BYTES
 # More ranges than this must average _LEAST_RANGE_BYTES, or requests would cost more than coding.
 _FREE_RANGES = 512
-_FREE_SHARED_RANGES = 128  # The same once experts must share ranges, and small ones gain little.
 
 # A name up to its layer's number, and then up to its expert's.
 _NUMBERED = re.compile(r".*?\.([0-9]{1,9})\.(.*?\.[0-9]+\.)?")
@@ -49,9 +48,8 @@ _NUMBERED = re.compile(r".*?\.([0-9]{1,9})\.(.*?\.[0-9]+\.)?")
 def plan_delta_pieces(layout: Layout) -> list[range]:
     """The chunks of each range. `cut_range` makes a range's pieces."""
     blocks, limit_bytes = _Blocks(layout), _range_bytes(layout)
+    most = min(max(layout.size_bytes // _LEAST_RANGE_BYTES, _FREE_RANGES), MAX_RANGES)
     for doublings in range((limit_bytes // _STRANGERS_BYTES).bit_length()):
-        free = _FREE_SHARED_RANGES if doublings else _FREE_RANGES
-        most = min(max(layout.size_bytes // _LEAST_RANGE_BYTES, free), MAX_RANGES)
         runs = blocks.joined(_STRANGERS_BYTES << doublings)
         shares = (it for run in runs for it in _in_equal_shares(layout, run, limit_bytes))
         if len(ranges := list(islice(shares, most + 1))) <= most:
