@@ -54,7 +54,25 @@ We guessed that the source was to blame, since a relay reads, checks and sends e
 
 **None gained anything beyond the noise**, so only the single call was kept, as it spares the loop. With the pump held to one thread, that thread was busy for 3.4 of the 4.2 s, and two thirds
 of that was outside the kernel. So a Zen 3 receives and decrypts 1 GB/s on one connection, whatever feeds it. The next limit is the loop, at about 4.5 ms for each piece, or 2.4 GB/s.
-To fill 25 Gbit/s, a worker needs four connections and a cheaper loop. In a region it has two relays and several peers, so we gave no source a second connection.
+To fill 25 Gbit/s, a worker needs four connections and a cheaper loop.
+
+## What the changes give
+
+The run after them had two relays, where the first had one. It was on another Zen 3, whose host kept its cores waiting, and the bare kernel was a quarter slower there.
+
+| 20 GB on 16 threads | Before | After | The aim |
+|---|---|---|---|
+| A version | 1.81 s (1.77 to 2.06) | 1.91 s (1.89 to 1.96) | |
+| The bare kernel | 1.12 s | 1.42 s | |
+| Its share | 62% | 75% | 85% |
+| A restart | 2.46 s | 2.56 s | 3.9 s |
+| The same, one version behind | 5.38 s, under a profiler | 3.26 s | 3.9 s |
+| A join, in used memory | 18.5 s, under a profiler | 15.5 s | 5.5 s |
+
+**A version still misses its aim, and scales to 13 s.** Threads still idle while the pieces arrive: 6, 9, 3, 9, 15, 15, 15, 16, 16, 16, 16, 16, 16, 10, 15, 14. That has not been traced.
+On 8 threads a restart one version behind took 4.96 s.
+
+**A join scales to about 100 s.** The second relay gave only 1.0 GB/s in all, so one connection's speed is not the only limit. The other has not been found.
 
 ## Memory
 
