@@ -96,19 +96,6 @@ groups:
           action: Look at its relays and its link in `weightrelay status`, and `forget` workers that are gone.
       # A keyframe and an engine's load may take minutes, and with no version no worker can start.
       # One that crashes again and again is silent in between, but too briefly for RegionStale.
-      - alert: WeightrelayRegionNotStarting
-        expr: |
-          sum by (region) (max_over_time(weightrelay_fleet_nodes{role="worker", state="starting"}[3m]))
-            > 0.1 * sum by (region) (weightrelay_fleet_nodes{role="worker", state!="stopped"})
-            and on () weightrelay_fleet_head_version
-            unless sum by (region) (weightrelay_fleet_nodes{role="worker", state="serving"})
-              > 0.9 * sum by (region) (weightrelay_fleet_nodes{role="worker", state!="stopped"})
-        for: 10m
-        labels: {severity: critical}
-        annotations:
-          summary: Over a tenth of the workers in {{ $labels.region }} don't get started.
-          action: "`weightrelay status` gives their reasons: look at the engine and shared memory."
-      # Only relays know of the workers that have joined, so without one there are none to count.
       - alert: WeightrelayRegionCutOff
         expr: sum by (region) (weightrelay_fleet_nodes{role="relay", state="up"}) == 0
         for: 2m
@@ -239,7 +226,7 @@ groups:
           summary: "{{ $labels.node }} has met a bug in weightrelay, and has carried on."
           action: Find `unexpected error` in its log, and report the traceback.
 
-  - name: What the promises rest on
+  - name: 13. A replica is one worker
     rules:
       - alert: WeightrelayReplicaIncomplete
         expr: weightrelay_fleet_replicas_refusing > 0
@@ -248,6 +235,25 @@ groups:
         annotations:
           summary: A replica refuses rollouts, for want of a host or of a tensor.
           action: "`weightrelay status` names the host. Start it, or another with the same part."
+
+  - name: 14. A restart begins from what is at hand
+    rules:
+      - alert: WeightrelayRegionNotStarting
+        expr: |
+          sum by (region) (max_over_time(weightrelay_fleet_nodes{role="worker", state="starting"}[3m]))
+            > 0.1 * sum by (region) (weightrelay_fleet_nodes{role="worker", state!="stopped"})
+            and on () weightrelay_fleet_head_version
+            unless sum by (region) (weightrelay_fleet_nodes{role="worker", state="serving"})
+              > 0.9 * sum by (region) (weightrelay_fleet_nodes{role="worker", state!="stopped"})
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Over a tenth of the workers in {{ $labels.region }} don't get started.
+          action: "`weightrelay status` gives their reasons: look at the engine and shared memory."
+      # Only relays know of the workers that have joined, so without one there are none to count.
+
+  - name: What the promises rest on
+    rules:
       - alert: WeightrelayNoNewVersion
         expr: weightrelay_fleet_head_age_seconds > 15 * 60
         labels: {severity: warning}
