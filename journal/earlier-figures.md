@@ -221,3 +221,111 @@ The figures for 7 GB above are the trees' too, but for what a region takes in.
 
 **Projected** from those runs of `slice`, 16 threads encode a version of 140 GB in 10 to 13 s, and apply it in 8 to 11 s. **Simulated** with the mesh at that size,
 300 such workers take [12.4 s](mesh-simulation.md#new-versions). No real run checks either.
+
+## Before the fused passes and the pump
+
+This was the page of benchmarks at fef97b2, which had the faster kernel, but not [the fused passes](fused-passes.md), [bundles](bundles.md) or [the pump](pump.md).
+Each command ran three times on an idle 32-core EPYC VM (Zen 3).
+
+### Time-to-fleet: 2.8 GB, 9 workers
+
+*Time-to-fleet* runs from the call of `publish` until the last worker answers a rollout from that version.
+
+The stand-in is a fiftieth of a model of 140 GB behind links of 10 Gbit/s. It has three regions of three workers, one core for each process, and links of 200 Mbit/s
+with round trips of 40, 90 and 150 ms. The full weights would take 112 s. The weights are synthetic, in BF16 with FP32 norms and routers, and 3% change at each step.
+A run has five deltas, of 27 to 33 MB, and the last has [all its changes in a few tensors](uneven.md). TLS is on, and rollouts run throughout.
+
+`make bench-fleet PROFILE=standin ARGS="--versions 6 --seed 1 --compare stages,xor_zstd"`
+
+| | Run 1 | Run 2 | Run 3 | Goal |
+|---|---|---|---|---|
+| Time-to-fleet, median | **3.93 s** | **4.42 s** | **4.92 s** | 3.0 s: 1.3 times the slowest stage, plus two round trips |
+| Worst | 4.25 s | 4.92 s | 5.31 s | 1.5 times the median |
+| XOR + zstd through nginx, with no TLS: median; worst of three deltas | 10.3; 11.7 s | 10.4; 10.5 s | 10.3; 12.2 s | |
+| Times faster than that | **2.6** | **2.4** | **2.1** | 4 |
+| Times faster than the full weights | 28.5 | 25.4 | **22.8** | 25 |
+| Copies of a delta on a link | 1.00 | 1.00 | 1.00 | 1 |
+| A link's bytes over a delta's, both ways and with headers, at worst | 1.075 | 1.075 | 1.069 | 1.1 |
+| Copies that a relay sends, at worst | 1.56 | 1.55 | 1.62 | 4 |
+| The first version, 1.9 GB over links ten times as fast | 38 s | 37 s | 43 s | |
+
+Every worker's bytes were right. Of 57,312 rollouts none was wrong or failed, and under 0.01% were refused. A swap cut 23 of the 736 long ones short. The longest swap took 0.1 ms, with a
+stand-in for the engine. At their peaks a worker held 5.9 GB, the publisher 3.1 GB beside the model, a store 164 MB and a relay 151 MB.
+
+#### Where the time goes
+
+These are medians from the same runs, in seconds. Coding, sending and applying overlap.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `publish` blocks | 2.83 | 3.23 | 3.05 |
+| From then until the first worker serves | 0.89 | 0.87 | 0.92 |
+| From the first worker to the last | 0.20 | 0.46 | 0.67 |
+| Each stage alone: encoding | 2.06 | 2.07 | 2.04 |
+| The link | 1.45 | 1.47 | 1.45 |
+| Applying | 1.53 | 1.59 | 1.54 |
+
+The trainer's one core sets the pace. It is busy for 99% of `publish`, which takes 1.4 to 1.6 times as long as encoding alone. After that, the commit travels and
+each worker hashes its whole buffer before it swaps. We have profiled neither part.
+
+### 900 workers
+
+The model is 28 MB, a delta 0.36 MB, and each of three links 2 Mbit/s. The workers share the cores, so the times mostly measure the machine. A run has five deltas, kills 90 workers and starts them again,
+so each delta goes to 810 to 900 workers. Control traffic is shaped on the links, and not on the NICs.
+
+`make bench-fleet PROFILE=fleet900 ARGS="--versions 4 --seed 1 --compare none"`
+
+| | Run 1 | Run 2 | Run 3 | Goal |
+|---|---|---|---|---|
+| Time-to-fleet: median; worst | 7.1 to 8.4 s | 7.97; 8.48 s | 7.40; 8.17 s | never over 30 s |
+| A link's bytes over a delta's, both ways and with headers, at worst | | **1.130** | **1.118** | 1.1 |
+| The same, only towards the region | | 1.076 | 1.070 | |
+| Copies that a relay sends, at worst | | 2.44 | 2.44 | 4 |
+| A killed worker serves again, at worst | | 50 s | 48 s | 90 s |
+
+We stopped run 1 at a limit of 330 s, after four exact deltas and before its report. Its host starved it, and the others took 319 and 317 s.
+In those two every worker's bytes were right. Of 347,224 rollouts none was wrong or failed, and under 0.01% were refused.
+
+### Sizes and speeds
+
+`make bench-codec ARGS="--folder DIR --size 200MB --seed 1"`
+
+The real rows are five checkpoints of 3.5 MB from one GRPO run, which are not in this repository. Their pairs are 1, 2, 4 and 12 steps apart, and are repeated to 200 MB for timing. The other rows are
+synthetic. Speeds are GB of weights a second, to encode / apply, on one core and without hashing. The table has the range of the three runs.
+"128 bits" is the portable kernel, which arm64 runs, timed here on x86.
+
+| Changed | Bits for each change | Over the entropy | XOR + zstd-1's bits | Speed with AVX2 | With 128 bits | XOR + zstd-1's |
+|---|---|---|---|---|---|---|
+| real, 1.5% | 6.58 | 4.6% | 20.96 | 2.1–2.5 / 3.2–3.8 | **1.1–1.3** / **1.9–2.2** | 1.2–1.5 / 2.1–2.5 |
+| real, 2.3% | 6.16 | 3.4% | 20.09 | 2.4–2.5 / 3.5–3.7 | 1.3 / 2.0–2.1 | 1.1 / 1.8–2.0 |
+| real, 3.8% | 5.74 | 2.6% | 18.69 | 2.2–2.4 / 3.2–3.6 | 1.2 / 1.8–2.1 | 0.8 / 1.3–1.6 |
+| real, 10% | 4.92 | 1.6% | 15.85 | 1.7–1.8 / 2.9 | 1.0 / 1.7 | 0.4 / 1.0 |
+| 0.5% | 7.14 | **12.1%** | 20.69 | **2.1–2.2** / **3.4–3.5** | **1.2** / **2.0–2.1** | 2.6 / 3.6–3.8 |
+| 1.5% | 6.55 | 5.6% | 20.60 | 2.2 / 3.5–3.6 | **1.2** / **2.1** | 1.5 / 2.4–2.5 |
+| 3% | 6.10 | 3.5% | 19.11 | 2.2 / 3.4–3.5 | 1.2 / 2.0 | 0.9 / 1.7 |
+| 10% | 5.17 | 2.0% | 15.51 | 1.6 / 2.7–2.8 | 0.9–1.0 / 1.7 | 0.4 / 1.0 |
+| 30% | 4.46 | 1.4% | 11.35 | 1.1 / 2.0 | 0.6 / 1.1 | 0.3 / 0.7 |
+| 80% | 4.95 | 1.6% | 8.36 | 0.6 / 1.1 | 0.3 / **0.6** | 0.2 / 0.9 |
+
+The entropy is that given the base's exponent, and the goal is to be within 10% of it. A speed is bold where it is below XOR + zstd's. At 3% changed a delta is 1.1% of the model.
+
+| A keyframe of the real weights | Of the raw size | Encode / decode, GB/s |
+|---|---|---|
+| weightrelay | 66.7% | 2.1–2.2 / 3.7–3.8 |
+| zstd-1 | 78.2% | 0.8 / 0.85 |
+
+### The two passes, on many threads
+
+The publisher's pass copies, checks, hashes and codes each chunk. The worker's decodes and hashes it. In "uneven", 3 tensors in 10 are frozen, 2 change in a few rows, and 1 changes nearly everywhere.
+
+`python -m benchmarks.codec.passes --size 1.5GB --rounds 1 --seed 1 --threads 1 --threads 8 --threads 16`
+
+| GB/s, range of three runs | Publisher: 1 thread | 8 | 16 | Worker: 1 thread | 8 | 16 |
+|---|---|---|---|---|---|---|
+| 3%, AVX2 | 1.31–1.41 | 7.9–9.3 | 13.1–14.8 | 1.70–1.86 | 10.1–12.5 | 17.6–20.2 |
+| 3%, 128 bits | 0.62–0.66 | 4.5–4.8 | 7.4–8.5 | 0.87–0.92 | 5.8–6.2 | 9.9–12.4 |
+| uneven, AVX2 | 0.89–0.91 | 6.0–6.4 | 8.9–9.6 | 1.34–1.39 | 8.6–10.0 | 14.5–14.8 |
+| uneven, 128 bits | 0.50–0.53 | 3.8–3.9 | 5.4–6.3 | 0.71–0.84 | 5.3–6.1 | 9.0–10.3 |
+
+Projected to 140 GB on 16 threads with AVX2, the publisher's pass takes **9.5 to 10.7 s** and the worker's 6.9 to 8.0 s. The goal for a host that holds it all is 8 s from end to end.
+The worker's figure leaves out the transfer and the hash before the swap, so expect it to miss that too.
