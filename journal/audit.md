@@ -295,6 +295,17 @@ That is not new: on four cores, its `publish` took 5.0 to 5.4 s, and 5.3 to 6.6 
 
 A relay that had been frozen for 12 s wrongly warned that its socket buffers were too small for a link of 8 Mbit/s.
 
+## Run 34, at 60a8ef1
+
+All 69 scenarios ran on one commit, with seed 215938, 20 at once on 32 idle cores, in 10 minutes. They had 625 faults, 1,263 publishes, 67,389 rollouts and 11,531 pins.
+**It lost no version, and gave no wrong bits, wrong tag or step back.** Of 70 promises 67 held, and none was unsure.
+
+| Scenario | Promises | What happened |
+|---|---|---|
+| `rot_beside_empty_relays` | B13, D20 | Known as T29. One version cost 1.94 copies. |
+| `slow_relay` | B13 | One version cost 1.22 copies, where 1.19 were allowed. That fits T14. |
+| `swept_memory` | D14 | A worker whose buffers had been deleted said for 3.8 s that it was repairing one, which broke the check 9 times. The repair itself took 0.04 s. We suspect a wait for a pin on the other buffer, and have not shown it. |
+
 ## How long it takes
 
 In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.

@@ -96,6 +96,7 @@ groups:
           action: Look at its relays and its link in `weightrelay status`, and `forget` workers that are gone.
       # A keyframe and an engine's load may take minutes, and with no version no worker can start.
       # One that crashes again and again is silent in between, but too briefly for RegionStale.
+      # Only relays know of the workers that have joined, so without one there are none to count.
       - alert: WeightrelayRegionCutOff
         expr: sum by (region) (weightrelay_fleet_nodes{role="relay", state="up"}) == 0
         for: 2m
@@ -250,7 +251,6 @@ groups:
         annotations:
           summary: Over a tenth of the workers in {{ $labels.region }} don't get started.
           action: "`weightrelay status` gives their reasons: look at the engine and shared memory."
-      # Only relays know of the workers that have joined, so without one there are none to count.
 
   - name: What the promises rest on
     rules:
