@@ -139,3 +139,19 @@ The two changes were not timed apart. etcd's election delays the commit by 1.2 t
 **A third delay** showed in the simulation, where a frozen store cost 2.5 s. Its deadline runs from another store's announcement, which waited half a second for more pieces. A store now announces
 as soon as the manifest is in, and the simulation's worst case is 1.8 s. With that, the same command on a new seed gave 2.08 s with no fault, 3.58 and 3.14 with a frozen store, 3.41 with a frozen relay,
 2.83 and 2.78 with etcd's leader and a follower frozen, and at most 2.52 with any of them killed.
+
+## An election and two dead stores: still open
+
+At 87270d0, cluster 6 of `make faults` with seed 1 broke `available` 13 times. It had passed twice on slightly earlier commits. The lease is 4 s there.
+
+| Seconds | What happened |
+|---|---|
+| 0.0 | Two of the four workers asked for the last read that they got, going by when their leases ended. |
+| 0.1 to 1.5 | A delta of a quarter of the weights crossed the links, and was committed. |
+| 1.6 | etcd's leader was killed. |
+| 2.5 | Two stores were killed. |
+| 2.9 | etcd had a new leader, with no split vote. |
+| 4.0 to 5.1 | Those two workers refused. |
+
+We suspect that the commit's notification took the place of a read that was on its way, which would explain the first 1.6 s. It doesn't explain why the next read came about 2 s after the election.
+In two trials with the same kills and no load, the last store answered 1.1 to 1.4 s after the leader's death, and then each read in 0.2 s. The test is unchanged.
