@@ -31,3 +31,19 @@ If memory has room for only two buffers, a paused reader that still maps the del
 
 **Trying to break those fixes.** With empty, nested and large files, all 2,262 sound pins of another tester had exact files, 949 of them under random deletions. But a new reader refused the last release's worker, which breaks D44.
 It now lists that worker's folder (`test_a_reader_takes_the_files_of_a_worker_that_does_not_name_them`).
+
+## The refusal was needless
+
+The audit's run 34 caught the cost above as a breach of D14: 3.8 s of refusals, for a repair of 0.04 s. Its record shows the cause. A rollout on version 2, in the standby buffer, began 2.3 s before
+the worker noticed the deletion and ended 3.7 s after, and the repair followed at once.
+
+| Option | Verdict |
+|---|---|
+| Revoke the standby buffer's pins at once | It breaks D16, which gives them `drain_s`. |
+| Repair into a third buffer | There may be no room, and at 140 GB the copy itself would still be many seconds of refusals. |
+| Go on serving | Chosen. Deletion changes no byte, and the scrubber still reads the mapping. |
+
+So only rot makes a worker refuse, or a repair that has failed. A host of a replica still tells the first that it holds the version. Only a reader needs the files' names: the worker looks
+for them before each grant, and holds the grant back until the repair. A reader that finds the folder but no socket waits a second for it, which also delays its `Stale` by that much while a worker starts.
+If the folder itself is deleted, a reader can't tell that from a stopped worker, and is refused for up to half a second.
+The test is `test_nobody_is_refused_while_the_repair_waits_for_a_pin`.

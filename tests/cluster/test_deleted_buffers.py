@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
@@ -59,6 +60,30 @@ def test_a_worker_whose_shared_memory_is_emptied_gives_pins_again(
             trainer.assert_served(trainer.publish().number)
             assert _gives_a_whole_pin(local)
     assert rollout(local, WORKER).status == 200
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_nobody_is_refused_while_the_repair_waits_for_a_pin(launch: Launch, hosts: int) -> None:
+    local = launch(settings=Settings(drain_s=60), hosts_per_replica=hosts)
+    trainer, swept = Trainer(local), f"us-worker-{hosts}"
+    reader = weightrelay.attach(local.config_path, swept)
+
+    def read() -> bytes:
+        with reader.pin() as weights:
+            return flatten(weights.tensors)
+
+    with trainer.publisher, ThreadPoolExecutor() as pool:
+        local.wait_for_version(trainer.publish().number)
+        with reader.pin() as older:
+            local.wait_for_version(version := trainer.publish().number)
+            before = rollout(local, WORKER, max_tokens=4)
+            _delete(local.cluster.shm_dir(swept), "*")
+            waiting, log = pool.submit(read), local.log_path(swept)
+            wait_until(lambda: "have been deleted" in log.read_text(), "the worker to notice")
+            reply = rollout(local, WORKER, max_tokens=4)
+            assert reply.status == 200 and not older.revoked
+            assert (reply.json["version"], reply.json["tokens"]) == (version, before.json["tokens"])
+        assert waiting.result() == trainer.history[version].tobytes()
 
 
 def test_a_worker_that_cannot_make_its_folder_again_at_once_keeps_trying(launch: Launch) -> None:

@@ -175,8 +175,7 @@ class Attachment:
         with socket.socket(socket.AF_UNIX) as link, contextlib.ExitStack() as stack:
             link.settimeout(self._timeout_s)
             try:
-                with socket_path(self._folder, is_exact=hash is not None) as path:
-                    link.connect(path)
+                self._connect(link, is_exact=hash is not None)
                 if version is not None and hash is not None:
                     link.sendall(msgspec.json.encode(Exactly(version, hash)) + b"\n")
                 self._check_is_the_worker(link)
@@ -200,6 +199,14 @@ class Attachment:
                 raise PinRevoked(
                     f"the pin on version {grant.version} was revoked: discard what was made from it"
                 )
+
+    def _connect(self, link: socket.socket, *, is_exact: bool) -> None:
+        """A worker soon makes its socket again if a cleaner has deleted it."""
+        deadline_s = time.monotonic() + 2 * LOOK_FOR_DELETED_S
+        with socket_path(self._folder, is_exact=is_exact) as path:
+            while not os.access(path, os.F_OK) and time.monotonic() < deadline_s:
+                select.select([], [], [], 0.02)  # Under libfaketime, `time.sleep` raises.
+            link.connect(path)
 
     def _check_is_the_worker(self, link: socket.socket) -> None:
         """Anyone can write to /dev/shm, and whoever made the folder chooses the weights in it."""

@@ -25,7 +25,7 @@ from pathlib import Path
 
 from weightrelay.codec.tables import ByteRows
 from weightrelay.config import Settings
-from weightrelay.errors import NoSpace
+from weightrelay.errors import NoSpace, Stale
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.tasks import map_bounded
@@ -257,6 +257,7 @@ class Buffers:
         self.changes = Notifier()
         self.active: Buffer | None = None
         self.damaged = False  # The active buffer has rotted, or its files have been deleted.
+        self.is_rotten = False  # Without this, its bytes are sound for whoever has them mapped.
         self.staged: Manifest | None = None  # verified in the standby buffer, and not yet served
         self.rot_count = 0  # in buffers that had been served
         self.is_resuming = False  # It serves nothing yet, but has weights that need only deltas.
@@ -296,12 +297,12 @@ class Buffers:
         return next((buffer for buffer in both if buffer.has(manifest, span)), None)
 
     def pin(self) -> Pin:
-        assert self.active is not None and self.manifest is not None and not self.damaged
+        assert self.active is not None and self.manifest is not None and not self.is_rotten
         return Pin(self.active, self.manifest, partial(self._on_release, self.active))
 
     def pin_exactly(self, version: int, hash: str) -> Pin | None:
         """The active version, or the replaced one while another pin keeps it from being written."""
-        active = None if self.damaged else self.active
+        active = None if self.is_rotten else self.active
         for buffer in filter(None, (active, self._standby if self.standby_pins else None)):
             if (held := buffer.manifest) and (held.version, held.hash) == (version, hash):
                 pin = Pin(buffer, held, partial(self._on_release, buffer))
@@ -485,7 +486,7 @@ class Buffers:
         self._standby.is_overdue, self.staged = False, None
         mark_newest(self._standby.path)
         self.active, self._standby = self._standby, self.active
-        self.damaged = self.is_resuming = False
+        self.damaged = self.is_rotten = self.is_resuming = False
         if self._pin_timer:
             self._pin_timer.cancel()
         if not is_repair:  # Pins on the active version last until a newer one needs their buffer.
@@ -497,6 +498,7 @@ class Buffers:
     def condemn(self, buffer: Buffer, row: int | None) -> None:
         """It has rotted, in this row's chunk or in its header."""
         self.damaged |= buffer is self.active
+        self.is_rotten |= buffer is self.active
         if buffer is self._standby and self.staged:
             self.unstage()
         else:
@@ -516,13 +518,23 @@ class Buffers:
     def notice_deletion(self) -> None:
         """Has the active buffer repaired if it has lost files. Its pins are sound, and stay,
         unless something else has taken a file's place."""
-        if self.damaged or not (self.active and self.manifest) or self.active.look_for_files():
+        if self.is_rotten or not (self.active and self.manifest) or self.active.look_for_files():
             return
         if self.active.look_for_edits():
             self.condemn(self.active, None)
+        elif self.damaged:
+            return
         self.damaged = True
         self.changes.announce()
         self.on_deleted()
+
+    async def until_openable(self) -> None:
+        """A reader in another process opens the active buffer by name. If the names have gone, it
+        waits for the repair, which may first have to drain the standby buffer."""
+        self.notice_deletion()
+        patience_s = self._settings.lease_s  # as long as readers wait
+        if not await self.changes.until(lambda: self.is_rotten or not self.damaged, patience_s):
+            raise Stale(f"the files of version {self.version} have been deleted: repairing it")
 
     def _revoke(self, buffer: Buffer | None) -> None:
         if buffer is None:

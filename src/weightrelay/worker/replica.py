@@ -395,7 +395,8 @@ class Replica:
     def _holding(self) -> Holding:
         held = self._held()
         declined, rot_count = self._current().declined(held), self._buffers.rot_count
-        return Holding(self.name, self.host, held.sound, declined, self._refusal(), rot_count)
+        holds = held._replace(is_damaged=self._buffers.is_rotten).sound
+        return Holding(self.name, self.host, holds, declined, self._refusal(), rot_count)
 
 
 async def _receive(link: Channel, kind: type[T]) -> T:

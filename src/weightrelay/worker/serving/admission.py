@@ -33,6 +33,7 @@ class Admission:
         self._watcher = watcher
         self._buffers = buffers
         self._builder = builder
+        self.until_openable = buffers.until_openable
         self.is_closed = False
         # An engine lags the buffers, and must not serve less than a pin has had. See `Loader`.
         self.newest_pinned = 0
@@ -100,7 +101,8 @@ class Admission:
         if manifest is None:
             doing = f"fetching version {read.version}" if read.version else "nothing is published"
             raise Stale(f"starting: {doing}{trouble}")
-        if self._buffers.damaged:
+        # Deleted files cost no rollout. But readers need them, so a repair that fails must show.
+        if self._buffers.is_rotten or (self._buffers.damaged and self._builder.trouble):
             raise Stale(f"version {manifest.version} was damaged in memory: repairing it{trouble}")
         if verdict is Verdict.BEHIND:
             raise Stale(f"{read.version - version} versions behind the head: catching up{trouble}")

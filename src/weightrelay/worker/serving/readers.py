@@ -39,6 +39,7 @@ async def serving_readers(
         # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
             try:
+                await admission.until_openable()
                 with await (
                     _pin_exactly(admission, reader) if is_exact else admission.admit()
                 ) as pin:
