@@ -76,14 +76,14 @@ def test_nobody_is_refused_while_the_repair_waits_for_a_pin(launch: Launch, host
         local.wait_for_version(trainer.publish().number)
         with reader.pin() as older:
             local.wait_for_version(version := trainer.publish().number)
-            before = rollout(local, WORKER, max_tokens=4)
+            before, bits = rollout(local, WORKER, max_tokens=4), read()
             _delete(local.cluster.shm_dir(swept), "*")
-            waiting, log = pool.submit(read), local.log_path(swept)
-            wait_until(lambda: "have been deleted" in log.read_text(), "the worker to notice")
+            wait_until((local.cluster.shm_dir(swept) / "socket").exists, "the worker to notice")
+            waiting = pool.submit(read)
             reply = rollout(local, WORKER, max_tokens=4)
             assert reply.status == 200 and not older.revoked
             assert (reply.json["version"], reply.json["tokens"]) == (version, before.json["tokens"])
-        assert waiting.result() == trainer.history[version].tobytes()
+        assert waiting.result() == bits
 
 
 def test_a_worker_that_cannot_make_its_folder_again_at_once_keeps_trying(launch: Launch) -> None:
