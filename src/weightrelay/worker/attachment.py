@@ -34,7 +34,7 @@ from weightrelay.weights.adapter import CONFIG_TENSOR, Adapter
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.folder import files_in, write_files
 from weightrelay.weights.hashing import hash_chunk
-from weightrelay.weights.header import decode_header, header_size_bytes
+from weightrelay.weights.header import Header, decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Exactly, Grant, Greeting, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
@@ -48,15 +48,33 @@ _PEER = struct.Struct("4xI4x")  # the user in Linux's `ucred`
 class Weights:
     """One version, which stays as it is until the pin is left or revoked."""
 
-    def __init__(self, grant: Grant, path: Path, tensors: Tensors, link: socket.socket) -> None:
+    def __init__(
+        self, grant: Grant, path: Path, buffer: "_MappedBuffer", link: socket.socket
+    ) -> None:
         self.version = grant.version
         self.hash = grant.hash
         self.labels = grant.labels  # as they were published, with the step as "step"
         self.path = path  # a safetensors file that any engine can map
-        self.tensors = tensors  # read-only views of that file
+        self.tensors = buffer.tensors  # read-only views of that file
         self._folder = path.with_suffix("")
         self._file_names = grant.file_names
-        self._link = link
+        self._header, self._link = buffer.header, link
+        self._private: list[MappedFile] = []
+
+    @cached_property
+    def torch_tensors(self) -> Mapping[str, Any]:
+        """`tensors` for torch, with no copy. Ask while it is pinned. Afterwards they are zeros.
+
+        Torch can't forbid a write. So these view a private mapping, in which a page that is written
+        becomes a copy. Each pin has its own, or that page would turn up in another pin's version.
+        """
+        from weightrelay.weights.torch_views import TorchViews
+
+        if self.revoked:
+            raise PinRevoked(f"the pin on version {self.version} has ended: take a new pin")
+        with self._opening():
+            self._private.append(file := MappedFile.open_private(self.path))
+        return TorchViews(self._header.layout, file.view[len(self._header.encoded) :])
 
     @cached_property
     def folder(self) -> Path:
@@ -84,22 +102,32 @@ class Weights:
 
         Raises PinRevoked if one has gone, after a revocation or because someone deleted it.
         """
-        try:
+        with self._opening():
             return files_in(self._folder, self._file_names)
-        except FileNotFoundError as error:
-            raise PinRevoked(
-                f"{error.filename} of version {self.version} has been deleted: take a new pin"
-            ) from None
 
     @property
     def revoked(self) -> bool:
         """Lets a long rollout stop early. What it read before this was last False is sound."""
         return _has_ended(self._link)
 
+    @contextlib.contextmanager
+    def _opening(self) -> Iterator[None]:
+        try:
+            yield
+        except FileNotFoundError as error:
+            raise PinRevoked(
+                f"{error.filename} of version {self.version} has been deleted: take a new pin"
+            ) from None
+
+    def _unmap(self) -> None:
+        for file in self._private:
+            file.release()
+
 
 @dataclass
 class _MappedBuffer:
     file: MappedFile
+    header: Header
     tensors: Tensors
     links: set[socket.socket] = field(default_factory=set)  # of the pins on it
 
@@ -119,8 +147,8 @@ class _MappedBuffers:
             self._start_thread()
 
     @contextlib.contextmanager
-    def tensors(self, path: Path, header_hash: bytes, link: socket.socket) -> Iterator[Tensors]:
-        """They stay mapped while the pin on `link` holds."""
+    def held(self, path: Path, header_hash: bytes, link: socket.socket) -> Iterator[_MappedBuffer]:
+        """It stays mapped while the pin on `link` holds."""
         with self._lock:
             if (buffer := self._buffers.get(path)) is None:
                 buffer = _map_buffer(path, header_hash)
@@ -129,7 +157,7 @@ class _MappedBuffers:
                 self._buffers[path] = buffer
             buffer.links.add(link)
         try:
-            yield buffer.tensors
+            yield buffer
         finally:
             with self._lock:
                 buffer.links.remove(link)
@@ -184,10 +212,9 @@ class Attachment:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
                 file = self._folder / grant.file
                 stack.enter_context(reading(file))
-                tensors = stack.enter_context(
-                    _mapped_buffers.tensors(file, grant.header_hash, link)
-                )
-                weights = Weights(grant, file, tensors, link)
+                buffer = stack.enter_context(_mapped_buffers.held(file, grant.header_hash, link))
+                weights = Weights(grant, file, buffer, link)
+                stack.callback(weights._unmap)
             except Corrupt as error:
                 raise Stale(f"{self._name} has yet to repair its buffer ({error})") from None
             except (OSError, UnicodeError, msgspec.DecodeError) as error:
@@ -248,7 +275,7 @@ def _map_buffer(path: Path, header_hash: bytes) -> _MappedBuffer:
     data, layout = file.view[len(encoded) :], header.layout
     starts = layout.starts_bytes
     tensors = {t.name: as_array(t, data[starts[t.name] :][: t.size_bytes]) for t in layout.tensors}
-    return _MappedBuffer(file, MappingProxyType(tensors))
+    return _MappedBuffer(file, header, MappingProxyType(tensors))
 
 
 def _has_ended(link: socket.socket) -> bool:

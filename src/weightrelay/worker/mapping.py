@@ -74,6 +74,7 @@ class MappedFile:
         self._address = lowest + -lowest % _HUGE_PAGE_BYTES
         self._is_taken = bytearray(-(-self._size_bytes // _SLICE_BYTES))  # for each slice
         self._kept_bytes = 0  # of the spare that it was made out of
+        self._is_private = bool(sharing & mmap.MAP_PRIVATE)
         self._map(mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0), sharing, fd)
         # It owns the addresses, so they stay ours for as long as this object exists.
         self._addresses = memoryview(addresses)[self._address - lowest :]
@@ -166,9 +167,10 @@ class MappedFile:
         ctypes.memmove(self._address + to_bytes, self._address + from_bytes, size_bytes)
 
     def release(self) -> None:
-        """Unmaps the file. Any view that is left reads zeros from now on, and can't be written."""
+        """Unmaps the file. Any view that is left reads zeros from now on. Only a private one can
+        still be written, since it is in the hands of a program that this would otherwise kill."""
         self.drop_pages()
-        self._map(mmap.PROT_READ, _BLANK, -1)
+        self._map(mmap.PROT_READ | (mmap.PROT_WRITE if self._is_private else 0), _BLANK, -1)
 
     def drop_pages(self) -> None:
         """Each is read from the file again when it is next touched."""

@@ -25,6 +25,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import core_count
 from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data, is_adapter
 from weightrelay.weights.difference import some_of
+from weightrelay.weights.torch_views import TorchViews
 from weightrelay.worker.engine import Load
 
 _DEFAULT_CONTEXT_TOKENS = 2048
@@ -161,15 +162,10 @@ def _check_tokenizer(folder: Path) -> None:
 
 
 def _view_tensors(load: Load) -> dict[str, torch.Tensor]:
-    tensors, starts = {}, load.layout.starts_bytes
     for tensor in load.layout.tensors:
         if tensor.dtype.array_name is None:
             raise BadWeights(f"torch has no {tensor.dtype.name}: convert tensor {tensor.name!r}")
-        dtype = getattr(torch, tensor.dtype.array_name)
-        data = load.data[starts[tensor.name] :][: tensor.size_bytes]
-        flat = torch.frombuffer(data, dtype=dtype) if data else torch.empty(0, dtype=dtype)
-        tensors[tensor.name] = flat.view(tensor.shape)
-    return tensors
+    return dict(TorchViews(load.layout, load.data))
 
 
 def _fitted(

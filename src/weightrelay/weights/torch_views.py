@@ -1,0 +1,42 @@
+"""A version's bytes as torch tensors, with no copy. Only those who need torch import this."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import torch
+
+from weightrelay.weights.layout import Layout, Tensor
+
+
+class TorchViews(Mapping[str, Any]):
+    """Each is made when it is asked for, since one rank wants few of a model's 140,000.
+
+    Torch has no read-only tensors, so `data` must be memory that may be written.
+    """
+
+    def __init__(self, layout: Layout, data: memoryview) -> None:
+        self._layout, self._data = layout, data
+
+    def __getitem__(self, name: str) -> Any:
+        tensor = self._layout.tensors[self._layout.numbers[name]]
+        dtype, shape = _in_torch(tensor)
+        if not tensor.size_bytes:
+            return torch.empty(shape, dtype=dtype, device="cpu")
+        own = self._data[self._layout.starts_bytes[name] :][: tensor.size_bytes]
+        return torch.frombuffer(own, dtype=dtype).view(shape)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._layout.numbers)
+
+    def __len__(self) -> int:
+        return len(self._layout.tensors)
+
+
+def _in_torch(tensor: Tensor) -> tuple[Any, tuple[int, ...]]:
+    """Its dtype and shape. What torch has no dtype for comes as flat bytes."""
+    name, shape = tensor.dtype.array_name, tensor.shape
+    if tensor.dtype.name == "F4" and shape[-1] % 2 == 0:
+        name, shape = "float4_e2m1fn_x2", (*shape[:-1], shape[-1] // 2)
+    if name and hasattr(torch, name):
+        return getattr(torch, name), shape
+    return torch.uint8, (tensor.size_bytes,)
