@@ -1,11 +1,14 @@
 """What a publisher would code, without a cluster."""
 
+import asyncio
 from typing import Any
 
 import numpy as np
 
 from weightrelay.publisher.blocking import _plan_tensors
 from weightrelay.publisher.extents import Extents
+from weightrelay.publisher.fp8.quantized import Quantized
+from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
 from weightrelay.publisher.ranks.ownership import make_plan
 from weightrelay.publisher.tensors import Tensors
 
@@ -16,9 +19,14 @@ def tensors_of(weights: Any, dtype: object, merge_lora: bool = False) -> Tensors
     return _plan_tensors(weights, dtype, merge_lora)()
 
 
-def published(weights: Any, dtype: object = None, merge_lora: bool = False) -> Bits:
+def published(
+    weights: Any, dtype: object = None, merge_lora: bool = False, quantize: Quantize = None
+) -> Bits:
     """Each tensor's dtype, shape and bytes."""
     tensors = tensors_of(weights, dtype, merge_lora)
+    if quantize:
+        tensors = Quantized(tensors, scheme_of(quantize))
+        asyncio.run(tensors.measure(None, 2))
     layout = make_plan([tensors.holdings]).layout
     return {
         t.name: (

@@ -11,6 +11,7 @@ from weightrelay.files.deltafile import check_finished
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.publisher import Publisher
 from weightrelay.publisher.files import contents_of
+from weightrelay.publisher.fp8.scheme import scheme_of
 from weightrelay.publisher.previous import Options, check_without_fencing
 from weightrelay.publisher.tensors import OnDisk
 
@@ -19,8 +20,8 @@ def run(
     path: WeightsPath,
     config: Config,
     step: Annotated[int | None, typer.Option(help="The trainer's step, as a label.")] = None,
-    # publisher/previous.py explains --keyframe, --new-layout and --keep-files, from
-    # journal/keyframes.md and journal/mistakes.md.
+    # publisher/previous.py explains --keyframe, --new-layout, --keep-files and --quantize, from
+    # journal/keyframes.md, journal/mistakes.md and journal/fp8-quantizing.md.
     keyframe: Annotated[bool, typer.Option("--keyframe", help="Send all the weights.")] = False,
     files: Annotated[
         bool,
@@ -32,6 +33,12 @@ def run(
     keep_files: Annotated[
         bool, typer.Option("--keep-files", help="Carry the last version's files in any case.")
     ] = False,
+    quantize: Annotated[
+        str | None, typer.Option(help="fp8_block makes the layers' projections block-scaled FP8.")
+    ] = None,
+    unquantized: Annotated[
+        list[str] | None, typer.Option(help="A pattern of tensors that --quantize leaves alone.")
+    ] = None,
     known_hash: KnownHash = None,
     after_rollback: Annotated[
         int | None, typer.Option(help="Lift the hold of the rollback that printed this number.")
@@ -40,13 +47,18 @@ def run(
     """Publish weights as the next version. This fences off any other publisher."""
     if keep_files and not files:
         raise BadConfig("give either --keep-files or --no-files, and not both")
+    if unquantized and quantize is None:
+        raise BadConfig("--unquantized makes exceptions to --quantize: give that too")
     # Files are opened and checked first, so that a bad one fences nobody.
     small_files = contents_of(path) if files and path.is_dir() and not keep_files else None
+    forms: dict[str, str | None] = dict.fromkeys(unquantized or ())
+    forms.setdefault("*", quantize)
     options = Options(
         files=small_files if files else {},
         keyframe=keyframe,
         new_layout=new_layout,
         keep_files=keep_files,
+        scheme=scheme_of(forms),
     )
     with TensorFiles(path) as weights, showing_progress():
         check_finished(weights, known_hash)
@@ -59,6 +71,7 @@ def run(
                 keyframe=keyframe,
                 new_layout=new_layout,
                 keep_files=keep_files,
+                quantize=forms,
             )
     kind = "keyframe" if version.keyframe else "delta"
     print(

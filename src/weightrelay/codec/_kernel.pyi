@@ -41,6 +41,15 @@ def run_table(
     """Fills `results`, and returns the codings that it made, end to end. A column is its buffers,
     and for each row the buffer's number, the start and the size. See tables.py."""
 
+def run_blocks(
+    sources: tuple[Sequence[object], bytes],
+    runs: bytes,
+    blocks: npt.NDArray[np.float32],
+    out: memoryview = ...,
+    /,
+) -> None:
+    """Quantises into `out` by the blocks' scales, or else raises their maxima. See blocks.py."""
+
 def scratch_bytes() -> int: ...
 def use_isa(wanted: int, /) -> int:
     """Returns the one now in use: the best that the processor has, up to `wanted`."""

@@ -147,11 +147,11 @@ def _run(
 ) -> tuple[bytes, npt.NDArray[np.void]]:
     results = np.empty(len(columns[0].sizes), _RESULT)
     widths = _WIDTHS[np.asarray(dtypes, np.intp)].tobytes()
-    packed = tuple((places.buffers, _pack(places)) for places in columns)
+    packed = tuple((places.buffers, packed_places(places)) for places in columns)
     return _kernel.run_table(verb, packed, widths, results, scratch.view), results
 
 
-def _pack(places: Places) -> bytes:
+def packed_places(places: Places) -> bytes:
     rows = np.empty((len(places.sizes), 3), np.int64)
     rows[:, 0], rows[:, 1], rows[:, 2] = places.numbers, places.starts, places.sizes
     return rows.tobytes()

@@ -13,6 +13,7 @@ from transformers import TrainerCallback
 from weightrelay.errors import BadConfig, Unavailable, Uncertain, WeightRelayError
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
+from weightrelay.publisher.fp8.scheme import Quantize
 from weightrelay.publisher.ranks.place import ALONE
 from weightrelay.publisher.torch.policy import find_policy
 from weightrelay.runtime.logging import logger
@@ -46,6 +47,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         new_layout: bool = False,
         keep_files: bool = False,
         merge_lora: bool = False,  # publisher/blocking.py explains it, from journal/lora.md.
+        quantize: Quantize = None,  # publisher/previous.py does, from journal/fp8-quantizing.md.
         threads: int | None = None,
         after_rollback: int | None = None,
     ) -> None:
@@ -56,7 +58,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._config, self._threads, self._after_rollback = config, threads, after_rollback
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
         self._dtype, self._given_files, self._merge_lora = dtype, files, merge_lora
-        self._new_layout, self._keep_files = new_layout, keep_files
+        self._new_layout, self._keep_files, self._quantize = new_layout, keep_files, quantize
         self._publisher: Publisher | None = None
         self._options: dict[str, Any] = {}  # of every publish
         self._pending: Future[Version] | None = None
@@ -90,7 +92,8 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         needs_files = files is None and not self._keep_files
         if needs_files and policy.model is not None and state.is_world_process_zero:
             files = _files_of(policy.model, of.get("processing_class"), dtype, self._merge_lora)
-        self._options = {"files": files, "dtype": dtype, "merge_lora": self._merge_lora}
+        form = {"dtype": dtype, "merge_lora": self._merge_lora, "quantize": self._quantize}
+        self._options = {"files": files, **form}
         self._options |= {"new_layout": self._new_layout, "keep_files": self._keep_files}
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
         has_group = args.world_size > 1 and torch.distributed.is_initialized()
@@ -98,7 +101,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._publisher = Publisher(
             self._config, ranks=ranks, threads=self._threads, after_rollback=self._after_rollback
         )
-        _resume(self._publisher, self._chosen(model), dtype=dtype, merge_lora=self._merge_lora)
+        _resume(self._publisher, self._chosen(model), **form)
         self._version = None  # It was of an earlier run.
         while self._version is None:  # Rollouts can't begin without it, so a failure is retried.
             self._submit(model, state.global_step, _publish_first)

@@ -24,6 +24,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.publisher.casting import casts_to_fp16
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
+from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.metrics import measured
 from weightrelay.publisher.previous import Options
@@ -147,19 +148,30 @@ class Publisher:
             self.close()
             raise
 
-    def resume(self, weights: Model, *, dtype: object = None, merge_lora: bool = False) -> None:
+    def resume(
+        self,
+        weights: Model,
+        *,
+        dtype: object = None,
+        merge_lora: bool = False,
+        quantize: Quantize = None,
+    ) -> None:
         """Hands over the checkpoint that the trainer has just loaded, before any step changes it.
 
         A delta is coded against the last version, which the next `publish` would otherwise fetch
         whole. Of whatever matches a version that is still kept, only the deltas since are fetched.
         Weights that match nothing cost time, and no more. Nothing is published.
 
-        Give the `dtype` and `merge_lora` that `publish` is given.
+        Give the `dtype`, `merge_lora` and `quantize` that `publish` is given.
         """
-        form = _Form(dtype, merge_lora)
-        self._enter(weights, form, lambda: self._role.resume, lambda _: None).result()
 
-    # `Options` explains why `keyframe`, `new_layout`, `keep_files` and `begins_run` are off.
+        def prepare() -> _Work[None]:
+            return partial(self._role.resume, scheme=scheme_of(quantize))
+
+        self._enter(weights, _Form(dtype, merge_lora), prepare, lambda _: None).result()
+
+    # `Options` explains why `keyframe`, `new_layout`, `keep_files`, `quantize` (its `scheme`) and
+    # `begins_run` are off.
     # `merge_lora` serves engines and readers that take no adapter, and spares the others its work.
     # It is off since a BF16 sum rounds most of a small update away. See journal/lora.md.
     def publish(
@@ -174,6 +186,7 @@ class Publisher:
         new_layout: bool = False,
         keep_files: bool = False,
         merge_lora: bool = False,
+        quantize: Quantize = None,
         begins_run: bool = False,
     ) -> Version:
         """Returns once the version is safe on two machines and committed.
@@ -196,6 +209,9 @@ class Publisher:
         A PEFT model goes out as its base and its adapter, or with `merge_lora` as their sum. The
         adapter too keeps its dtype, unless a pattern such as `"*lora_*"` names it.
 
+        With `quantize="fp8_block"`, the layers' projections then become FP8, with a scale for each
+        block of 128 by 128, and config.json says so. It too may be given by patterns of names.
+
         Workers serve up to 3 versions behind. If one of those has other weights of this step or a
         later one, as after a resume, the weights are published up to 3 more times, so that after
         the call no worker serves it. With `begins_run`, that is done whatever the steps say.
@@ -203,7 +219,7 @@ class Publisher:
         options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run)
         form = _Form(dtype, merge_lora)
-        return self._submit(weights, form, files, options, lambda _: None).result()
+        return self._submit(weights, form, files, quantize, options, lambda _: None).result()
 
     def submit(
         self,
@@ -217,6 +233,7 @@ class Publisher:
         new_layout: bool = False,
         keep_files: bool = False,
         merge_lora: bool = False,
+        quantize: Quantize = None,
     ) -> Future[Version]:
         """`publish`, but it returns as soon as the tensors may be changed again.
 
@@ -229,7 +246,7 @@ class Publisher:
         outcome.set_running_or_notify_cancel()
         outcome.add_done_callback(lambda _: is_done.set())
         form = _Form(dtype, merge_lora)
-        self._submit(weights, form, files, options, partial(_pass_on, outcome, is_done))
+        self._submit(weights, form, files, quantize, options, partial(_pass_on, outcome, is_done))
         return outcome
 
     def close(self) -> None:
@@ -259,15 +276,16 @@ class Publisher:
         weights: Model,
         form: _Form,
         files: SmallFiles | None,
+        quantize: Quantize,
         options: Options,
         on_end: _OnEnd[Version],
     ) -> _Job[Version]:
         def prepare() -> _Work[Version]:
-            given = options
+            given = replace(options, scheme=scheme_of(quantize))
             if self._group.rank == LEADER:
                 if files is not None and options.keep_files:
                     raise BadWeights("give either files or keep_files, and not both")
-                given = replace(options, files=_files_for(weights, files))
+                given = replace(given, files=_files_for(weights, files))
             return lambda tensors: self._role.publish(tensors, given)
 
         return self._enter(weights, form, prepare, on_end)

@@ -61,7 +61,7 @@ def casts_to_fp16(wanted: object) -> bool:
 def find_scales(tensors: Sequence[Tensor]) -> set[str]:
     """The names of the tensors that may say what a quantised tensor's numbers mean."""
     names = {tensor.name for tensor in tensors}
-    if not (quantised := {tensor.name for tensor in tensors if _is_quantised(tensor)}):
+    if not (quantised := {tensor.name for tensor in tensors if is_quantised(tensor)}):
         return set(filter(_ALWAYS_A_SCALE.search, names))
     layers = {name.rpartition(".")[0] for name in quantised}
 
@@ -80,7 +80,7 @@ def find_scales(tensors: Sequence[Tensor]) -> set[str]:
     return {name for name in names if not is_plain(name)}
 
 
-def _is_quantised(tensor: Tensor) -> bool:
+def is_quantised(tensor: Tensor) -> bool:
     """Wide integers may be packed weights, unless they are plainly counters or indexes."""
     name, dtype = tensor.name, tensor.dtype
     if dtype.array_name in _CASTABLE or dtype.name in ("BOOL", "C64") or name == CONFIG_TENSOR:

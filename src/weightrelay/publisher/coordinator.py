@@ -10,6 +10,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import Entry, PieceInfo
 from weightrelay.publisher.casting import find_scales
 from weightrelay.publisher.files import WithFiles
+from weightrelay.publisher.fp8.borders import Borders
 from weightrelay.publisher.ranks import replicas
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.messages import (
@@ -19,6 +20,7 @@ from weightrelay.publisher.ranks.messages import (
     Order,
     Ready,
     Recall,
+    Settle,
     Upload,
     Uploaded,
 )
@@ -45,6 +47,7 @@ class Coordinator:
         self._offered: list[list[Holding]] = []  # the same, with each statistic once
         self.layout = Layout([])  # of those
         self._shared: list[list[Holding]] = []  # those that another rank has too
+        self._borders = Borders([])
         self._holdings: list[list[Holding]] = []  # the same, and rank 0's files
         self._plans: dict[bool, Plan] = {}  # for those holdings: a delta's and a keyframe's
         self._layout_with_files = self.layout
@@ -52,7 +55,7 @@ class Coordinator:
         self._told_shared: list[list[Holding]] | None = None
         self._told_plan: Plan | None = None
 
-    async def collect_offers(self, own: Offer) -> set[int]:
+    async def collect_offers(self, own: Offer, tensors: Tensors) -> set[int]:
         """Raises BadWeights unless the ranks agree on the step and on each tensor's shape."""
         offers = [own, *await self._unless_one_fails(self._replies(Offer))]
         for rank, offer in enumerate(offers):
@@ -61,6 +64,8 @@ class Coordinator:
                     f"rank 0 is publishing {own.moment or 'no step'}, and rank {rank}"
                     f" {offer.moment or 'none'}: have every rank call publish each time"
                 )
+            if offer.scheme != own.scheme:
+                raise BadWeights(f"ranks 0 and {rank} differ in quantize=: give all the same")
         if self._group.followers and own.moment is None:
             raise BadWeights(
                 "with several ranks, publish needs step=: nothing else shows that a rank has"
@@ -72,13 +77,16 @@ class Coordinator:
         ]
         if given != self._given:
             await in_thread(None, self._accept, given)
+        if any(maxima := [offer.border_maxima for offer in offers]):
+            first, *orders = map(Settle, await in_thread(None, self._borders.combine, maxima))
+            await self._order(orders, lambda: self._share.settle(first, tensors), Ready)
         return {offer.members_tag for offer in offers}
 
     def _accept(self, given: list[list[Holding]]) -> None:
         holdings = replicas.with_statistics_once(given)
         layout = layout_of(holdings)
         _check_scales(layout, holdings)
-        self._shared = replicas.shared(holdings)
+        self._shared, self._borders = replicas.shared(holdings), Borders(given)
         self._given, self._offered, self.layout = given, holdings, layout
 
     async def compare_replicas(self, weights: Tensors) -> None:
@@ -150,7 +158,7 @@ class Coordinator:
 
     async def _order(
         self,
-        orders: Sequence[Compare | Recall | Upload],
+        orders: Sequence[Settle | Compare | Recall | Upload],
         obey: Callable[[], Awaitable[T]],
         kind: type[T],
     ) -> list[T]:

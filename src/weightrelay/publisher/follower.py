@@ -7,6 +7,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable, Uncertain, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
+from weightrelay.publisher.fp8.scheme import Scheme
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.messages import (
@@ -17,6 +18,7 @@ from weightrelay.publisher.ranks.messages import (
     Order,
     Ready,
     Recall,
+    Settle,
     Uploaded,
 )
 from weightrelay.publisher.ranks.ownership import Holding
@@ -50,7 +52,8 @@ class Follower:
     async def publish(self, tensors: Tensors, options: Options) -> Version:
         self._uploaded, self._is_repeating = None, False
         try:
-            return await first_of(self._group.ending(), self._obey(options.moment, tensors))
+            obeying = self._obey(options.moment, tensors, options.scheme)
+            return await first_of(self._group.ending(), obeying)
         except WeightRelayError as error:
             is_uncertain = isinstance(error, Uncertain)
             if self._is_repeating or (is_uncertain and self._uploaded):
@@ -59,21 +62,24 @@ class Follower:
                 raise Unavailable(str(error)) from None
             raise
 
-    async def resume(self, checkpoint: Tensors) -> None:
-        await self._group.take_part(self._obey(RESUMING, checkpoint))
+    async def resume(self, checkpoint: Tensors, scheme: Scheme = ()) -> None:
+        await self._group.take_part(self._obey(RESUMING, checkpoint, scheme))
 
-    async def _obey(self, moment: str | None, tensors: Tensors) -> NoReturn:
+    async def _obey(self, moment: str | None, given: Tensors, scheme: Scheme) -> NoReturn:
+        tensors, maxima = await self._share.quantized(given, scheme)
         if tensors.holdings != self._accepted:
             self._accepted = None
         holdings = tensors.holdings if self._accepted is None else None
         tag = self._client.cluster.members_tag
-        reply: Offer | Hashes | Ready | Uploaded = Offer(moment, holdings, tag)
+        reply: Offer | Hashes | Ready | Uploaded = Offer(moment, holdings, tag, scheme, maxima)
         while True:
             await self._group.send(LEADER, messages.encode(reply))
             order = messages.decode(await self._group.receive(LEADER), Order).what
             uploaded, self._uploaded = self._uploaded, None
             self._accepted = tensors.holdings
-            if isinstance(order, Compare):
+            if isinstance(order, Settle):
+                reply = await self._share.settle(order, tensors)
+            elif isinstance(order, Compare):
                 reply = await self._share.hash_replicas(order, tensors)
             elif isinstance(order, Recall):
                 self._is_repeating |= bool(order.head and order.head.attempt == uploaded)

@@ -17,6 +17,7 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.outline import make_outline
 from weightrelay.publisher.coordinator import Coordinator, Sealed
 from weightrelay.publisher.files import WithFiles
+from weightrelay.publisher.fp8.scheme import Scheme, with_quantization
 from weightrelay.publisher.previous import Options, Previous
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.messages import (
@@ -29,6 +30,7 @@ from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import in_thread
 
 _NEARLY_ALL = 0.8  # A step of RL changes a few weights in a hundred.
 
@@ -52,10 +54,9 @@ class Leader:
         await self._session.close()
         self._share.close()
 
-    async def resume(self, checkpoint: Tensors) -> None:
+    async def resume(self, checkpoint: Tensors, scheme: Scheme = ()) -> None:
         """A head that is lost, or that has another layout, is the next publish's business."""
-        offer = Offer(RESUMING, checkpoint.holdings, self._client.cluster.members_tag)
-        await self._ranks.collect_offers(offer)
+        checkpoint, _ = await self._offer(RESUMING, checkpoint, scheme)
         if (head := (await self._session.begin()).head) is None:
             return
         # With the head's files, each rank has the chunks that it will most likely have next.
@@ -68,12 +69,14 @@ class Leader:
 
     async def publish(self, weights: Tensors, options: Options) -> Version:
         self._session.restart_clock()
-        offer = Offer(options.moment, weights.holdings, self._client.cluster.members_tag)
-        self._session.ranks_tags = await self._ranks.collect_offers(offer)
+        weights, tags = await self._offer(options.moment, weights, options.scheme)
+        self._session.ranks_tags = tags
         await self._ranks.compare_replicas(weights)
         state = await self._session.begin()
         await self._previous.check(state.head, self._ranks.layout, options)
         files = await self._previous.files_for(self._ranks.layout, options)
+        if options.scheme:
+            files = await in_thread(None, with_quantization, files, self._ranks.layout)
         tensors = WithFiles(weights, files)
         self._ranks.add_files(tensors)
         version = await self._commit(state, tensors, options)
@@ -90,6 +93,14 @@ class Leader:
                 f" abandons: publish again ({error})"
             ) from None
         return version
+
+    async def _offer(
+        self, moment: str | None, given: Tensors, scheme: Scheme
+    ) -> tuple[Tensors, set[int]]:
+        """Returns what this rank is to publish, and the ranks' tags."""
+        tensors, maxima = await self._share.quantized(given, scheme)
+        offer = Offer(moment, tensors.holdings, self._client.cluster.members_tag, scheme, maxima)
+        return tensors, await self._ranks.collect_offers(offer, tensors)
 
     async def _commit(self, state: LogState, tensors: WithFiles, options: Options) -> Version:
         if not options.keyframe:

@@ -11,11 +11,14 @@ from weightrelay.errors import BadWeights, Corrupt, Missing, Unavailable
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.publisher.fp8.quantized import Quantized
+from weightrelay.publisher.fp8.scheme import Scheme, with_quantization
 from weightrelay.publisher.ranks.ownership import layout_of
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import map_bounded
+from weightrelay.runtime.threads import core_count
 from weightrelay.storage.chain import Supply, named_manifest
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.adapter import CONFIG_TENSOR
@@ -56,6 +59,10 @@ class Options:
     # was abandoned. Turn it on for a trainer's first call, as `PublishCallback` does. See
     # journal/policy.md.
     begins_run: bool = False
+    # Halves the weights, and makes a delta about a seventh as large. It is off since rollouts then
+    # come from other numbers than the trainer's. Turn it on if the engines are to serve FP8. See
+    # journal/fp8-quantizing.md.
+    scheme: Scheme = ()
 
     @property
     def moment(self) -> str | None:
@@ -166,7 +173,12 @@ def _keeps_files(last: Manifest, layout: Layout, options: Options) -> bool:
 
 async def check_without_fencing(cluster: Cluster, weights: Tensors, options: Options) -> None:
     """Opening a publisher fences off the trainer, which a refused command should not do."""
+    if options.scheme:
+        weights = Quantized(weights, options.scheme)
     layout = layout_of([weights.holdings])
+    if isinstance(weights, Quantized):
+        with_quantization(options.files or {}, layout)
+        await weights.measure(None, core_count())
     timeout_s = cluster.settings.publish_timeout_s
     async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
         stores = Stores(cluster, client)

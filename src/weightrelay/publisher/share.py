@@ -18,12 +18,14 @@ from weightrelay.protocol.manifest import Entry
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.codings import Codings
 from weightrelay.publisher.extents import Extents
+from weightrelay.publisher.fp8.quantized import Quantized
+from weightrelay.publisher.fp8.scheme import Scheme
 from weightrelay.publisher.outbox import Outbox
 from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.ranks import replicas
 from weightrelay.publisher.ranks.edges import Borrower, Edges
 from weightrelay.publisher.ranks.group import Group
-from weightrelay.publisher.ranks.messages import Compare, Hashes, Ready, Recall, Uploaded
+from weightrelay.publisher.ranks.messages import Compare, Hashes, Ready, Recall, Settle, Uploaded
 from weightrelay.publisher.ranks.ownership import Assignment, Task, runs_alike
 from weightrelay.publisher.recovery import Recovery
 from weightrelay.publisher.tensors import Tensors
@@ -78,6 +80,18 @@ class Share:
     def close(self) -> None:
         self._pool.shutdown()
         self._base, self._edges = Base(), Edges(self._group, self._layout, [])
+
+    async def quantized(self, tensors: Tensors, scheme: Scheme) -> tuple[Tensors, bytes]:
+        """What to publish, and its border maxima. If it has any, `settle` must follow."""
+        if not scheme:
+            return tensors, b""
+        quantized = await in_thread(None, Quantized, tensors, scheme)
+        return quantized, await quantized.measure(self._pool, self._threads)
+
+    async def settle(self, order: Settle, tensors: Tensors) -> Ready:
+        assert isinstance(tensors, Quantized)
+        tensors.settle(order.border_maxima)
+        return Ready()
 
     async def hash_replicas(self, order: Compare, tensors: Tensors) -> Hashes:
         if order.holdings is not None:

@@ -8,6 +8,7 @@
 #include <sys/random.h>
 
 #include "passes.h"
+#include "quantize.h"
 
 Isa isa;
 
@@ -142,12 +143,14 @@ static bool open_column(Column *column, PyObject *pair, size_t count, int flags)
     return true;
 }
 
+static void close_column(Column *column) {
+    while (column->held_count) PyBuffer_Release(&column->held[--column->held_count]);
+    PyMem_Free(column->rows), PyMem_Free(column->held);
+}
+
 static void close_table(Table *table) {
-    for (size_t c = 0; table->columns && c < table->column_count; c++) {
-        Column *column = &table->columns[c];
-        while (column->held_count) PyBuffer_Release(&column->held[--column->held_count]);
-        PyMem_Free(column->rows), PyMem_Free(column->held);
-    }
+    for (size_t c = 0; table->columns && c < table->column_count; c++)
+        close_column(&table->columns[c]);
     PyMem_Free(table->columns), PyMem_Free(table->row), free(table->body);
 }
 
@@ -272,6 +275,47 @@ static PyObject *run_table(PyObject *Py_UNUSED(module), PyObject *args) {
     return body;
 }
 
+/* ---- Block-scaled FP8: a run of a matrix's elements in each row. See blocks.py. ---- */
+
+static bool fits(Run run, Reader source, size_t block_count, const Py_buffer *out) {
+    uint64_t all = run.columns | run.first | run.first_block | run.out_start;
+    if ((run.word_bytes != 2 && run.word_bytes != 4) || !run.columns || all >> 48)
+        return refuse("a run is of a BF16 or FP32 matrix");
+    size_t count = size_of(source) / run.word_bytes;
+    if (!count || size_of(source) % run.word_bytes) return refuse("a run is whole words");
+    size_t down = (run.first + count - 1) / run.columns / FP8_BLOCK + 1;
+    size_t across = (run.columns + FP8_BLOCK - 1) / FP8_BLOCK;
+    return (run.first_block + down * across <= block_count &&
+            (!out->obj || run.out_start + count <= (size_t)out->len)) ||
+           refuse("a row lies outside its buffer");
+}
+
+static PyObject *run_blocks(PyObject *Py_UNUSED(module), PyObject *args) {
+    PyObject *pair;
+    const byte *runs;
+    Py_ssize_t runs_bytes;
+    Py_buffer blocks, out = {0};
+    if (!PyArg_ParseTuple(args, "Oy#w*|w*", &pair, &runs, &runs_bytes, &blocks, &out)) return NULL;
+    Run run;
+    Column sources = {0};
+    size_t count = runs_bytes / sizeof run;
+    bool is_ok = open_column(&sources, pair, count, PyBUF_SIMPLE);
+    for (size_t i = 0; is_ok && i < count; i++) {
+        memcpy(&run, runs + i * sizeof run, sizeof run);
+        is_ok = fits(run, sources.rows[i], blocks.len / sizeof(float), &out);
+    }
+    Py_BEGIN_ALLOW_THREADS
+    for (size_t i = 0; is_ok && i < count; i++) {
+        memcpy(&run, runs + i * sizeof run, sizeof run);
+        size_t words = size_of(sources.rows[i]) / run.word_bytes;
+        if (out.obj) quantize_run(run, sources.rows[i].at, words, blocks.buf, out.buf);
+        else measure_run(run, sources.rows[i].at, words, blocks.buf);
+    }
+    Py_END_ALLOW_THREADS
+    close_column(&sources), PyBuffer_Release(&blocks), PyBuffer_Release(&out);
+    return is_ok ? Py_NewRef(Py_None) : NULL;
+}
+
 /* ---- The module ---- */
 
 static size_t encode_planes_alone(const Chunk *chunk, const void *new) {
@@ -304,6 +348,7 @@ static PyMethodDef methods[] = {
     {"encode_chunk", py_encode_chunk, METH_VARARGS, NULL},
     {"decode_chunk", py_decode_chunk, METH_VARARGS, NULL},
     {"run_table", run_table, METH_VARARGS, NULL},
+    {"run_blocks", run_blocks, METH_VARARGS, NULL},
     {"encode_classes", py_encode_classes, METH_VARARGS, NULL},
     {"encode_planes", py_encode_planes, METH_VARARGS, NULL},
     {"decode_planes", py_decode_planes, METH_VARARGS, NULL},

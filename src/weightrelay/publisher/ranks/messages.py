@@ -5,12 +5,14 @@ rank 0          <- Offer      Recall ->  <- Ready      Upload ->  <- Uploaded   
 If any ranks are replicas, Compare and Hashes come before Recall. If the head turns out to be lost,
 rank 0 starts again from Recall, for a keyframe. While they upload, any two ranks may pass lists of
 Codings. Holdings and assignments grow with the model, so they are sent only when they change.
+If blocks of FP8 lie across ranks, Settle and Ready follow the offers.
 """
 
 import msgspec
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.manifest import Entry, PieceInfo
+from weightrelay.publisher.fp8.scheme import Scheme
 from weightrelay.publisher.ranks.ownership import Assignment, Holding
 from weightrelay.publisher.version import Version
 
@@ -23,6 +25,14 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     moment: str | None  # its step
     holdings: list[Holding] | None  # None if they are those that rank 0 last accepted
     members_tag: int  # of the cluster.toml that it goes by
+    scheme: Scheme = ()  # what it quantises
+    border_maxima: bytes = b""  # of its part of the blocks that lie across ranks
+
+
+class Settle(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Scale those blocks by these maxima, which are of all their parts."""
+
+    border_maxima: bytes
 
 
 class Compare(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -54,7 +64,7 @@ class Upload(msgspec.Struct, frozen=True, array_like=True, tag=True):
 class Order(msgspec.Struct, frozen=True, array_like=True):
     """Any of rank 0's messages, since a follower can't know which comes next."""
 
-    what: Compare | Recall | Upload
+    what: Settle | Compare | Recall | Upload
 
 
 class Uploaded(msgspec.Struct, array_like=True):

@@ -46,7 +46,7 @@ def extents_of(holdings: Sequence[Holding]) -> Extents:
     layout = Layout([Tensor(it.name, DTYPES[it.dtype], it.shape) for it in holdings])
     held_bytes = np.zeros((len(holdings), 2), np.int64)
     for it in holdings:
-        number, total = layout.numbers[it.name], it.shape[0] if it.shape else 1
+        number, total = layout.numbers[it.name], max((*it.shape[:1], 1))
         held_bytes[number] = [layout.tensors[number].size_bytes * row // total for row in it.span]
     within = held_bytes[layout.chunk_tensors].T - layout.chunk_offsets_bytes
     starts, stops = within.clip(0, layout.chunk_sizes_bytes)

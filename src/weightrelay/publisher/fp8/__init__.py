@@ -1,0 +1,1 @@
+"""Block-scaled FP8, made as a version is published. See docs/fp8.md."""

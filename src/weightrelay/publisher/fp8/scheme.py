@@ -1,0 +1,140 @@
+"""Which tensors are quantised, and the config.json that tells an engine so. No I/O.
+
+An engine takes every linear layer for FP8 unless the configuration lists it, and never an embedding
+or a router. Nothing but its name says which of these a matrix is. So only well-known projections
+are quantised, and every other matrix is listed.
+"""
+
+import json
+import re
+from collections.abc import Mapping, Sequence
+from fnmatch import fnmatchcase
+from functools import lru_cache
+
+from weightrelay.codec.blocks import BLOCK
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.casting import is_quantised
+from weightrelay.publisher.files import QUANTIZATION_FILES
+from weightrelay.weights.adapter import is_adapter
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Layout, Tensor
+
+FP8 = DTYPES["F8_E4M3"]
+FP8_BLOCK = "fp8_block"
+SCALE_SUFFIX = "_scale_inv"
+
+Quantize = str | Mapping[str, str | None] | None  # as `publish` takes it
+Scheme = tuple[tuple[str, bool], ...]  # patterns of names, and whether those may be quantised
+
+# Engines join the matrices of each line into one, so either all of them are FP8 or none. The blocks
+# must stay whole in the joined matrix, so only the last of a line may end in a short one.
+_JOINED = (
+    ("q_proj", "k_proj", "qkv_proj", "query_key_value", "v_proj"),
+    ("wq", "wk", "wqkv", "wv"),
+    ("gate_proj", "gate_up_proj", "up_proj"),
+    ("w1", "w3"),
+    ("q_a_proj", "kv_a_proj_with_mqa"),
+    ("in_proj_qkv", "in_proj_qkvz", "in_proj_z"),
+    *((it,) for it in ("o_proj", "out_proj", "down_proj", "q_b_proj", "kv_b_proj", "wo", "w2")),
+    *((it,) for it in ("dense", "dense_h_to_4h", "dense_4h_to_h", "fc1", "fc2")),
+)
+_LAST_OF = {name: line[-1] for line in _JOINED for name in line}
+_PROJECTION = re.compile(rf"((?:.*\.)?[0-9]+\.(?:.*\.)?)({'|'.join(_LAST_OF)})\.weight")
+_EXPERTS = re.compile(r".*\.experts\.")  # An engine joins all of a layer's.
+_TOWER = re.compile(r"vis(ual|ion)|image|audio|speech|projector|connector|resampler|(^|\.)vpm\.")
+
+
+def scheme_of(quantize: Quantize) -> Scheme:
+    """Empty if nothing is to be quantised."""
+    rules = quantize if isinstance(quantize, Mapping) else {"*": quantize}
+    for form in rules.values():
+        if form not in (FP8_BLOCK, None):
+            raise BadWeights(f"can't quantize to {form!r}: choose {FP8_BLOCK!r}")
+    scheme = tuple((pattern, form is not None) for pattern, form in rules.items())
+    return scheme if any(rules.values()) else ()
+
+
+def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
+    """The names of those to quantise."""
+    groups, kept = dict[str, str](), set[str]()
+    for tensor in tensors:
+        name = tensor.name
+        if (is_quantised(tensor) and not name.endswith(".bias")) or name.endswith(SCALE_SUFFIX):
+            raise BadWeights(
+                f"{name!r} shows that these weights are quantised already: leave out quantize"
+                " (--quantize) to publish them as they are"
+            )
+        if len(tensor.shape) < 2 or is_adapter(name):
+            continue
+        is_wanted = next((it for pattern, it in scheme if fnmatchcase(name, pattern)), False)
+        if is_wanted and len(tensor.shape) > 2 and _EXPERTS.match(name):
+            raise BadWeights(
+                f"{name!r} holds several experts, for which engines have no common layout in FP8:"
+                " publish a matrix for each expert, as a transformers model gives if its checkpoint"
+                " has those, or keep them with quantize={'*.experts.*': None, '*': 'fp8_block'}"
+                " (--unquantized)"
+            )
+        if found := _group_of(tensor):
+            groups[name], fits = found
+            if not (is_wanted and fits and tensor.dtype.exponent_bits):
+                kept.add(groups[name])
+    return {name for name, group in groups.items() if group not in kept}
+
+
+def with_quantization(files: dict[str, bytes], layout: Layout) -> dict[str, bytes]:
+    """The model's files, as they must be for the quantised weights."""
+    layers = _unquantized_layers(layout)
+    files = {name: data for name, data in files.items() if name not in QUANTIZATION_FILES}
+    if "config.json" not in files:
+        return files
+    claim = {
+        "quant_method": "fp8",
+        "fmt": "e4m3",
+        "activation_scheme": "dynamic",
+        "weight_block_size": [BLOCK, BLOCK],
+        "ignored_layers": layers,  # for vLLM and SGLang
+        "modules_to_not_convert": layers,  # for transformers
+    }
+    try:
+        config = json.loads(files["config.json"]) | {"quantization_config": claim}
+    except (ValueError, TypeError) as error:
+        raise BadWeights(f"config.json is not a JSON object ({error}): check it") from None
+    return files | {"config.json": json.dumps(config, indent=2).encode()}
+
+
+def _group_of(tensor: Tensor) -> tuple[str, bool] | None:
+    """What an engine joins a projection into, and whether its blocks would stay whole there."""
+    name, shape = tensor.name, tensor.shape
+    match = _PROJECTION.fullmatch(name) if name.endswith(".weight") and len(shape) == 2 else None
+    if not match or 0 in shape or _TOWER.search(name) or is_adapter(name):
+        return None
+    experts, last = _EXPERTS.match(name), _LAST_OF[match[2]]
+    return experts[0] if experts else match[1] + last, match[2] == last or shape[0] % BLOCK == 0
+
+
+@lru_cache(maxsize=1)  # Each step has the same layout.
+def _unquantized_layers(layout: Layout) -> list[str]:
+    """Raises BadWeights unless the ranks' choices add up to what one rank would have chosen."""
+    matrices = [it for it in layout.tensors if len(it.shape) > 1 and not is_adapter(it.name)]
+    plain = [it for it in matrices if it.dtype != FP8 and not it.name.endswith(SCALE_SUFFIX)]
+    groups = {found[0]: it.name for it in matrices if it.dtype == FP8 and (found := _group_of(it))}
+    if not groups:
+        raise BadWeights(
+            "nothing here can be quantised: that takes matrices with names like"
+            " 'model.layers.0.mlp.down_proj.weight'. Leave out quantize (--quantize)"
+        )
+    for tensor in plain:
+        if (found := _group_of(tensor)) and found[0] in groups:
+            raise BadWeights(
+                f"engines join {groups[found[0]]!r} with {tensor.name!r}, which another rank"
+                " doesn't quantise: keep both with a pattern, as in quantize={'*.self_attn.*':"
+                " None, '*': 'fp8_block'}"
+            )
+    # A head that is tied has no tensor, and would be taken for FP8.
+    return sorted({"lm_head", *map(_layer_of, plain)})
+
+
+def _layer_of(tensor: Tensor) -> str:
+    """Some engines take a listed name for a prefix, so a bare parameter's module is not listed."""
+    experts = _EXPERTS.match(tensor.name)
+    return experts[0].removesuffix(".") if experts else tensor.name.removesuffix(".weight")

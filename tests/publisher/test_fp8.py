@@ -1,0 +1,169 @@
+"""Block-scaled FP8, without a cluster."""
+
+import asyncio
+import json
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from ml_dtypes import bfloat16, float8_e4m3fn
+from safetensors.numpy import save_file
+
+from tests.codec.test_classes import every_isa
+from tests.publisher.fp8_reference import Array, quantize, quantized
+from tests.publisher.reading import Bits, published, read, tensors_of
+from weightrelay import BadWeights, Rows
+from weightrelay.codec import blocks
+from weightrelay.codec.tables import Places
+from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.publisher.fp8.borders import Borders
+from weightrelay.publisher.fp8.quantized import Quantized
+from weightrelay.publisher.fp8.scheme import Quantize, scheme_of, with_quantization
+from weightrelay.publisher.ranks.ownership import layout_of, make_plan
+from weightrelay.publisher.ranks.replicas import extents_of
+from weightrelay.weights.layout import Layout
+
+LAYER = "model.layers.0."
+DOWN = f"{LAYER}mlp.down_proj.weight"
+
+
+def matrix(rows: int, columns: int, dtype: Any = bfloat16) -> Array:
+    """Its rows differ in size, so that each part of a block has a maximum of its own."""
+    rng = np.random.default_rng([rows, columns])
+    return (rng.normal(0, 0.02, (rows, columns)) * rng.lognormal(size=(rows, 1))).astype(dtype)
+
+
+def bits(arrays: dict[str, Array]) -> Bits:
+    return {name: (it.dtype.name, it.shape, it.tobytes()) for name, it in arrays.items()}
+
+
+def fp8(weights: Any, dtype: object = None) -> Bits:
+    return published(weights, dtype, quantize="fp8_block")
+
+
+def layout_from(*ranks: dict[str, tuple[int, ...]], how: Quantize = "fp8_block") -> Layout:
+    shards = ({name: np.zeros(it, bfloat16) for name, it in shapes.items()} for shapes in ranks)
+    return layout_of([Quantized(tensors_of(it, None), scheme_of(how)).holdings for it in shards])
+
+
+def chosen(layers: dict[str, tuple[int, ...]], how: Quantize = "fp8_block") -> set[str]:
+    layout = layout_from({f"{LAYER}{name}.weight": it for name, it in layers.items()}, how=how)
+    names = (it.name for it in layout.tensors if it.dtype.bits == 8)
+    return {it.removeprefix(LAYER).removesuffix(".weight") for it in names}
+
+
+@pytest.mark.parametrize("dtype", [bfloat16, np.float16, np.float32, np.float64])
+@pytest.mark.parametrize("shape", [(1, 1), (128, 128), (129, 1), (3, 257), (1111, 1999)])
+def test_every_kernel_gives_the_reference_s_bits(shape: tuple[int, int], dtype: Any) -> None:
+    weights = {DOWN: matrix(*shape, dtype), "lm_head.weight": matrix(9, 5, dtype).T}
+    expected = bits(quantized(weights, [DOWN]))
+    for _ in every_isa():
+        assert fp8(weights) == expected
+
+
+def test_every_finite_bf16_is_rounded_rightly_under_any_scale() -> None:
+    """A maximum of 448 gives a scale of 1, and so every tie between two FP8 values."""
+    maxima = [0, 1, 0x38D1, 0x38D2, 0x43E0, 0x7F7F, *range(0x3000, 0x4800, 97)]
+    ramps = (np.arange(it, it - 8192, -1).clip(0).astype(np.uint16) for it in maxima)
+    weights = np.concatenate([np.append(it, it | 0x8000) for it in ramps]).reshape(-1, 128)
+    given = {DOWN: weights.view(bfloat16)}
+    for _ in every_isa():
+        assert fp8(given) == bits(quantized(given, [DOWN]))
+
+
+def test_masters_views_torch_and_files_give_the_bits_of_the_bf16_weights(tmp_path: Path) -> None:
+    import torch
+
+    masters = {DOWN: matrix(700, 1700, np.float32), "norm.weight": matrix(1, 9, np.float32)[0]}
+    rounded = {name: it.astype(bfloat16) for name, it in masters.items()}
+    expected = bits(quantized(rounded, [DOWN]))
+    assert fp8(masters, "bfloat16") == expected
+    assert fp8({name: np.asfortranarray(it) for name, it in rounded.items()}) == expected
+    assert fp8({name: torch.tensor(it).bfloat16() for name, it in masters.items()}) == expected
+    save_file(rounded, tmp_path / "model.safetensors")
+    with TensorFiles(tmp_path) as files:
+        assert fp8(files) == expected
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_any_sharding_gives_the_same_bits(seed: int) -> None:
+    rng = np.random.default_rng(seed)
+    whole = matrix(total := int(rng.integers(1, 900)), int(rng.integers(1, 3000)))
+    cuts = rng.integers(0, total + 1, rng.integers(1, 12)) // (unit := rng.choice([1, 64])) * unit
+    spans = list(pairwise([0, *sorted(cuts.tolist()), total]))
+    shards = [{DOWN: Rows(whole[start:stop], start=start, total=total)} for start, stop in spans]
+    shards += [{}, {DOWN: Rows(whole[:0], start=total + 200, total=total)}]
+    ranks = [Quantized(tensors_of(it, None), scheme_of("fp8_block")) for it in shards]
+    holdings = [it.holdings for it in ranks]
+    make_plan(holdings)  # The scales' rows add up too.
+    maxima = Borders(holdings).combine([asyncio.run(it.measure(None, 2)) for it in ranks])
+    found = {DOWN: b"", f"{DOWN}_scale_inv": b""}
+    for rank, own in zip(ranks, maxima, strict=True):
+        rank.settle(own)
+        for holding in rank.holdings:
+            found[holding.name] += read(rank, extents_of([holding]))
+    assert list(found.values()) == [it.tobytes() for it in quantize(whole)]
+
+
+@pytest.mark.parametrize("value", [np.nan, -np.nan, np.inf, -np.inf, 3.4e38])
+def test_a_weight_that_is_not_finite_is_refused_by_name(value: float) -> None:
+    weights = {f"h.{n}.o_proj.weight": matrix(200, 200, np.float32) for n in range(3)}
+    weights["h.1.o_proj.weight"][199, 199] = value
+    for _ in every_isa():
+        with pytest.raises(BadWeights, match=r"'h.1.o_proj.weight' has a NaN or an infinity"):
+            fp8(weights, "bfloat16")
+
+
+def test_only_known_projections_of_the_language_model_are_quantised() -> None:
+    wanted = {"self_attn.o_proj", "mlp.experts.3.up_proj", "moe.experts.0.w2", "mlp.down_proj"}
+    others = {"mlp.gate", "mlp.router", "mixer.x_proj", "o_proj.lora_A", "vision_tower.0.fc1"}
+    assert chosen(dict.fromkeys(wanted | others, (128, 128)) | {"fc2": (0, 9)}) == wanted
+
+
+def test_matrices_that_engines_join_are_quantised_together_or_not_at_all() -> None:
+    layers = {f"a.{it}_proj": (128, 70) for it in "qkvo"}
+    assert chosen({**layers, "a.v_proj": (70, 70)}) == set(layers)
+    assert chosen({**layers, "a.k_proj": (64, 70)}) == {"a.o_proj"}
+    assert chosen({**layers}, {"*v_proj*": None, "*": "fp8_block"}) == {"a.o_proj"}
+    experts = {"m.experts.0.gate_proj": (192, 128), "m.experts.1.down_proj": (128, 192)}
+    assert chosen({**layers, **experts}) == set(layers)
+    parted = layout_from({"h.0.q_proj.weight": (128, 9)}, {"h.0.k_proj.weight": (64, 9)})
+    with pytest.raises(BadWeights, match="which another rank doesn't quantise"):
+        with_quantization({}, parted)
+
+
+def test_the_configuration_lists_every_matrix_that_is_kept() -> None:
+    layout = layout_from({DOWN: (9, 9), f"{LAYER}mlp.gate.weight": (4, 9), "norm.weight": (9,)})
+    given = {"config.json": b'{"a": 1}', "hf_quant_config.json": b"{}", "vocab.txt": b"a"}
+    files = with_quantization(given, layout)
+    config = json.loads(files["config.json"])
+    assert (config["a"], set(files)) == (1, {"config.json", "vocab.txt"})
+    assert config["quantization_config"]["ignored_layers"] == ["lm_head", f"{LAYER}mlp.gate"]
+    assert with_quantization(files, layout) == files  # or each version would have new files
+    with pytest.raises(BadWeights, match="not a JSON object"):
+        with_quantization({"config.json": b"[]"}, layout)
+
+
+def test_what_can_not_be_quantised_is_refused() -> None:
+    for weights, words in [
+        ({DOWN: matrix(4, 4, float8_e4m3fn)}, "quantised already"),
+        ({f"{LAYER}o_proj.qweight": np.zeros((4, 4), np.int32)}, "quantised already"),
+        ({f"{LAYER}mlp.experts.down_proj": np.zeros((2, 4, 4))}, "holds several experts"),
+    ]:
+        with pytest.raises(BadWeights, match=words):
+            fp8(weights)
+    with pytest.raises(BadWeights, match="nothing here can be quantised"):
+        with_quantization({}, layout_from({"w": (128, 128)}))
+    with pytest.raises(BadWeights, match="can't quantize to 'fp8'"):
+        scheme_of("fp8")
+
+
+@pytest.mark.parametrize(
+    "run", [(3, 9, 0, 0, 0), (2, 0, 0, 0, 0), (2, 9, -1, 0, 0), (2, 1, 125, 0, 0), (2, 9, 0, 0, 1)]
+)
+def test_the_kernel_refuses_a_run_that_would_leave_its_buffers(run: tuple[int, ...]) -> None:
+    runs, out = blocks.Runs(*np.array(run)[:, None]), memoryview(bytearray(4))
+    with pytest.raises(ValueError, match=r"a run is|outside its buffer"):
+        blocks.quantize(Places.whole([bytes(8)]), runs, np.ones(1, np.float32), out)
