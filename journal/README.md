@@ -30,6 +30,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [trainers](trainers.md): taking weights as trainers have them
 - [policy](policy.md): which module is the policy, new steps from ranks, and a resumed trainer's rollouts
 - [lora](lora.md): an adapter beside its base, in place of a merge
+- [fp8-quantizing](fp8-quantizing.md): FP8 made in two passes, with the same bits on any ranks
 - [folders](folders.md): which files are the model, and whether a copy is finished
 - [files](files.md): carrying the configuration and tokenizer
 - [disks](disks.md): sharing a small disk between publishing and compaction

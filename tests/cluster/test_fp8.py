@@ -115,6 +115,9 @@ def test_a_folder_gets_its_configuration_and_a_refusal_fences_nobody(
         assert_one_clear_line(cli(*command), "a NaN or an infinity")
         how = {"*o_proj*": None, "*": "fp8_block"}
         assert publisher.submit(model(2), quantize=how).result().number == 2
-    assert cli("export", "-o", tmp_path / "fp8", "--config", local.config_path).returncode == 0
+    assert (
+        cli("export", "--folder", "-o", tmp_path / "fp8", "--config", local.config_path).returncode
+        == 0
+    )
     claim = json.loads((tmp_path / "fp8/config.json").read_text())["quantization_config"]
     assert claim["ignored_layers"] == ["head", "lm_head", REPLICATED.removesuffix(".weight")]
