@@ -49,8 +49,8 @@ class Counters:
 
 def read_counters(cluster: LocalCluster, usage: Usage) -> Counters:
     network, config = cluster.network, cluster.cluster
-    stores = {node.name: _Metrics(cluster, node.name) for node in config.stores}
-    relays = {node.name: _Metrics(cluster, node.name) for node in config.relays}
+    stores = {node.name: Metrics(cluster, node.name) for node in config.stores}
+    relays = {node.name: Metrics(cluster, node.name) for node in config.relays}
     links = {region: network.link_bytes(region) for region in cluster.regions}
     return Counters(
         time.monotonic(),
@@ -67,7 +67,7 @@ def read_counters(cluster: LocalCluster, usage: Usage) -> Counters:
     )
 
 
-class _Metrics:
+class Metrics:
     def __init__(self, cluster: LocalCluster, name: str) -> None:
         families = text_string_to_metric_families(cluster.probe(name).ask("/metrics").decode())
         self._samples = [sample for family in families for sample in family.samples]
