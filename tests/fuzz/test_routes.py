@@ -126,11 +126,10 @@ def fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
 def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
     real, spare = fleet.manifest, replace(fleet.manifest.attempt, version=9999)
     calls = [("GET", path, b"") for path in ("/status", "/metrics", "/readyz")]
-    calls += [("GET", "/subscribe/worker", b"")]
+    calls += [("GET", "/subscribe/worker", b""), ("GET", f"/chunks/{real.attempt}/0", b"")]
     if name == WORKER:
         rollout = {"prompt": "hi", "max_tokens": 2, "token_interval_s": 0.0}
         return fuzz.choose([*calls, *[("POST", "/rollout", in_json(fuzz, rollout))] * 9])
-    calls.append(("GET", f"/chunks/{real.attempt}/0", b""))
     calls += [("GET", "/report", b""), ("GET", "/history/9/9", b"")]
     if name == RELAY:
         query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", report=REPORT))

@@ -92,7 +92,7 @@ GRANTED = {
     | grant([SUBSCRIBE["worker"], "POST /goodbye", "POST /replica"], "worker"),
     "us-worker-1": grant(HEALTH, *ROLES, "nobody", "api key", "wrong api key")
     | grant(WATCH, *ROLES, "api key")
-    | grant([SUBSCRIBE["worker"], *AMONG_HOSTS], "worker")
+    | grant([SUBSCRIBE["worker"], CHUNK, *AMONG_HOSTS], "worker")
     | grant(["POST /rollout"], "api key"),
 }
 

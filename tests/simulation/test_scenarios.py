@@ -286,11 +286,14 @@ def test_a_relay_that_comes_back_crosses_for_nothing_that_its_sibling_does() -> 
 
 
 def _repair_beside_a_relay_that_holds_the_chunk(fleet: RealFleet, liar: str) -> list[str]:
-    """The liar says that it is ready, and the other relay fails once. Returns who was asked."""
+    """No peer has it. The liar says that it is ready, and the other relay fails once. Returns who
+    was asked."""
     world, servers, asked = fleet.world, dict(fleet._wire.servers), list[str]()
 
     async def handle(request: Request) -> Reply:
         if request.path.startswith("/chunks"):
+            if request.receiver in fleet.workers:
+                return Reply(404)
             asked.append(request.receiver)
             if request.receiver == liar:
                 await asyncio.Event().wait()
@@ -300,7 +303,7 @@ def _repair_beside_a_relay_that_holds_the_chunk(fleet: RealFleet, liar: str) -> 
 
     fleet.publishing = False
     world.run(30)
-    fleet._wire.servers |= dict.fromkeys(fleet.relays, handle)
+    fleet._wire.servers |= dict.fromkeys([*fleet.relays, *fleet.workers], handle)
     buffers = fleet._workers[fleet.workers[0]]._buffers
     for buffer in filter(None, (buffers.active, buffers._standby)):
         buffer.data[0] ^= 1

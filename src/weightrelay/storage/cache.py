@@ -36,6 +36,7 @@ from weightrelay.storage.checks import open_manifest, open_piece, open_signed_pi
 from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
 from weightrelay.storage.damage import BLOCK_BYTES, Unreadable
 from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.storage.paths import CHUNK_ROUTE
 from weightrelay.weights.layout import as_column
 
 T = TypeVar("T")
@@ -126,7 +127,7 @@ class PieceCache:
     def routes(self) -> list[web.RouteDef]:
         return [
             web.get("/manifests/{attempt}", self._get_manifest),
-            web.get(r"/chunks/{attempt}/{index:[0-9]{1,9}}", self._get_chunk),
+            web.get(CHUNK_ROUTE, self._get_chunk),
             web.get("/filler", Filler().get),
         ]
 

@@ -6,6 +6,7 @@ from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 
 ITEM_PATHS = ("/manifests/{attempt}", "/pieces/{attempt}/{leaf}")
+CHUNK_ROUTE = r"/chunks/{attempt}/{index:[0-9]{1,9}}"
 
 
 def path_of(item: Item) -> str:

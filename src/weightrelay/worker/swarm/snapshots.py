@@ -99,6 +99,16 @@ class Snapshots:
             return self.manifests[item].encoded
         return await self._encode(self.manifests[item.attempt], item)
 
+    async def code_chunk(self, attempt: Attempt, index: int) -> bytes:
+        """For a peer whose own copy is bad. That checks the hash, so a build may overwrite it."""
+        manifest, span = self.manifests.get(attempt), range(index, index + 1)
+        if not (manifest and (buffer := self._buffers.holding(manifest, span))):
+            raise Missing(f"chunk {index} of {attempt} is not held")
+        bits = buffer.contents.places(buffer.contents.rows(span))
+        dtypes = manifest.layout.chunk_dtypes[index : index + 1]
+        body, _ = await in_thread(self._pool, encode_rows, bits, None, dtypes)
+        return bytes(body)
+
     async def _encode(self, manifest: Manifest, name: PieceName) -> bytes:
         span = manifest.spans[name.index]
         buffer = self._buffers.holding(manifest, span)

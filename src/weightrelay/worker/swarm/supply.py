@@ -8,6 +8,8 @@ from collections.abc import AsyncGenerator, Iterator, Sequence
 from itertools import chain
 from weakref import WeakValueDictionary
 
+from aiohttp import web
+
 from weightrelay.codec.piece import (
     Attempt,
     Item,
@@ -44,7 +46,6 @@ from weightrelay.storage.checks import (
     prove_chunks,
     prove_piece,
 )
-from weightrelay.storage.remote import Remote
 from weightrelay.transfer.assembler import Assembler
 from weightrelay.transfer.ended_chain import EndedChain
 from weightrelay.transfer.fetcher import Fetcher
@@ -56,6 +57,7 @@ from weightrelay.worker.peers import Peers
 from weightrelay.worker.swarm.cache import Cache, Cached
 from weightrelay.worker.swarm.pending import PendingVersions
 from weightrelay.worker.swarm.proofs import Proofs, Prove
+from weightrelay.worker.swarm.repairs import Repairs
 from weightrelay.worker.swarm.snapshots import Snapshots
 from weightrelay.worker.swarm.stalls import Stalls
 
@@ -74,7 +76,6 @@ class Swarm:
     ) -> None:
         self._node, self._part, self._keys = node, node.model_part, relays.client.keys
         self._relays, self._watcher, self._buffers = relays, watcher, buffers
-        self._remote = Remote(relays)
         timing = worker_timing(settings.min_publish_interval_s)
         self._scheduler = Scheduler(timing=timing)
         self._fetcher = Fetcher(
@@ -97,6 +98,7 @@ class Swarm:
             self._fetcher.set_prefetching,
         )
         self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held, self._part)
+        self._repairs = Repairs(relays, lambda: self._fetcher.sources, self._snapshots)
         self._assembler = Assembler(self._manifest_at_hand, self._accept_assembled)
         self.pending = PendingVersions(
             watcher,
@@ -151,8 +153,8 @@ class Swarm:
         finally:
             await self._peers.close()
 
-    def routes(self) -> list[ChannelRoute]:
-        return [self._peers.route("/subscribe/worker")]
+    def routes(self) -> list[ChannelRoute | web.RouteDef]:
+        return [self._peers.route("/subscribe/worker"), self._repairs.route()]
 
     @property
     def busy_sources(self) -> list[str]:
@@ -187,7 +189,7 @@ class Swarm:
         return piece
 
     async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
-        await self._remote.chunk(manifest, index, out)
+        await self._repairs.fetch(manifest, index, out)
 
     @contextlib.contextmanager
     def prefetching(self, steps: Sequence[Step]) -> Iterator[None]:

@@ -1,18 +1,14 @@
-"""Known issues of a worker whose memory is harmed from outside."""
-
-import pytest
+"""A worker whose memory has rotted takes the chunk from a peer."""
 
 import weightrelay
 from tests.cluster.kit import Trainer, files_of, flip_byte
 from tests.conftest import Launch
-from tests.known.test_open_bugs import BugShows
 from tests.waiting import wait_until
 from weightrelay.config import Settings
 
 WORKER, RELAYS = "us-worker-1", ("us-relay-1", "us-relay-2")
 
 
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="T29: only relays are asked for a chunk")
 def test_rot_in_one_worker_draws_nothing_old_over_the_link(launch: Launch) -> None:
     local = launch(workers=2, settings=Settings(cutoff_s=3.0, scrub_pause_s=0.2))
     trainer = Trainer(local)
@@ -28,5 +24,5 @@ def test_rot_in_one_worker_draws_nothing_old_over_the_link(launch: Launch) -> No
     flip_byte(path, path.stat().st_size // 2)
     wait_until(lambda: "has rotted" in local.log_path(WORKER).read_text())
     wait_until(lambda: local.status(WORKER)["state"] == "serving")
-    if any(files_of(local, relay, 1, "p*") for relay in RELAYS):
-        raise BugShows
+    assert not any(files_of(local, relay, 1, "p*") for relay in RELAYS)
+    trainer.assert_served(2)

@@ -1,0 +1,56 @@
+"""Single chunks, for a worker whose own copy of one is bad.
+
+A peer codes the chunk straight from its buffer. A relay must make it from a keyframe's piece and
+the deltas since, and those may have to cross the link for it. So peers are asked first.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from aiohttp import web
+
+from weightrelay.codec.piece import Attempt
+from weightrelay.errors import WeightRelayError
+from weightrelay.net.hedging import Sources
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.timing import TIMING
+from weightrelay.storage.paths import CHUNK_ROUTE
+from weightrelay.storage.remote import Remote
+from weightrelay.worker.swarm.snapshots import Snapshots
+
+
+class Repairs:
+    def __init__(
+        self, relays: Sources, sources: Callable[[], list[str]], snapshots: Snapshots
+    ) -> None:
+        """`sources` gives the addresses of all that this worker subscribes to."""
+        self._relays, self._sources, self._snapshots = relays, sources, snapshots
+        # They are chosen once for a version, so that those who withhold don't delay each chunk.
+        self._peers: dict[Attempt, Remote] = {}
+
+    async def fetch(self, manifest: Manifest, index: int, out: memoryview) -> None:
+        if manifest.attempt not in self._peers:
+            peers = [it for it in self._sources() if it not in self._relays.addresses]
+            self._choose(manifest.attempt, peers)
+        try:
+            async with asyncio.timeout(TIMING.stall_s):
+                return await self._peers[manifest.attempt].chunk(manifest, index, out)
+        except TimeoutError:
+            self._choose(manifest.attempt, [])
+        except WeightRelayError:
+            pass
+        try:
+            await Remote(self._relays).chunk(manifest, index, out)
+        except WeightRelayError:
+            self._peers.clear()  # The next try begins with the peers of that moment.
+            raise
+
+    def route(self) -> web.RouteDef:
+        return web.get(CHUNK_ROUTE, self._get_chunk)
+
+    def _choose(self, attempt: Attempt, peers: list[str]) -> None:
+        self._peers = {attempt: Remote(Sources(self._relays.client, lambda _: peers))}
+
+    async def _get_chunk(self, request: web.Request) -> web.Response:
+        attempt, index = Attempt.parse(request.match_info["attempt"]), request.match_info["index"]
+        return web.Response(body=await self._snapshots.code_chunk(attempt, int(index)))
