@@ -105,6 +105,7 @@ class Sibling(Enum):
 class Store(Source):
     """A source across the link."""
 
+    room_under_limit: Callable[[], int] = int  # see `Crossing._room_under_limit`
     standing: ItemSet = field(default_factory=ItemSet)  # and not yet owed
     # What it has refused that only other stores had announced, since it was last idle.
     lacking: ItemSet = field(default_factory=ItemSet)
@@ -126,9 +127,8 @@ class Store(Source):
 
     @property
     def depth(self) -> int:
-        return min(
-            self.kind.depth, self.sent.count_within(_MOST_LINK_QUEUE_BYTES) + _SPARE_LINK_DEPTH
-        )
+        most = max(self.kind.depth, self.owed + self.room_under_limit())
+        return min(most, self.sent.count_within(_MOST_LINK_QUEUE_BYTES) + _SPARE_LINK_DEPTH)
 
     @property
     def is_saturated(self) -> bool:
@@ -159,6 +159,7 @@ class Crossing:
         self._parted: dict[str, Source] = {}  # by sibling: what its notes say
         self.distrusted: Collection[str] = ()
         self.pace = Pace()
+        self.limit_bytes_per_s = math.inf  # this relay's share of the region's
         # By how much this relay's own ticks have lately been late.
         self.late_ticks_s = deque([0.0], maxlen=round(timing.disconnect_s / timing.tick_s))
         self._former_s_per_byte = math.inf  # the pace when no store last owed anything
@@ -167,7 +168,7 @@ class Crossing:
     # Events.
 
     def connected(self, name: str, kind: Kind) -> Store:
-        self.stores.append(Store(name, kind))
+        self.stores.append(Store(name, kind, room_under_limit=self._room_under_limit))
         return self.stores[-1]
 
     def disconnected(self, source: Source) -> None:
@@ -355,6 +356,16 @@ class Crossing:
         elif store.is_reliable:  # Its announcements arrive late, behind its pieces.
             announced |= union([it.announced[series] for it in stores]) & ~store.lacking[series]
         return announced
+
+    def _room_under_limit(self) -> int:
+        """What is requested arrives at the link's own rate. So under a limit a store's kind allows
+        few requests, in case the pieces are large. Where their size is known, this many more fit in
+        half a second of the limit, or small ones would leave the link idle for each round trip."""
+        if self.limit_bytes_per_s == math.inf:
+            return 0
+        sizes_bytes = (want.largest_bytes or math.inf for want in self._wants.values() if want.bits)
+        count = self.limit_bytes_per_s * _LINK_QUEUE_S / max(sizes_bytes, default=math.inf)
+        return min(int(count), ACROSS_LINK.depth) - sum(store.owed for store in self.stores)
 
     def _needs_help(self, store: Store) -> bool:
         """Only a second connection can tell a slow store from a slow link. Usually that is another

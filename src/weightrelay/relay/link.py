@@ -223,6 +223,9 @@ class Link:
     def _count_running_relays(self) -> int:
         return 1 + sum(state is not Sibling.DOWN for state in self._states().values())
 
+    def _own_limit_bytes_per_s(self) -> float:
+        return self._limit_bits_per_s / _WIRE_BITS_PER_BYTE / self._count_running_relays()
+
     def _living_relays(self) -> list[str]:
         """Those that own a share. Sorted, since their cluster files may list them in any order."""
         believed = (it for it, state in self._states().items() if state.is_believed)
@@ -290,6 +293,7 @@ class Link:
         if not self._parted_siblings():
             self._unparted_at_s = now_s()
         self._review_distrust()
+        self.scheduler.link.limit_bytes_per_s = self._own_limit_bytes_per_s()
         self._yield_if_slow()
         self._pacer.tick()
         self._take_notes()
@@ -382,8 +386,7 @@ class Link:
         can be spent on the round trip for the next.
         """
         if self._limit_bits_per_s < math.inf:
-            share_bits_per_s = self._limit_bits_per_s / self._count_running_relays()
-            cost_s = size_bytes * _WIRE_BITS_PER_BYTE / share_bits_per_s
+            cost_s = size_bytes / self._own_limit_bytes_per_s()
             turn_s = max(self._paid_until_s, now_s())
             self._paid_until_s = turn_s + cost_s
             await asyncio.sleep(turn_s - now_s())
