@@ -484,7 +484,9 @@ class Checker(History):
                 not call["bytes"] or call["t"] < t - 30 or self.reached(region, later) < t
             )
 
-        return all(is_over(call) for call in self.calls if call["t0"] < t)
+        return all(is_over(call) for call in self.calls if call["t0"] < t) and all(
+            self.reached(region, e["tag"] + 1) < t for e in self.cold_starts(region) if e["t"] < t
+        )
 
     def check_links(self):
         samples = [s for s in self.of["bytes"] if s["t0"] > self.zero]
@@ -513,6 +515,7 @@ class Checker(History):
             for_keyframes = 0
             for a, b in itertools.pairwise(s for s in marks if self.is_quiet(region, s["t"])):
                 calls = [call for call in self.calls if a["t"] < call["t0"] < b["t"]]
+                calls += [e for e in self.cold_starts(region) if a["t"] < e["t"] < b["t"]]
                 used, size, seconds = (
                     b["links"][region][0] - a["links"][region][0],
                     sum(call["bytes"] for call in calls),

@@ -377,13 +377,22 @@ class History:
             if event["region"] == region and event["t"] <= t
         ][-1] / 8
 
+    def cold_starts(self, region):
+        """Each is like a publish of the whole chain so far, which has to cross again."""
+        return [
+            e | {"bytes": sum(v["bytes"] for v in self.versions if v["tag"] <= e["tag"])}
+            for e in self.of["cold_start"]
+            if e["region"] == region
+        ]
+
     def ideal_link(self, region):
         """When an ideal link would have carried each version, by its number."""
         rates = [event["t"] for event in self.of["rate"] if event["region"] == region]
         usable = self.spans_of(self.sure, lambda net: net.fed(region))
         steps = sorted({*rates, *itertools.chain(*usable), NEVER})
         done, t = {self.versions[0]["tag"]: self.zero}, self.zero  # The first had arrived by then.
-        for call in sorted(self.versions[1:] + self.unsure, key=lambda call: call["t"]):
+        calls = self.versions[1:] + self.unsure + self.cold_starts(region)
+        for call in sorted(calls, key=lambda call: call["t"]):
             unasked = call.get("whole") and call["plain"] is not None and not call.get("keyframe")
             t, left = max(t, call["t"]), HEADERS * (call["plain"] if unasked else call["bytes"])
             while left > 1e-3 and t < NEVER:

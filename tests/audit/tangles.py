@@ -143,6 +143,21 @@ async def rot_beside_empty_relays(r):
         await sleep(30)
 
 
+@scenario(170, regions=1, workers=10, megabytes=28, long_rollouts=False)
+async def cold_region(r):
+    """Every relay and worker of a region is replaced at once, and the trainer goes on."""
+    await r.versions(2)
+    await r.settle()
+    faults = await together(*(r.kill(name, "empty") for name in r.relays() + r.workers()))
+    await sleep(3)
+    r.log("cold_start", region=r.c.regions[0], tag=r.head)
+    await heal(*faults)
+    await sleep(r.rng.uniform(10, 70))
+    await r.publish()
+    await r.settle(200)
+    await r.versions(2)
+
+
 @scenario(130, regions=1, workers=2, megabytes=28, long_rollouts=False)
 async def drain_before_dense(r):
     """A usual delta waits for a long rollout on one worker, and meanwhile a very dense one is published."""

@@ -64,6 +64,7 @@ class Scheduler:
         self._sources, self._wants = self._table.sources, self._table.wants
         self._region_pace = Pace()
         self._from_peers = deque[tuple[float, int]]()  # in the last `stall_s`: when, and the bytes
+        self.is_keyframe: Callable[[Series], bool] = lambda _: False  # A relay knows by the log.
         self.link = Crossing(self._table, timing, owned, rank, claimed or ItemSet())
 
     # Events.
@@ -316,10 +317,17 @@ class Scheduler:
                 turn = series.version if want.was_pending else math.inf
             else:
                 turn = series.version if want.is_pending and series.version > chain_end else 0
-            return series.compacted, turn, lowest(offered[series]), series.version
+            position = lowest(offered[series])
+            is_last = series.compacted or (position > 0 and self._comes_last(series))
+            return is_last, turn, position, series.version
 
         series = min(choices, key=urgency)
         return series.item_at(lowest(offered[series]))
+
+    def _comes_last(self, series: Series) -> bool:
+        """A keyframe that a relay has missed waits for the deltas, so they are progress for it too.
+        Its positions don't compare with theirs, and no span can be finished without them."""
+        return not self._wants[series].was_pending and self.is_keyframe(series)
 
     def _age_the_region(self, now_s: float) -> None:
         while self._from_peers and self._from_peers[0][0] < now_s - self._timing.stall_s:
@@ -393,7 +401,7 @@ class Scheduler:
         latest_s = now_s + self._timing.stall_s + (0 if earned_s == math.inf else earned_s)
         for series, want in self._wants.items():
             counts = is_compacted(item) or attempt_of(item).version <= series.version
-            if counts and want.stalls_at_s != math.inf:
+            if (counts or self._comes_last(series)) and want.stalls_at_s != math.inf:
                 earned_until_s = min(latest_s, want.stalls_at_s + earned_s)
                 want.stalls_at_s = max(want.stalls_at_s, earned_until_s)
 

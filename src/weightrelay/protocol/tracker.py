@@ -181,13 +181,18 @@ class Tracker(Generic[W]):
         hosts: set[Hashable] = set()
         while len(hosts) < count:
             if not self._turns:
-                shuffled = self._rng.sample(list(self._workers), len(self._workers))
-                self._turns = list({self._host_of(it): it for it in shuffled}.values())
+                self._turns = self._one_of_each_host(self._workers)
             if (worker := self._turns.pop()) in self._workers and self._host_of(
                 worker
             ) not in hosts:
                 hosts.add(self._host_of(worker))
                 self._workers[worker].seeded.add(item)
+
+    def seed_among(self, item: Item, workers: Iterable[W]) -> None:
+        """For a keyframe's piece that only these workers want. Each relay gives it one seed: the
+        link may be full for minutes, and a second would leave the relay's NIC nothing to spare."""
+        for worker in self._one_of_each_host(workers)[:1]:
+            self._workers[worker].seeded.add(item)
 
     def forget(self, series: Series) -> None:
         for worker in self._workers.values():
@@ -270,6 +275,11 @@ class Tracker(Generic[W]):
     def _host_of(self, worker: W) -> Hashable:
         """If all come from one address, as behind a proxy, only connections tell them apart."""
         return self._workers[worker].host if len(self._hosts) > 1 else worker
+
+    def _one_of_each_host(self, among: Iterable[W]) -> list[W]:
+        """In random order."""
+        known = [it for it in among if it in self._workers]
+        return list({self._host_of(it): it for it in self._rng.sample(known, len(known))}.values())
 
     def _sample(self, among: Iterable[W], but: W) -> list[str]:
         """From as many hosts as there are."""

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster, RegionNode, addresses_of, find_node
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.net.access import Routes
@@ -17,11 +17,13 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Advice, PendingVersion, Series, Waiting
+from weightrelay.protocol.announcements import Advice, PendingVersion, Series, Waiting, locate
+from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
 from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.protocol.timing import TIMING, worker_timing
+from weightrelay.protocol.tracker import spreading_s
 from weightrelay.relay.fresh import Fresh
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
@@ -44,6 +46,8 @@ from weightrelay.transfer.uploader import Uploader
 # Only a keyframe that the link needs over 30 s for has 30 s more in which to spread. This is by the
 # pace of one relay, which may have half of the link.
 _LONG_KEYFRAME_S = 60.0
+# A piece of an old keyframe is left to the mesh for this many stalls. Those who need it have 90 s.
+_OLD_KEYFRAME_STALLS = 3
 
 
 async def run_relay(cluster: Cluster, name: str) -> None:
@@ -71,8 +75,10 @@ class Relay:
         self._fresh = Fresh(self._cache.blocks)
         self._for_siblings = Uploader(held, self._open_requests.counted_blocks(self._fresh.read))
         self._for_siblings.check_is_of_use = _check_disk
-        stall_s = worker_timing(settings.min_publish_interval_s).stall_s
-        self._seeder = Seeder(held, read, stall_s, self._on_lacking, self._on_waiting)
+        self._stall_s = stall_s = worker_timing(settings.min_publish_interval_s).stall_s
+        self._seeder = Seeder(
+            held, read, stall_s, self._on_lacking, self._on_waiting, self._is_keyframe
+        )
         self._link: Link = Link(
             cluster,
             node,
@@ -83,6 +89,7 @@ class Relay:
             self._seeder,
             self._for_siblings,
         )
+        self._link.scheduler.is_keyframe = self._is_keyframe
         self._registry = WorkerRegistry(cluster.data_dir(node), self._watcher, self._link.traffic)
         self._assembler = Assembler(self._cache.manifest_at_hand, self._keep_assembled)
         # If the pieces take longer, the manifest is little beside them, and workers would stall.
@@ -161,26 +168,37 @@ class Relay:
         self._link.fetcher.provide(attempt, None)
 
     async def _keep(self, item: Item, data: bytes | memoryview, has_crossed: bool) -> None:
+        series, position = locate(item)
+        keyframe = self._keyframe_of(series) if position else None
+        is_new = not series.compacted and series.version > self._watcher.first_version
+        is_for_joiners = keyframe and not is_new and self._prefetcher.is_asked_for(series)
+        # This comes before the piece is held, or a worker that has stalled would be shown it.
+        if is_for_joiners:
+            self._seeder.leave_to_spread(item, _OLD_KEYFRAME_STALLS * self._stall_s)
+        elif keyframe and is_new:
+            self._seeder.leave_to_spread(item, self._spreading_s(keyframe, len(data)))
         if piece := await self._cache.accept(item, data):
             self._assembler.take_piece(piece)
         if has_crossed:
             self._fresh.put(item, data)
-        if self._prefetcher.is_for_workers(item):
+        if is_for_joiners:
+            self._seeder.seed_among_waiting(item)
+        elif self._prefetcher.is_for_workers(item):
             self._seeder.seed(item, has_crossed=has_crossed)
-            if isinstance(item, PieceName) and (
-                size_bytes := self._new_keyframe_bytes(item.attempt)
-            ):
-                # The first piece comes before the link has been timed.
-                since_s = self._watcher.committed_at_s.get(item.attempt.version, now_s())
-                crossing_s = min(self._link.scheduler.link.time_s(len(data)), now_s() - since_s)
-                if crossing_s * size_bytes > _LONG_KEYFRAME_S * len(data):
-                    self._seeder.leave_to_spread(item, crossing_s)
 
-    def _new_keyframe_bytes(self, attempt: Attempt) -> int:
-        """Its size, if it is a new one from the trainer, so that every worker wants it. Or 0."""
-        own = (it for it in self._watcher.state.keyframes if it.entry.attempt == attempt)
-        is_new = attempt.version > self._watcher.first_version
-        return sum(it.size_bytes for it in own if is_new and not it.compacted)
+    def _keyframe_of(self, series: Series) -> Keyframe | None:
+        keyframes = self._watcher.state.keyframes
+        return next((it for it in keyframes if (it.entry.attempt, it.compacted) == series), None)
+
+    def _is_keyframe(self, series: Series) -> bool:
+        return self._keyframe_of(series) is not None
+
+    def _spreading_s(self, keyframe: Keyframe, piece_bytes: int) -> float:
+        # The first piece comes before the link has been timed.
+        since_s = self._watcher.committed_at_s.get(keyframe.version, now_s())
+        crossing_s = min(self._link.scheduler.link.time_s(piece_bytes), now_s() - since_s)
+        is_long = crossing_s * keyframe.size_bytes > _LONG_KEYFRAME_S * piece_bytes
+        return spreading_s(crossing_s, self._stall_s) if is_long else 0.0
 
     def _on_lacking(self, series: Series, needed: int, needs_later: bool) -> None:
         """A whole chain on the link would hold up the next version of a worker that is serving."""

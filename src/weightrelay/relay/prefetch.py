@@ -146,7 +146,11 @@ class Prefetcher:
         never stall, and so would never ask for the rest."""
         series, _ = locate(item)
         is_since_start = series.version > self._watcher.first_version
-        return is_since_start or isinstance(item, Attempt) or series in self._for_workers
+        return is_since_start or isinstance(item, Attempt) or self.is_asked_for(series)
+
+    def is_asked_for(self, series: Series) -> bool:
+        """Whether it is being fetched because a worker has stalled for want of it."""
+        return series in self._for_workers
 
     def _is_new(self, version: int) -> bool:
         return version > max(self._watcher.first_version, self._region_version)
@@ -335,6 +339,9 @@ class Prefetcher:
             step = Step(await self._cache.manifest(series.attempt), series.compacted)
             if self._is_unfetched(step):
                 await self._want_deltas_under(step)
+                newest = state.keyframes[-1]
+                if series == (newest.entry.attempt, newest.compacted):  # It needs the chain too.
+                    await self._fetch_later(series)
                 await self._fetch([step], _WIDTH)
             if self._is_unfetched(step):  # It has been left to another relay.
                 return

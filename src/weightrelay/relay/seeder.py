@@ -28,7 +28,7 @@ from weightrelay.protocol.announcements import (
     unpack,
 )
 from weightrelay.protocol.timing import TIMING
-from weightrelay.protocol.tracker import MAX_WORKERS, Tracker, spreading_s
+from weightrelay.protocol.tracker import MAX_WORKERS, Tracker
 from weightrelay.runtime.clock import now_s
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
@@ -44,6 +44,7 @@ class Seeder(Uploader):
         stall_s: float,
         on_lacking: Callable[[Series, int, bool], None],
         on_waiting: Callable[[Waiting], None],
+        is_keyframe: Callable[[Series], bool] = lambda series: series.compacted,
     ) -> None:
         """`on_lacking` is told of the items that a stalled worker needs and this relay lacks, and
         whether it needs the later versions too."""
@@ -59,6 +60,8 @@ class Seeder(Uploader):
         self._stall_s = stall_s
         self._next_piece_due_s = -math.inf  # see `leave_to_spread`
         self._awaited: dict[Subscriber, tuple[int, float]] = {}  # the last version named, and when
+        self._is_keyframe = is_keyframe
+        self._gathering_at_s: dict[Subscriber, float] = {}  # when each last awaited a keyframe
         held.listeners.append(self._on_change)
 
     def seed(self, item: Item, *, has_crossed: bool) -> None:
@@ -67,11 +70,17 @@ class Seeder(Uploader):
             for tracker in self._trackers.values():
                 tracker.seed(item, is_owner=has_crossed)
 
-    def leave_to_spread(self, piece: Item, crossing_s: float) -> None:
+    def seed_among_waiting(self, piece: Item) -> None:
+        """For a piece of an old keyframe, which the region's other workers would not take."""
+        since_s = now_s() - 2 * self._stall_s
+        waiting = [it for it, at_s in self._gathering_at_s.items() if at_s > since_s]
+        for tracker in self._trackers.values():
+            tracker.seed_among(piece, waiting)
+
+    def leave_to_spread(self, piece: Item, wait_s: float) -> None:
         """While more keep coming its seeds may be behind, so it is left three times as long. A
         worker with no peers makes that up when the link has finished."""
-        loop, wait_s = asyncio.get_running_loop(), spreading_s(crossing_s, self._stall_s)
-        latest_s = now_s() + 3 * wait_s
+        loop, latest_s = asyncio.get_running_loop(), now_s() + 3 * wait_s
 
         def show() -> None:
             if now_s() < min(latest_s, self._next_piece_due_s):
@@ -112,7 +121,8 @@ class Seeder(Uploader):
             )
             self._announce_to(subscriber, series)
         elif isinstance(message, Stalled) and message.is_dripping:
-            if held := unpack(message.needed) & self._held[message.series]:
+            series = message.series
+            if held := unpack(message.needed) & self._held[series] & ~self._spreading[series]:
                 self._rescue(subscriber, message, held)
         elif isinstance(message, Stalled):
             series, needed = message.series, unpack(message.needed)
@@ -137,6 +147,8 @@ class Seeder(Uploader):
         self._refresh_if_few(tracker)
 
     def _note_awaited(self, subscriber: Subscriber, series: Series) -> None:
+        if self._is_keyframe(series):
+            self._gathering_at_s[subscriber] = now_s()
         if not series.compacted:
             self._awaited[subscriber] = series.version, now_s()
 
@@ -153,6 +165,8 @@ class Seeder(Uploader):
         if not (held := needed & self._held[series]):
             return
         del self._waiting_for[subscriber]
+        if not (held := held & ~self._spreading[series]):
+            return  # It has been waiting for the link, and its peers are not to blame.
         is_owed = bool(subscriber.owed)
         peers = self._tracker_of(subscriber).help(
             subscriber, series.version, now_s(), is_owed=is_owed
@@ -171,6 +185,7 @@ class Seeder(Uploader):
         tracker.leave(subscriber)
         self._waiting_for.pop(subscriber, None)
         self._awaited.pop(subscriber, None)
+        self._gathering_at_s.pop(subscriber, None)
         self._refresh_if_few(tracker)
         if tag and not tracker:
             del self._trackers[tag]

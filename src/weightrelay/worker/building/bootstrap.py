@@ -287,12 +287,13 @@ class Bootstrap:
     def _offered(self, target: Manifest, versions: list[Entry]) -> tuple[int, int]:
         """The spans that are announced as snapshots of these versions, and those of the keyframe.
 
-        A trainer may have cut its keyframe elsewhere, so that one counts only if it is all there.
+        The keyframe counts only if it is all there. A trainer may have cut it elsewhere, and while
+        it is being seeded, the deltas of a span reach only the workers that keep to the same order.
         """
         offered, keyframe = self._swarm.offered_pieces, self._state.keyframes[-1]
         kept = (entry.attempt for entry in versions if entry.version >= self._state.floor)
         pieces = offered(keyframe.entry.attempt, compacted=keyframe.compacted)
-        counts = keyframe.compacted or pieces.bit_count() >= len(self._spans)
+        counts = pieces.bit_count() >= len(self._spans)
         return reduce(or_, (offered(it, compacted=True) for it in kept), 0), pieces if counts else 0
 
     def _is_keyframe_offered(self, target: Manifest, number: int) -> bool:
