@@ -27,7 +27,15 @@ from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.runtime.tasks import cancel
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import encode_header
-from weightrelay.worker.engine import CheckingEngine, Engine, Json, Load, Request, Route
+from weightrelay.worker.engine import (
+    CheckingEngine,
+    Engine,
+    Json,
+    Load,
+    PausingEngine,
+    Request,
+    Route,
+)
 
 MODEL = "policy"
 TOKENS = 8
@@ -125,6 +133,31 @@ class Driver:
             else:
                 return answers
         raise AssertionError("no cut ended every choice with its tokens so far")
+
+    def across(self, versions: list[Path], *asked: Json) -> tuple[list[Load], list[list[Json]]]:
+        """Runs these long requests through a load of each version, and then cuts them."""
+        engine, loads = self.engine, [self.load(versions[0])]
+        assert isinstance(engine, PausingEngine)
+        for version in versions[1:]:
+            loads.append(replace(self.offer(version), follows=loads[-1].token))
+        requests = [
+            replace(self.request(loads[0], **self.subject.long | it), across_versions=True)
+            for it in asked
+        ]
+
+        async def run_all() -> list[list[Json]]:
+            running = asyncio.gather(*map(self.collect, requests))
+            for load in loads:
+                if load.follows:
+                    await engine.pause()
+                    await self.engine.load(load)
+                for _ in range(2):  # Each request that is running makes a token with each of these.
+                    await self.collect(self.request(load, **self.subject.long | {"max_tokens": 12}))
+            for request in requests:
+                request.cut.set()
+            return await running
+
+        return loads, self.run(run_all())
 
     def assert_serves(self, load: Load, version: Path) -> None:
         assert self.run(self.engine.holds(load.token))
@@ -283,6 +316,24 @@ class Contract:
         assert logprobs_of(cut) == pytest.approx(logprobs_of(shorter), abs=1e-3)
         assert len(logprobs_of(cut)) == len(ids(cut)) * driver.subject.has_logprobs
         assert prompt_ids(cut) == prompt_ids(shorter)
+
+    def test_each_span_of_a_request_across_versions_is_its_own_versions(
+        self, driver: Driver
+    ) -> None:
+        if not isinstance(driver.engine, PausingEngine):
+            pytest.skip("the worker refuses such a request for this engine")
+        subject, (first, second) = driver.subject, driver.subject.versions
+        chat = {"route": "chat/completions", "messages": HI}
+        driver.ask(driver.load(first), "chat/completions", messages=HI)  # The first may be slow.
+        asked = [it | {"stream": stream} for it in ({}, chat) for stream in (False, True)]
+        loads, replies = driver.across(versions := [first, second, first], *asked)
+        for reply in replies:
+            spans, made = choices(reply)[-1]["weights_spans"], list[int]()
+            assert [it["token"] for it in spans] == [it.token for it in loads]
+            for span, version in zip(spans, versions, strict=True):
+                assert span["start"] == len(made)
+                made += subject.expected(version, prompt_ids(reply) + made, span["end"] - len(made))
+            assert ids(reply) == made
 
     def test_a_cut_ends_each_of_several_choices(self, driver: Driver) -> None:
         [reply] = driver.cut_midway(driver.subject.versions[0], "completions", n=3, temperature=1)

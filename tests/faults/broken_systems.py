@@ -265,8 +265,8 @@ BROKEN = {
         [
             Patch(
                 "worker/serving/loader.py",
-                "        patience_s = self._cut(held)\n        if not await",
-                "        patience_s = 0.0\n        if not held and await",
+                "self._cut(self._turns_to_end())\n        if stuck := await",
+                "-_LET_GO_S\n        if stuck := await",
             )
         ],
     ),
@@ -294,7 +294,7 @@ BROKEN = {
         promises.tagged,
         "when asked for",
         [
-            Patch("worker/serving/gateway.py", "admit(_min_version(http, asked))", "admit(0)"),
+            Patch("worker/serving/gateway.py", "admit(_min_version(http, asked),", "admit(0,"),
             # It shows only while one worker is behind the other.
             before_swap(pause(f"15 * (target.version == 15 and {IS_FIRST_WORKER})")),
         ],

@@ -34,7 +34,7 @@ class FrailEngine(StandinEngine):
             raise BadWeights("it lacks a tensor")
 
     async def load(self, load: Load) -> None:
-        assert not self._running
+        assert load.follows or not self._running
         self._load = None
         self._say("loading", load.version)
         await self.check(load)
@@ -44,7 +44,7 @@ class FrailEngine(StandinEngine):
             raise RuntimeError("out of memory")
         await self._while("hang-load")
         await self._while("freeze")
-        self._load = replace(load, data=memoryview(first_half + load.data[half:]))
+        await super().load(replace(load, data=memoryview(first_half + load.data[half:])))
 
     async def holds(self, token: str) -> bool:
         await self._suffer()
@@ -64,7 +64,10 @@ class FrailEngine(StandinEngine):
 
     async def _pace(self, request: Request, interval_s: float) -> bool:
         goes_on = await super()._pace(request, interval_s)
-        if not await self.holds(request.token):
+        is_held = await self.holds(request.token)
+        if request.across_versions:
+            is_held = self._load is not None or not self._is_running.is_set()
+        if not is_held:
             raise Unavailable("connection reset")
         return goes_on
 

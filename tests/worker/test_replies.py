@@ -13,8 +13,8 @@ from tests.simulation.world import World
 from weightrelay.errors import Unavailable
 from weightrelay.worker.engine import Json, Request
 from weightrelay.worker.serving.gateway import Gateway
-from weightrelay.worker.serving.loader import Turn
 from weightrelay.worker.serving.replies import Stream, Whole
+from weightrelay.worker.serving.turns import Turn
 
 LOAD = Mock(version=1, hash="h", step=5, run=2, files_hash="f")
 TAG = {"weights_version": 1, "weights_hash": "h", "weights_step": 5, "weights_run": 2}

@@ -1,7 +1,10 @@
-"""Finishes a rollout that swaps cut short, as segments that each have their own version.
+"""Finishes a rollout that outlasts a version, as segments that each have their own version.
 
     client = openai.AsyncOpenAI(base_url=f"{worker_url}/v1", api_key=key)
     rollout = await segments.chat(client, model="policy", messages=messages, max_tokens=8000)
+
+It asks for `across_versions`, so that a swap only pauses the rollout, and each span is a segment.
+A rollout is still cut if its engine can't pause, a load fails, or its worker stops.
 
 Only token ids can be joined: a character, a stop string or a tool call may lie across a cut. So a
 cut rollout goes on as a completion of its ids, and gets its text from one decoding of them all.
@@ -11,6 +14,8 @@ Waiting out refusals is left to the client's `max_retries`.
 
 import contextlib
 from dataclasses import dataclass, field, replace
+from itertools import accumulate
+from os.path import commonprefix
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -19,6 +24,8 @@ if TYPE_CHECKING:
 _Json = dict[str, Any]
 
 _UNFINISHED = "abort"
+_ACROSS = "across_versions"
+_MOST_CUTS = 100
 # A rollout goes on only if each of its options is in one of these three. To the engine it is then a
 # new request, so a grammar or a penalty, which depend on the tokens so far, would start again.
 # These shape the prompt, which its token ids already hold.
@@ -32,7 +39,7 @@ _CARRIED_OPTIONS = frozenset(
     {"model", "temperature", "top_p", "top_k", "min_p", "seed", "logit_bias", "allowed_token_ids"}
     | {"min_tokens", "stop", "stop_token_ids", "ignore_eos", "skip_special_tokens"}
     | {"logprobs", "top_logprobs", "return_token_ids", "return_tokens_as_token_ids"}
-    | {"min_weights_version", "user", "priority", "cache_salt", "token_interval_s"}
+    | {"min_weights_version", "user", "priority", "cache_salt", "token_interval_s", _ACROSS}
 )
 # These do nothing, with one of these values. Penalties are carried, to override a server's own.
 _NO_PENALTIES = {"frequency_penalty": 0, "presence_penalty": 0, "repetition_penalty": 1}
@@ -95,34 +102,47 @@ async def chat(
 
 
 async def _roll_out(
-    client: "AsyncOpenAI", max_tokens: int, max_segments: int = 100, **asked: Any
+    client: "AsyncOpenAI", max_tokens: int, max_segments: int | None = None, **asked: Any
 ) -> Rollout:
     asked = {"return_token_ids": True} | (asked.pop("extra_body", None) or {}) | asked
     asked = {name: value for name, value in asked.items() if value is not None}
+    if max_segments is None:  # An engine would not count them.
+        asked.setdefault(_ACROSS, True)
     if asked.get("stream") or asked.get("echo") or asked.get("n", 1) != 1:
         raise ValueError("segments are of one choice, neither streamed nor echoed: call once each")
     if "messages" in asked:  # An engine prefers it, and would grant it anew to each segment.
         max_tokens = asked.pop("max_completion_tokens", None) or max_tokens
     asked.pop("max_tokens", None)
-    tries_left, body = max_segments, asked | {"max_tokens": max_tokens}
+    tries_left = max_segments or _MOST_CUTS
     while True:  # A request that is cut before its first token is simply made again.
-        reply: Any = await client.post(_route(asked), body=body, cast_to=object)
+        body = asked | {"max_tokens": max_tokens}
+        try:
+            reply: Any = await client.post(_route(asked), body=body, cast_to=object)
+        except Exception as error:
+            if _is_refusal(error) and _ACROSS in str(error) and asked.pop(_ACROSS, False):
+                continue
+            raise
         tries_left -= 1
         if len(reply["choices"]) != 1:
             raise ValueError("segments are of one prompt: call once for each")
         rollout = _as_rollout(reply, max_tokens)
-        if rollout.finish_reason != _UNFINISHED or not tries_left:
-            return rollout
-        if rollout.segments:
+        is_over = rollout.finish_reason != _UNFINISHED or not tries_left
+        if is_over or rollout.segments:
             break
-    if rollout.prompt_token_ids and rollout.token_ids and _can_go_on(asked):
-        continuation = _Continuation(client, asked, max_tokens, reply.get("weights_files_hash"))
+    if not (rollout.prompt_token_ids and rollout.token_ids):
+        return rollout
+    continuation = _Continuation(client, asked, max_tokens, reply.get("weights_files_hash"))
+    if not is_over and _can_go_on(asked):
         with contextlib.suppress(_CannotGoOnError):
             rollout = await continuation.decode(rollout)
             while rollout.finish_reason == _UNFINISHED and tries_left:
                 rollout = await continuation.decode(await continuation.extend(rollout))
                 tries_left -= 1
-    return rollout
+    return await continuation.divide_text(rollout) if asked.get(_ACROSS) else rollout
+
+
+def _is_refusal(error: Exception) -> bool:
+    return getattr(error, "status_code", None) == 400
 
 
 def _route(asked: _Json) -> str:
@@ -131,24 +151,27 @@ def _route(asked: _Json) -> str:
 
 def _as_rollout(reply: _Json, max_tokens: int) -> Rollout:
     """The engine's own reply, as it is."""
-    choice, segment = reply["choices"][0], _as_segment(reply)
+    choice, (*earlier, last) = reply["choices"][0], _as_segments(reply)
     text, reasoning, calls = _said(choice)
     prompt_ids = reply.get("prompt_token_ids") or choice.get("prompt_token_ids") or []
-    segments = (
-        [replace(segment, text=text)] if text or reasoning or calls or segment.token_ids else []
-    )
+    is_empty = not (text or reasoning or calls or last.token_ids)
+    segments = [] if is_empty else [*earlier, replace(last, text=text)]
     return Rollout(segments, prompt_ids, _finish_reason(choice, max_tokens), reasoning, calls)
 
 
-def _as_segment(reply: _Json) -> Segment:
+def _as_segments(reply: _Json) -> list[Segment]:
+    """At least one, and none with text."""
     choice = reply["choices"][0]
     given = choice.get("logprobs") or {}
     logprobs = given.get("token_logprobs") or [t["logprob"] for t in given.get("content") or []]
-    return Segment(
-        *(reply["weights_version"], reply["weights_hash"], ""),
-        *(choice.get("token_ids") or [], logprobs),
-        *(reply.get("weights_step"), reply.get("weights_run")),
-    )
+    ids = choice.get("token_ids") or []
+    whole = {name: reply.get(f"weights_{name}") for name in ("version", "hash", "step", "run")}
+    segments = []
+    for span in choice.get("weights_spans") or [whole]:
+        own = slice(span.get("start"), span.get("end"))
+        made = "", ids[own], logprobs[own]
+        segments.append(Segment(span["version"], span["hash"], *made, span["step"], span["run"]))
+    return segments
 
 
 def _said(choice: _Json) -> tuple[str, str, list[_Json]]:
@@ -190,7 +213,7 @@ class _CannotGoOnError(Exception):
 
 
 class _Continuation:
-    """The requests that follow a rollout's first cut."""
+    """The requests that follow a rollout's first reply."""
 
     def __init__(
         self, client: "AsyncOpenAI", asked: _Json, max_tokens: int, files_hash: str | None
@@ -239,6 +262,24 @@ class _Continuation:
         reason = "tool_calls" if calls and reason == "stop" else reason
         return Rollout(segments, rollout.prompt_token_ids, reason, reasoning, calls)
 
+    async def divide_text(self, rollout: Rollout) -> Rollout:
+        """The text of each reply is with its last span. This gives the others their shares."""
+        segments, text = rollout.segments, rollout.text
+        wanted = self._asked.keys() & {*_PROMPT_OPTIONS, "model", "skip_special_tokens"}
+        # Nothing goes on from this decoding, so it leaves out what a server would refuse for that.
+        options = {name: self._asked[name] for name in wanted} | _NO_PENALTIES | {"max_tokens": 1}
+        ends = list(accumulate(len(it.text) for it in segments))
+        for at, count in enumerate(accumulate(len(it.token_ids) for it in segments)):
+            if not segments[at].text and ends[at] < len(text):
+                with contextlib.suppress(Exception):  # The rollout is whole, and must not be lost.
+                    so_far, _, _ = await self._spell(rollout, rollout.token_ids[:count], options)
+                    ends[at] = len(commonprefix([so_far, text]))
+        edges = [0, *accumulate(ends, max)]
+        shared = [
+            replace(it, text=text[edges[at] : edges[at + 1]]) for at, it in enumerate(segments)
+        ]
+        return replace(rollout, segments=shared)
+
     async def _ask(self, rollout: Rollout, count: int, options: _Json) -> Rollout:
         made = rollout.token_ids
         body: _Json = options | {"prompt": rollout.prompt_token_ids + made, "max_tokens": count}
@@ -247,12 +288,13 @@ class _Continuation:
         if "min_tokens" in body:
             body["min_tokens"] = max(0, body["min_tokens"] - len(made))
         reply = await self._post(rollout, "/completions", body | {"return_text": False})
-        new, (*segments, last) = _as_segment(reply), rollout.segments
-        if new.version == last.version:
-            ids, logprobs = last.token_ids + new.token_ids, last.logprobs + new.logprobs
-            segments += [replace(last, token_ids=ids, logprobs=logprobs)]
-        else:
-            segments += [last, new] if new.token_ids else [last]
+        segments = list(rollout.segments)
+        for new in _as_segments(reply):
+            if new.version == (last := segments[-1]).version:
+                ids, logprobs = last.token_ids + new.token_ids, last.logprobs + new.logprobs
+                segments[-1] = replace(last, token_ids=ids, logprobs=logprobs)
+            elif new.token_ids:
+                segments.append(new)
         reason = _finish_reason(reply["choices"][0], count)
         return replace(rollout, segments=segments, finish_reason=reason)
 
@@ -284,7 +326,7 @@ class _Continuation:
         self, rollout: Rollout, ids: list[int], options: _Json
     ) -> tuple[str, str, list[_Json]]:
         given = {"prompt_token_ids": rollout.prompt_token_ids, "token_ids": ids}
-        body = options | given | {"max_tokens": self._max_tokens}
+        body = {"max_tokens": self._max_tokens} | options | given
         return _said((await self._post(rollout, f"{_route(options)}/decode", body))["choices"][0])
 
     async def _post(self, rollout: Rollout, route: str, body: _Json) -> _Json:

@@ -3,12 +3,14 @@
 An engine has room for one version. The worker decides when that changes, and does the draining,
 tagging and refusing. An engine only has to keep one rule: **whatever it yields was made
 entirely by the load whose token the request names.** It must check that with the request itself,
-since a server can restart between any two calls.
+since a server can restart between any two calls. The one exception is a request that goes on across
+versions: see `PausingEngine`.
 
 The worker calls from its event loop, which nothing here may block.
 """
 
 import asyncio
+import itertools
 import secrets
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
@@ -32,6 +34,7 @@ Route = Literal["completions", "chat/completions"]  # under /v1/
 AskOthers = Callable[[Json], Awaitable[dict[str, Json]]]
 
 UNFINISHED = "abort"  # the `finish_reason` of a choice that was cut short, as in vLLM and SGLang
+SPANS = "weights_spans"  # in a choice: see `PausingEngine`
 
 
 async def _ask_nobody(_: Json) -> dict[str, Json]:
@@ -59,6 +62,7 @@ class Load:
     # On a replica of several hosts.
     whole_layout: Layout | None = None  # of all the weights, whose chunks `chunk_hashes` are of
     ask_others: AskOthers = _ask_nobody  # It reaches their `answer`, in the order of their parts.
+    follows: str | None = None  # the token of the last load, if its requests go on with this one
 
     @property
     def model_layout(self) -> Layout:
@@ -82,6 +86,7 @@ class Request:
     wants_text: bool = True
     # The worker sets it to cut the request short: see `Engine.generate`.
     cut: asyncio.Event = field(default_factory=asyncio.Event)
+    across_versions: bool = False  # Only a `PausingEngine` gets such a request.
 
     @property
     def is_chat(self) -> bool:
@@ -132,9 +137,10 @@ class Engine(Protocol):
         """Returns only when the engine holds every tensor and has dropped its caches. Starts or
         restarts whatever it needs, and waits for closed requests to be really gone.
 
-        No `generate` is open meanwhile. If it raises, or is cancelled at `load_timeout_s`, the
-        engine is taken to hold nothing, and it is called again: that call must then repair
-        anything, and outlast what is left of the last. The error's text is shown to operators.
+        No `generate` is open meanwhile, unless `load.follows` is set. If it raises, or is cancelled
+        at `load_timeout_s`, the engine is taken to hold nothing, and it is called again: that call
+        must then repair anything, and outlast what is left of the last. The error's text is shown
+        to operators.
         """
 
     def generate(self, request: Request) -> AsyncGenerator[Json, None]:
@@ -149,8 +155,8 @@ class Engine(Protocol):
         Once `request.cut` is set, which may be before the first token, the engine has 3 s to end
         the answer by itself. Each choice that was still running then has the `finish_reason`
         UNFINISHED, its tokens and logprobs so far, and all their text. Otherwise the client gets
-        an error. A cut reaches every running request at once, and no other follows it on that
-        load, so an engine may abort all that it has.
+        an error. A cut reaches every running request at once, except those that go on across
+        versions, and no other follows it on that load. So an engine that can't pause may abort all.
 
         If the client has gone, the worker cancels and closes the generator, which must free the
         engine, and promptly. Raises Rejected for a request that is the client's fault, or that it
@@ -199,6 +205,32 @@ class CheckingEngine(Protocol):
         Later versions need the buffer of the one that it serves. So an engine that maps that buffer
         must take a copy before it raises, and have `maps_buffer` false until its next load.
         """
+
+
+@runtime_checkable
+class PausingEngine(Protocol):
+    """An engine may have this method too. Without it, the worker refuses `across_versions`.
+
+    Such a request stays open during each load that has `follows`, which has the same layout and
+    files as the last. It then goes on as it would have, but from a cache that is computed again.
+    It must answer a cut at any time, also while a load hangs and after one has failed.
+
+    Each choice that has a `finish_reason` also has SPANS: a `{"token", "start", "end"}` for each
+    load that made some of its tokens, which are counted from the choice's first.
+    """
+
+    async def pause(self) -> None:
+        """From its return until the next load, no request may read the buffer. An engine that has
+        a copy should go on generating for as long as it can, and pause in that load."""
+
+
+def spans_of(makers: list[str]) -> list[Json]:
+    """For SPANS, from the token of the load that made each of a choice's tokens."""
+    spans, end = [], 0
+    for token, run in itertools.groupby(makers):
+        start, end = end, end + len(list(run))
+        spans.append({"token": token, "start": start, "end": end})
+    return spans
 
 
 @runtime_checkable

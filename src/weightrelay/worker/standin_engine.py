@@ -3,14 +3,15 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterator
 from operator import xor
 from typing import Annotated
 
 import msgspec
 
-from weightrelay.errors import Rejected, Unavailable
-from weightrelay.worker.engine import UNFINISHED, Json, Load, Request, Setup
+from weightrelay.errors import Rejected, Stale, Unavailable
+from weightrelay.runtime.tasks import first_of
+from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Load, Request, Setup, spans_of
 from weightrelay.worker.standin import generate
 
 _MOST_PROMPT_TOKENS = 1 << 18  # It works on the event loop.
@@ -30,6 +31,9 @@ class _Options(msgspec.Struct, kw_only=True):
     n: Annotated[int, msgspec.Meta(ge=1, le=128)] | None = None
     return_token_ids: bool = False
     token_interval_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.0
+    # After a load, go on with the new version's own answer to the prompt. Whoever checks the spans
+    # then needs only each version's answer, and not its weights.
+    replay: bool = False
 
 
 class _Completion(_Options):
@@ -53,9 +57,14 @@ class StandinEngine:
 
     def __init__(self, setup: Setup) -> None:
         self._load: Load | None = None
+        self._is_running = asyncio.Event()
 
     async def load(self, load: Load) -> None:
         self._load = load
+        self._is_running.set()
+
+    async def pause(self) -> None:
+        self._is_running.clear()
 
     async def holds(self, token: str) -> bool:
         return self._load is not None and self._load.token == token
@@ -73,28 +82,40 @@ class StandinEngine:
         return {"tokens": tokens}
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        load, asked = self._load_for(request.token), _parse(request)
+        asked, load = _parse(request), self._load
+        if not (load and request.across_versions and load.follows == request.token):
+            load = self._load_for(request.token)
         prompt_ids = _prompt_ids(asked)
         if len(prompt_ids) > _MOST_PROMPT_TOKENS:
             raise Rejected(f"send a prompt of at most {_MOST_PROMPT_TOKENS} tokens")
         count, choices = asked.max_completion_tokens or asked.max_tokens or 16, asked.n or 1
-        envelope, made = request.new_envelope(), list[int]()
+        envelope, made, makers = request.new_envelope(), list[int](), list[str]()
 
         def answer(ids: list[int], finish_reason: str | None) -> Json:
             is_first = len(ids) == len(made)
             choice = request.text_field(_text(ids), is_first) | {"finish_reason": finish_reason}
             reply = dict(envelope)
+            if finish_reason and request.across_versions:
+                choice[SPANS] = spans_of(makers)
             if asked.return_token_ids:
                 choice["token_ids"] = ids
                 if is_first:
                     (reply if request.is_chat else choice)["prompt_token_ids"] = prompt_ids
             return reply | {"choices": [{"index": index, **choice} for index in range(choices)]}
 
-        tokens = generate(load.data, prompt := _text(prompt_ids))
-        for part in (await load.ask_others({"prompt": prompt, "count": count})).values():
-            tokens = map(xor, tokens, part["tokens"])
+        tokens = await self._read_prompt(request, load, prompt_ids, count)
         while len(made) < count and await self._pace(request, asked.token_interval_s):
+            while self._must_move_on(request, load) and not request.cut.is_set():
+                await first_of(self._is_running.wait(), request.cut.wait())
+                if self._is_running.is_set():
+                    load = self._load_for(self._load.token if self._load else "")
+                    past, skipped = ([], len(made)) if asked.replay else (made, 0)
+                    tokens = await self._read_prompt(request, load, prompt_ids + past, count)
+                    tokens = itertools.islice(tokens, skipped, None)
+            if request.cut.is_set():
+                break
             made.append(next(tokens))
+            makers.append(load.token)
             if request.is_streamed:
                 yield answer(made[-1:], "length" if len(made) == count else None)
         usage = {"prompt_tokens": len(prompt_ids), "completion_tokens": len(made) * choices}
@@ -109,6 +130,21 @@ class StandinEngine:
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
         self._load_for(request.token)
         return request.text_field(_text(ids))
+
+    async def _read_prompt(
+        self, request: Request, load: Load, ids: list[int], count: int
+    ) -> Iterator[int]:
+        tokens = generate(load.data, prompt := _text(ids))
+        try:
+            for part in (await load.ask_others({"prompt": prompt, "count": count})).values():
+                tokens = map(xor, tokens, part["tokens"])
+        except Stale:
+            if not self._must_move_on(request, load):
+                raise
+        return tokens
+
+    def _must_move_on(self, request: Request, load: Load) -> bool:
+        return request.across_versions and not (self._is_running.is_set() and load is self._load)
 
     def _load_for(self, token: str) -> Load:
         if self._load is None or self._load.token != token:

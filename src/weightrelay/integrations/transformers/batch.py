@@ -60,6 +60,11 @@ class Batch:
     def join(self, prompt: Prompt) -> Made:
         return self._join(prompt.ids, prompt.choices)
 
+    def unfinished(self) -> list[Prompt]:
+        """What another batch must read, to go on with each choice that is still running."""
+        rows = [row for group in self._groups.values() for row in group.take(lambda _: True)]
+        return [Prompt(row.reply, row.prompt_ids + row.ids, [row]) for row in rows]
+
     def advance(self) -> Made:
         """Makes one more token for every choice that is still running."""
 

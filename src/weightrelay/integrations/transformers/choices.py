@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from weightrelay.integrations.transformers.options import Asked, Chat
 from weightrelay.integrations.transformers.spelling import Speller
-from weightrelay.worker.engine import UNFINISHED, Json, Request
+from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request, spans_of
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,6 +34,7 @@ class Step(NamedTuple):
     logprobs: Json | None
     finish_reason: str | None
     held_text: str = ""  # It would follow if the choice ended here.
+    made_by: str = ""  # the token of a load
 
 
 class Reply:
@@ -94,6 +95,8 @@ class Reply:
             said |= request.text_field("".join(step.text for step in steps), is_first)
             logprobs = [step.logprobs for step in steps if step.logprobs]
             said["logprobs"] = _joined(logprobs) if logprobs else None
+            if request.across_versions and steps[-1].finish_reason:
+                said[SPANS] = spans_of([it.made_by for it in self._steps[choice] for _ in it.ids])
             if self.asked.return_token_ids:
                 said["token_ids"] = [token for step in steps for token in step.ids]
                 if is_first:

@@ -2,6 +2,7 @@
 
 One thread does all that touches the model, a step at a time. A request ends only once it is in no
 step, so when the last has ended nothing reads the buffer, and the worker may let go of its pin.
+A pause ends the batch between two steps, and its choices then wait as if their tokens were prompts.
 """
 
 import asyncio
@@ -42,6 +43,7 @@ class TransformersEngine:
         self._thread = ThreadPoolExecutor(1, "engine")
         self._tokenizing = asyncio.Lock()
         self._token: str | None = None
+        self._followed: str | None = None  # the token before it, if that load's requests go on
         self._waiting: deque[deque[Prompt]] = deque()  # for each request, which take turns
         self._inboxes: dict[Reply, asyncio.Queue[_Mail]] = {}
         self._runner: asyncio.Task[None] | None = None
@@ -52,9 +54,16 @@ class TransformersEngine:
         await in_thread(self._thread, self._try_out, load)
 
     async def load(self, load: Load) -> None:
-        await self._halt()
+        if load.follows is None or load.follows != self._followed:
+            await self._halt()
         await in_thread(self._thread, self._bind, load)
         self._token = load.token
+        self._wake()
+
+    async def pause(self) -> None:
+        self._followed, self._token = self._token, None
+        if self._runner:
+            await asyncio.wait([self._runner])
 
     async def holds(self, token: str) -> bool:
         return token == self._token
@@ -70,12 +79,11 @@ class TransformersEngine:
         for index in range(1 if isinstance(asked, Chat) else len(asked.prompts)):
             async with self._tokenizing:  # So a step, a load or a cut waits for one prompt at most.
                 prompts_ids.append(await in_thread(self._thread, policy.tokenize, asked, index))
-        self._policy_for(request)  # A load may have begun meanwhile.
+        self._check_token(request)  # A load may have begun meanwhile.
         reply = Reply(request, asked, prompts_ids, policy.vocabulary)
         inbox = self._inboxes[reply] = asyncio.Queue()
         self._waiting.append(deque(reply.prompts))
-        if self._runner is None or self._runner.done():
-            self._runner = asyncio.create_task(self._run(policy.new_batch()))
+        self._wake()
         cutting = asyncio.create_task(request.cut.wait())
         cutting.add_done_callback(lambda _: inbox.put_nowait(None))
         has_ended = False
@@ -109,18 +117,31 @@ class TransformersEngine:
         return request.text_field("".join(texts) + speller.pending)
 
     def _policy_for(self, request: Request) -> "Policy":
-        if self.policy is None or request.token != self._token:
-            raise Unavailable("the engine does not hold that version")
+        self._check_token(request)
+        if self.policy is None:
+            raise Unavailable("the engine holds no version")
         return self.policy
 
-    async def _run(self, batch: "Batch") -> None:
+    def _check_token(self, request: Request) -> None:
+        if request.token not in (self._token, request.across_versions and self._followed):
+            raise Unavailable("the engine does not hold that version")
+
+    def _wake(self) -> None:
+        is_idle = self._runner is None or self._runner.done()
+        if is_idle and self._waiting and self._token and self.policy:
+            self._runner = asyncio.create_task(self._run(self.policy.new_batch(), self._token))
+
+    async def _run(self, batch: "Batch", token: str) -> None:
         """One prompt joins between two tokens of the others. So none waits for a batch to finish,
         and no token for more than one prompt to be read."""
         try:
-            while (prompt := self._next_prompt(len(batch))) or len(batch):
+            while self._token and ((prompt := self._next_prompt(len(batch))) or len(batch)):
                 if prompt:
-                    self._deliver(await in_thread(self._thread, batch.join, prompt))
-                self._deliver(await in_thread(self._thread, batch.advance))
+                    self._deliver(await in_thread(self._thread, batch.join, prompt), token)
+                self._deliver(await in_thread(self._thread, batch.advance), token)
+            if len(batch):
+                paused = await in_thread(self._thread, batch.unfinished)
+                self._waiting.extendleft(deque([it]) for it in paused)
         except Exception as error:  # Whatever torch raises, these clients must hear of it.
             logger.exception("the model failed")
             self._fail_all(f"the model failed: {error}")
@@ -137,10 +158,10 @@ class TransformersEngine:
             self._waiting.append(prompts)
         return prompts.popleft()
 
-    def _deliver(self, made: list[tuple[Choice, Step]]) -> None:
+    def _deliver(self, made: list[tuple[Choice, Step]], token: str) -> None:
         for choice, step in made:
             if inbox := self._inboxes.get(choice.reply):
-                inbox.put_nowait((choice, step))
+                inbox.put_nowait((choice, step._replace(made_by=token)))
 
     def _fail_all(self, reason: str) -> None:
         self._waiting.clear()
@@ -148,7 +169,7 @@ class TransformersEngine:
             inbox.put_nowait(Unavailable(reason))
 
     async def _halt(self) -> None:
-        self._token = None
+        self._token = self._followed = None
         self._fail_all("the engine has let go of that version")
         await cancel([self._runner] if self._runner else [])
 

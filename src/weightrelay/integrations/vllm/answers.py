@@ -9,9 +9,17 @@ import msgspec
 
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.streams import aborting, check_sizes, posting, read_chunks
-from weightrelay.integrations.vllm.gate import ABORT, END_TOKEN, IS_SPLIT, TOKEN_HEADER, UNSKIPPED
+from weightrelay.integrations.vllm.gate import (
+    ABORT,
+    ACROSS_HEADER,
+    END_TOKEN,
+    IS_SPLIT,
+    TOKEN_HEADER,
+    UNSKIPPED,
+)
+from weightrelay.integrations.vllm.spans import NOTED
 from weightrelay.runtime.tasks import first_of
-from weightrelay.worker.engine import UNFINISHED, Json, Request
+from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request
 
 _NAME = "vLLM"
 _DEFAULT_MAX_TOKENS = 16  # A rendered request may leave out an option that has its default.
@@ -36,6 +44,17 @@ def check_options(body: Json) -> None:
     check_sizes(body)
 
 
+def _check_can_pause(body: Json) -> None:
+    if body.get("use_beam_search"):
+        raise Rejected("a beam search compares scores of one version: leave out across_versions")
+    # A chat's echo has the prompt's logprobs too.
+    if body.get("echo") or body.get("prompt_logprobs") is not None:
+        raise Rejected(
+            "no span would say which version scored the prompt: leave out across_versions, or echo"
+            " and prompt_logprobs"
+        )
+
+
 class Exchange:
     """The calls to the server that one request needs."""
 
@@ -44,6 +63,10 @@ class Exchange:
         self._route = f"/v1/{request.route}"
         self._id = secrets.token_hex(16)
         self._headers = {TOKEN_HEADER: request.token, "X-Request-Id": self._id}
+        self._spans: Json = {}  # of the choices that have ended, by index
+        if request.across_versions:
+            _check_can_pause(request.body)
+            self._headers[ACROSS_HEADER] = "1"
 
     async def generate(self) -> AsyncGenerator[Json, None]:
         await self._check_prompts()
@@ -58,7 +81,8 @@ class Exchange:
             ):
                 if reply.content_type == "text/event-stream":
                     async for chunk in read_chunks(_NAME, reply):
-                        yield chunk
+                        if "choices" in self._place_spans(chunk):
+                            yield chunk
                     return
                 whole = msgspec.json.decode(await reply.read())
         except Unavailable as error:  # A client would try it again and again.
@@ -70,7 +94,7 @@ class Exchange:
             raise
         if self._request.cut.is_set():
             await self._mark_unfinished_calls(whole["choices"])
-        yield whole
+        yield self._place_spans(whole)
 
     async def decode(self, prompt_ids: list[int], ids: list[int]) -> Json:
         [rendered] = await self._render()
@@ -94,6 +118,13 @@ class Exchange:
             given |= {"prompt_token_ids": [lead_ids]}
         [choice] = (await self._call(f"{self._route}/derender", given))["choices"]
         return {field: choice[field]}
+
+    def _place_spans(self, answer: Json) -> Json:
+        self._spans |= answer.pop(NOTED, {})
+        for choice in answer.get("choices", ()) if self._spans else ():
+            if choice.get("finish_reason") and (index := str(choice["index"])) in self._spans:
+                choice[SPANS] = self._spans.pop(index)
+        return answer
 
     async def _call(self, route: str, body: Json) -> Any:
         async with posting(_NAME, self._session, route, body, self._headers) as reply:

@@ -102,7 +102,9 @@ class VllmEngine:
             await in_thread(None, write_share, load, self._setup.data_dir)
         if await self._self_check.is_due(model, load):
             # It compares the base alone, so it must not go by a token that a request may name.
-            await self._compare_with_fresh(model, replace(load, token=secrets.token_hex(16)))
+            await self._compare_with_fresh(
+                model, replace(load, token=secrets.token_hex(16), follows=None)
+            )
         server = await self._server_for(model, load)
         if adapter is None:
             await self._fill(server, load)
@@ -121,6 +123,9 @@ class VllmEngine:
         if not server.is_warm:
             await self._warm_up(load.token)
             server.is_warm = True
+
+    async def pause(self) -> None:
+        """It has a copy, so its requests go on until the gate pauses them for the next load."""
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         async with contextlib.aclosing(self._exchange(request).generate()) as answers:
@@ -179,6 +184,7 @@ class VllmEngine:
         server.base_hash = None
         order: Json = {"token": load.token, "path": str(load.path.absolute())}
         order |= {"adapter": adapter, "keeps_base": keeps_base, "hash": load.hash}
+        order["follows"] = load.follows
         try:
             frozen = self._fail_if_frozen(load.path.parent)
             loading = self._others.watching(server, load, _order(server, order, load.version))

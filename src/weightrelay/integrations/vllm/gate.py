@@ -3,6 +3,9 @@
 It knows the token of the load that the server holds, and lets out no byte of a reply to a request
 that names another. A new server holds none. A load is one call, so it can't be left half done by a
 lost message, and vLLM's development routes stay off.
+
+A request that goes on across versions outlasts each load that follows the one before it. vLLM keeps
+such a request and drops its cache, as it does when it is short of memory.
 """
 
 import asyncio
@@ -15,6 +18,8 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
+from weightrelay.integrations.vllm.spans import has_spans, sending_spans
+
 LOAD = "/weightrelay/load"
 HELD = "/weightrelay/held"
 ABORT = "/weightrelay/abort"
@@ -22,6 +27,7 @@ END_TOKEN = "/weightrelay/end-token"
 IS_SPLIT = "/weightrelay/is-split"
 UNSKIPPED = "/weightrelay/unskipped"
 TOKEN_HEADER = "x-weightrelay-load"
+ACROSS_HEADER = "x-weightrelay-across-versions"
 STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 # The load ran to its end and the server is sound, but the weights were not the model's.
 UNFIT = 422
@@ -54,6 +60,8 @@ class Gate:
     def __init__(self, app: Callable[[Message, Receive, Send], Awaitable[None]]) -> None:
         self._app = app
         self._token = ""
+        self._followed = ""  # the token before it, if that load's requests go on
+        self._break_count = 0  # of the loads that have ended every request
         self._loading = asyncio.Lock()
         self._sending = asyncio.Lock()
         self._aborting = asyncio.Lock()
@@ -103,18 +111,26 @@ class Gate:
     async def _generate(self, scope: Message, receive: Receive, send: Send) -> None:
         headers = dict(scope["headers"])
         token = headers.get(TOKEN_HEADER.encode(), b"").decode()
-        if not token or token != self._token:
+        goes_on, break_count = ACROSS_HEADER.encode() in headers, self._break_count
+        if not token or not (token == self._token or (goes_on and token == self._followed)):
             await _reply(send, 409, "it does not hold the weights that were asked for")
             return
 
         async def send_while_held(message: Message) -> None:
             # A request may still be with the tokenizer while a load comes and goes.
-            if token == self._token:
+            if break_count == self._break_count if goes_on else token == self._token:
                 await send(message)
             if message.get("more_body"):
                 await self._give_way()
 
-        await self._app(scope, receive, send_while_held)
+        if not goes_on:
+            await self._app(scope, receive, send_while_held)
+        elif has_spans():
+            with sending_spans(scope["app"].state, send_while_held) as send_with_spans:
+                await self._app(scope, receive, send_with_spans)
+        else:
+            why = "this release of vLLM can't tell which version made a token"
+            await _reply(send, 400, f"{why}: leave out across_versions")
 
     async def _give_way(self) -> None:
         """Lets one stream go on for each turn of the event loop. vLLM would make, in one turn,
@@ -149,7 +165,11 @@ class Gate:
         finally:
             loading.cancel()
 
-    async def _load(self, engine: Any, path: str, token: str, **more: object) -> tuple[int, str]:
+    async def _load(
+        self, engine: Any, path: str, token: str, follows: str | None = None, **more: object
+    ) -> tuple[int, str]:
+        self._followed = self._token if follows == self._token else ""
+        self._break_count += not self._followed
         had_served, self._token = bool(self._token), ""
         config = engine.vllm_config
         # vLLM takes a connector that can't drop its cache for one that has.
@@ -167,8 +187,9 @@ class Gate:
             )
         try:
             self._is_pausing = had_served
-            # This ends every request, and drops the prefix cache, which is of the old weights.
-            await engine.pause_generation(mode="abort", clear_cache=True)
+            # This drops the prefix cache and each request's own, which are of the old weights.
+            mode = "keep" if self._followed else "abort"
+            await engine.pause_generation(mode=mode, clear_cache=True)
             self._is_pausing = False
             if not self._ranks:
                 pids = await engine.collective_rpc("weightrelay_begin")
@@ -177,6 +198,8 @@ class Gate:
             if fault := next(filter(None, faults), None):
                 return UNFIT, fault
             conditions, *_ = await engine.collective_rpc("weightrelay_conditions")
+            if has_spans():
+                await engine.update_weight_version(token)
             await engine.resume_generation()
         except Exception as error:
             log.exception("the load failed")

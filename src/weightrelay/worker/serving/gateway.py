@@ -7,8 +7,10 @@ own, also when a swap cuts the request: the engine is then told to abort it.
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+from dataclasses import replace
 from functools import partial
 from typing import Annotated, NoReturn, TypeVar, get_args
 
@@ -18,12 +20,23 @@ from aiohttp import web
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.net.bodies import read_body
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.stopping import OpenRequests
-from weightrelay.worker.engine import Engine, Json, Load, MeteredEngine, Request, Route, describe
+from weightrelay.worker.engine import (
+    Engine,
+    Json,
+    Load,
+    MeteredEngine,
+    PausingEngine,
+    Request,
+    Route,
+    describe,
+)
 from weightrelay.worker.serving.admission import counted
-from weightrelay.worker.serving.loader import LEAST_CUT_S, Loader, Turn
+from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.replies import Stream, Whole, tag_of
 from weightrelay.worker.serving.rollouts import min_version_in_header
+from weightrelay.worker.serving.turns import LEAST_CUT_S, Demand, Turn
 
 T = TypeVar("T")
 
@@ -55,6 +68,7 @@ class _Asked(msgspec.Struct):
     min_weights_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
     weights_files_hash: str | None = None
     return_text: bool | None = None
+    across_versions: bool | None = None
 
 
 class _Decoding(msgspec.Struct):
@@ -110,23 +124,29 @@ class Gateway:
             self._check_model(asked.model)
             decoding = _take_decoding(route, body) if decodes else None
             choice_count = _count_choices(route, body, asked)
-            with counted():
-                turn = await self._loader.admit(_min_version(http, asked))
-            with turn:
-                _check_files(turn.load, asked)
-                body["model"] = self._settings.model
-                request = Request(turn.load.token, route, body, asked.return_text is not False)
-                if request.is_streamed:
-                    wants_usage = bool(asked.stream_options and asked.stream_options.include_usage)
-                    reply: Whole | Stream = Stream(
-                        http, turn.load, request, choice_count, wants_usage
+            demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
+            while True:
+                with counted():
+                    turn = await self._loader.admit(_min_version(http, asked), demand)
+                with turn:
+                    _check_files(turn.load, asked)
+                    body["model"] = self._settings.model
+                    request = Request(
+                        *(turn.load.token, route, body, asked.return_text is not False),
+                        across_versions=turn.across_versions,
                     )
-                else:
-                    reply = Whole(http, turn.load, request)
-                answers = (
-                    self._decode(request, decoding) if decoding else self._engine.generate(request)
-                )
-                failure = await self._pass_on(turn, request, answers, reply)
+                    reply, began_s = _reply_to(http, turn, request, asked, choice_count), now_s()
+                    answers = (
+                        self._decode(request, decoding)
+                        if decoding
+                        else self._engine.generate(request)
+                    )
+                    failure = await self._pass_on(turn, request, answers, reply)
+                if not (failure or decoding):
+                    self._loader.pace.note(reply.token_count / choice_count, now_s() - began_s)
+                if not (turn.began_in_drain and turn.is_cut):
+                    break
+                demand = replace(demand, max_tokens=math.inf)  # It was not so short after all.
             # The turn is over, so a client that is slow to read holds up no swap.
             if failure and not reply.response.prepared:
                 raise failure
@@ -137,6 +157,14 @@ class Gateway:
                 if http.transport:
                     http.transport.abort()
             return reply.response
+
+    def _demand(self, route: Route, body: Json, asked: _Asked) -> Demand:
+        if asked.across_versions and not isinstance(self._engine, PausingEngine):
+            raise Rejected(
+                f"the engine {self._settings.kind!r} can't pause a request: leave out"
+                " across_versions, and let weightrelay.segments continue what a swap cuts"
+            )
+        return Demand(_max_tokens(route, body), bool(asked.across_versions))
 
     @contextlib.contextmanager
     def _room(self) -> Iterator[Callable[[int], None]]:
@@ -172,6 +200,8 @@ class Gateway:
     ) -> WeightRelayError | None:
         """Until the engine ends, fails or is given up. A client that hangs up cancels it."""
         failure: WeightRelayError | None = None
+        if request.across_versions:
+            answers = turn.tag_spans(answers)
         try:
             async with contextlib.aclosing(answers), self._cuttable(turn, request, reply):
                 async for answer in answers:
@@ -259,7 +289,7 @@ def _parse(sent: bytes) -> tuple[Json, _Asked]:
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Rejected(f"send a JSON object, as OpenAI's API has it: {error}") from None
     asked = _convert(body, _Asked)
-    for ours in ("min_weights_version", "weights_files_hash", "return_text"):
+    for ours in ("min_weights_version", "weights_files_hash", "return_text", "across_versions"):
         body.pop(ours, None)
     return body, asked
 
@@ -279,6 +309,21 @@ def _take_decoding(route: Route, body: Json) -> _Decoding:
     if route == "completions":
         body["prompt"] = decoding.prompt_token_ids
     return decoding
+
+
+def _reply_to(
+    http: web.Request, turn: Turn, request: Request, asked: _Asked, choice_count: int
+) -> Whole | Stream:
+    if not request.is_streamed:
+        return Whole(http, turn.load, request)
+    wants_usage = bool(asked.stream_options and asked.stream_options.include_usage)
+    return Stream(http, turn.load, request, choice_count, wants_usage, turn.began_in_drain)
+
+
+def _max_tokens(route: Route, body: Json) -> float:
+    """The engine judges a limit that makes no sense."""
+    limit = (route != "completions" and body.get("max_completion_tokens")) or body.get("max_tokens")
+    return limit if isinstance(limit, int) and 0 <= limit < 1 << 32 else math.inf
 
 
 def _check_files(load: Load, asked: _Asked) -> None:

@@ -1,7 +1,10 @@
 """Keeps the engine on the newest verified version, and gives each request its turn on one load.
 
 A swap goes: check the version (`preflight`), close the door, let running requests drain, cut the
-rest, load, open the door. So no turn spans two loads, and a turn's tag is that of its load.
+rest, load, open the door. So a turn's tag is that of its load. Only a turn that goes on across
+versions is neither drained nor cut, but paused. The closed door lets in those, and any request that
+should end before the drain does.
+
 Whenever the engine may hold anything else than a whole verified version, there is no load, and the
 loop tries until there is one.
 
@@ -14,27 +17,29 @@ On a replica of several hosts only the first runs this loop, and a load covers t
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, replace
+from weakref import WeakKeyDictionary
 
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Stale
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
-from weightrelay.worker.engine import Engine, Load, StallingEngine, describe
+from weightrelay.worker.engine import Engine, Load, PausingEngine, StallingEngine, describe
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission
-from weightrelay.worker.serving.loads import load_of
+from weightrelay.worker.serving.loads import is_like, load_of
 from weightrelay.worker.serving.preflight import Preflight
 from weightrelay.worker.serving.stages import Stages
+from weightrelay.worker.serving.turns import LEAST_CUT_S, UNBOUNDED, Demand, Pace, Turn
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
-LEAST_CUT_S = 3.0  # for an engine to answer a request that was cut, however late the version is
 # If no version seems due. One may come, and the last load's time may have included a start.
 _LONGEST_CUT_S = 8.0
 _LET_GO_S = 2.0  # after that, for the requests to let go of it
@@ -47,24 +52,6 @@ _MOST_DUE = 7  # versions that can be in time at once, with commits 5 s apart
 _DRAIN_SHARE, _CUT_SHARE, _CATCH_UP_SHARE = 0.3, 0.6, 0.9
 
 
-class Turn:
-    """One request's use of one load."""
-
-    def __init__(self, load: Load, ended: Callable[["Turn"], None]) -> None:
-        self.load = load
-        self.is_cut = False
-        self.patience_s = LEAST_CUT_S  # from its cut, for an engine that is busy making replies
-        self.unsound = False  # The weights were found damaged, so even its tokens are suspect.
-        self.on_cut: Callable[[], None] = lambda: None
-        self._ended = ended
-
-    def __enter__(self) -> "Turn":
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._ended(self)
-
-
 @dataclass
 class _Held:
     """A load, and what hangs on it."""
@@ -72,8 +59,14 @@ class _Held:
     load: Load
     pin: Pin
     stages: Stages
-    turns: set[Turn] = field(default_factory=set)
     is_rotten: bool = False
+
+
+@dataclass
+class _Drain:
+    ends_at_s: float = -math.inf  # at the latest
+    can_pause: bool = False  # The next version is one that a request can go on with.
+    admits: bool = False  # It still waits for requests that began before it.
 
 
 class Loader:
@@ -96,6 +89,12 @@ class Loader:
         self._changes = buffers.changes
         self._preflight = Preflight(engine, buffers, settings.load_timeout_s, self._replica)
         self._held: _Held | None = None  # from the start of its load until the next one's
+        self._turns: set[Turn] = set()
+        self._awaited: set[Turn] = set()  # by the drain
+        self._drain = _Drain()  # the latest
+        self._pause_limit: asyncio.TimerHandle | None = None
+        self._loaded_from = WeakKeyDictionary[Buffer, Manifest]()
+        self.pace = Pace()
         self._closed_at_s: float | None = -math.inf  # None while the door is open
         self._is_suspect = self._is_stalled = False
         self._load_s = 0.0
@@ -116,9 +115,13 @@ class Loader:
         self.check(now_s())
         await self._admission.check_ready(self.version)
 
-    async def admit(self, min_version: int) -> Turn:
+    async def admit(self, min_version: int, demand: Demand = UNBOUNDED) -> Turn:
         arrived_at_s, min_version = now_s(), max(min_version, self._admission.newest_pinned)
         self.check(arrived_at_s)
+        if self.version >= min_version and self._fits_in_drain(demand):
+            with contextlib.suppress(Stale):  # The next version may be fresh enough.
+                if turn := await self._take_turn(arrived_at_s, demand):
+                    return turn
         while True:
             patience_s = arrived_at_s + self._settings.wait_s - now_s()
             await self._changes.until(
@@ -131,27 +134,24 @@ class Loader:
                     f"waited {self._settings.wait_s:g} s for version"
                     f" {max(min_version, self._buffers.version)}, and has {self.version}"
                 )
-            if turn := await self._take_turn(arrived_at_s):
+            if turn := await self._take_turn(arrived_at_s, demand):
                 return turn
 
     async def drain(self, timeout_s: float) -> None:
         """Before the worker stops, once it admits no more."""
-        if held := self._held:
-            await self._changes.until(lambda: not held.turns, timeout_s)
-            self._cut(held)
+        await self._changes.until(lambda: not self._turns, timeout_s)
+        self._cut(self._turns)
 
     async def until_idle(self, timeout_s: float) -> None:
         """For another host of the replica, which is stopping, and so makes it refuse."""
-        await self._changes.until(
-            lambda: self._replica.lack() and not (self._held and self._held.turns), timeout_s
-        )
+        await self._changes.until(lambda: self._replica.lack() and not self._turns, timeout_s)
 
     def delay(self) -> str | None:
         """What keeps the engine from the buffers' version."""
         if self._held is None or self._closed_at_s is None:
             return self._preflight.refusal
         if self._held.load is self.last:
-            return f"waiting for {len(self._held.turns)} rollouts to finish in the engine"
+            return f"waiting for {len(self._turns_to_end())} rollouts to finish in the engine"
         return f"the engine is loading version {self._held.load.version}"
 
     def suspect(self) -> None:
@@ -196,28 +196,46 @@ class Loader:
     def _offers(self, min_version: int) -> bool:
         return self._closed_at_s is None and self.version >= min_version
 
-    async def _take_turn(self, arrived_at_s: float) -> Turn | None:
+    def _fits_in_drain(self, demand: Demand) -> bool:
+        drain = self._drain
+        return drain.admits and (
+            (demand.across_versions and drain.can_pause)
+            or now_s() + self.pace.longest_s(demand.max_tokens) < drain.ends_at_s
+        )
+
+    async def _take_turn(self, arrived_at_s: float, demand: Demand) -> Turn | None:
         """First the turn, and then the proof that it is fresh, which may take a round trip: with
         swaps back to back, the door would have closed again by then."""
         held = self._held
         assert held is not None
-
-        def ended(turn: Turn) -> None:
-            held.turns.discard(turn)
-            is_closed = self._closed_at_s is not None or self._admission.is_closed
-            if not held.turns and (is_closed or self._replica.lack()):
-                self._changes.announce()
-
-        held.turns.add(turn := Turn(held.load, ended))
+        self._turns.add(turn := Turn(held.load, self._end_turn))
+        goes_on = demand.across_versions and self._drain.can_pause
+        turn.began_in_drain = self._closed_at_s is not None and not goes_on
         try:
             await self._admission.confirm(arrived_at_s, held.load.version)
         except BaseException:
-            ended(turn)
+            self._end_turn(turn)
             raise
         if turn.is_cut:
-            ended(turn)
+            self._end_turn(turn)
             return None
+        # Not sooner, or the load might be gone before the engine had the request.
+        turn.across_versions = demand.across_versions
+        if turn.across_versions and self._drain.can_pause:
+            self._stop_awaiting(turn)
         return turn
+
+    def _end_turn(self, turn: Turn) -> None:
+        self._turns.discard(turn)
+        self._stop_awaiting(turn)
+        if not self._turns and (self._admission.is_closed or self._replica.lack()):
+            self._changes.announce()
+
+    def _stop_awaiting(self, turn: Turn) -> None:
+        if turn in self._awaited:
+            self._awaited.remove(turn)
+            if not self._awaited:
+                self._changes.announce()
 
     # What the engine sees.
 
@@ -234,6 +252,8 @@ class Loader:
                 is_loaded = await self._load(held)
                 if is_loaded:
                     await self._serve(held)
+                else:
+                    await self._end_every_turn()
             retry_s = _RETRY_S if is_loaded else min(2 * retry_s, _LONGEST_RETRY_S)
             if not is_loaded:
                 await self._changes.until(self._is_replaced, retry_s)
@@ -244,7 +264,6 @@ class Loader:
         try:
             yield
         except Exception as error:
-            self._cut(held)
             self._fail(f"loading version {held.load.version} again, after: {describe(error)}")
             raise
 
@@ -270,6 +289,9 @@ class Loader:
             await self._changes.until(self._has_all_hosts)
         try:
             load = load_of(pin)
+            if self.last and self._turns and self._drain.can_pause and self._can_go_on_with(pin):
+                load = replace(load, follows=self.last.token)
+            self._loaded_from[pin.buffer] = pin.manifest
             self._held = _Held(load, pin, Stages(self._engine, self._replica, load))
         except OSError:  # Nothing else would ever release it.
             pin.release()
@@ -279,7 +301,13 @@ class Loader:
     def _has_all_hosts(self) -> bool:
         return self._replica.is_first and not self._replica.lack()
 
+    def _can_go_on_with(self, pin: Pin | None) -> bool:
+        can_pause = isinstance(self._engine, PausingEngine) and not self._trouble
+        return bool(can_pause and pin and self.last and is_like(self.last, pin))
+
     async def _load(self, held: _Held) -> bool:
+        if not held.load.follows:  # It need not be the version that the drain was for.
+            await self._end_every_turn()
         load, began_s = held.load, now_s()
         self._watcher.timeline.mark(load.version, "finish")
         try:
@@ -303,6 +331,10 @@ class Loader:
         say = logger.info if self._trouble else logger.debug
         self.last, self._trouble, self._closed_at_s = load, None, None
         self._is_stalled = False
+        if self._pause_limit:
+            self._pause_limit.cancel()
+        for turn in self._turns:
+            turn.resume(load)
         say("the engine has version %d, after %.2f s", load.version, self._load_s)
         return True
 
@@ -322,7 +354,7 @@ class Loader:
 
         async def serve_and_drain() -> None:
             await self._changes.until(is_over)
-            await self._drain_for_load(held)
+            await self._drain_for_load()
             is_drained.set()
             self._changes.announce()
 
@@ -330,18 +362,59 @@ class Loader:
         is_drained = asyncio.Event()
         watch = first_of(self._watch(held, is_drained), self._until_trouble())
         await gather_or_cancel(serve_and_drain(), watch)
+        await (self._end_every_turn() if self._trouble else self._pause())
+
+    async def _pause(self) -> None:
+        """A request is paused for no longer than a new one would wait."""
+        if self._pause_limit:
+            self._pause_limit.cancel()
+        if self._turns and isinstance(self._engine, PausingEngine):
+            self._pause_limit = asyncio.get_running_loop().call_later(
+                self._settings.wait_s, self._cut, self._turns
+            )
+            for turn in self._turns:
+                turn.pause()
+            await self._engine.pause()
 
     async def _until_trouble(self) -> None:
         await self._changes.until(lambda: self._trouble)
 
-    async def _drain_for_load(self, held: _Held) -> None:
+    async def _drain_for_load(self) -> None:
         self._closed_at_s = began_s = self._closed_at_s or now_s()
-        await self._changes.until(lambda: not held.turns or self._trouble, self._drain_limit_s())
-        patience_s = self._cut(held)
-        if not await self._changes.until(lambda: not held.turns, patience_s + _LET_GO_S):
-            logger.warning("the engine has not let go of %d requests", len(held.turns))
+        can_pause = self._can_go_on_with(self._preflight.approved)
+        self._drain = drain = _Drain(now_s() + self._drain_limit_s(), can_pause, admits=True)
+        try:
+            await self._until_drained()
+        finally:
+            drain.admits = False
+        await self._finish_drain()
         metrics.ENGINE_DRAINS.observe(now_s() - began_s)
         self._pinned_drain_s = now_s() - began_s if self._engine.maps_buffer else 0.0
+
+    async def _end_every_turn(self) -> None:
+        self._drain.can_pause = False
+        await self._finish_drain()
+
+    async def _finish_drain(self) -> None:
+        await self._until_drained()
+        patience_s = self._cut(self._turns_to_end())
+        if stuck := await self._until_ended(patience_s + _LET_GO_S):
+            logger.warning("the engine has not let go of %d requests", len(stuck))
+            self._turns -= stuck
+
+    def _turns_to_end(self) -> set[Turn]:
+        return {it for it in self._turns if not (it.across_versions and self._drain.can_pause)}
+
+    async def _until_drained(self) -> None:
+        await self._until_ended(self._drain.ends_at_s - now_s(), lambda: self._trouble)
+
+    async def _until_ended(
+        self, timeout_s: float, gives_up: Callable[[], object] = lambda: False
+    ) -> set[Turn]:
+        """Waits for those that must end and have begun by now. Returns the ones that are left."""
+        self._awaited = self._turns_to_end()
+        await self._changes.until(lambda: not self._awaited or gives_up(), timeout_s)
+        return self._awaited
 
     def _drain_limit_s(self) -> float:
         """A version that came during a load has used up some of its 30 s. The drain is shortened if
@@ -352,16 +425,14 @@ class Loader:
         spare_s = self._time_to_spare_s(approved.version)
         return min(self._drain_s, max(owed_s, _DRAIN_SHARE * spare_s))
 
-    def _cut(self, held: _Held) -> float:
+    def _cut(self, turns: Iterable[Turn]) -> float:
         """Returns how long the engine may take to answer."""
         spare_s = self._time_to_spare_s(self._watcher.version)
         patience_s = max(LEAST_CUT_S, min(_CUT_SHARE * spare_s, _LONGEST_CUT_S))
-        for turn in held.turns:
-            turn.unsound = held.is_rotten
+        for turn in turns:
             if not turn.is_cut:
-                turn.is_cut, turn.patience_s = True, patience_s
                 metrics.CUT_ROLLOUTS.inc()
-                turn.on_cut()
+                turn.cut(patience_s)
         return patience_s
 
     def _time_to_spare_s(self, newest: int) -> float:
@@ -393,10 +464,12 @@ class Loader:
 
     def _note_rot(self, buffer: Buffer) -> None:
         """Nothing tells whether an engine took its copy before the damage or after."""
+        if (manifest := buffer.manifest) and manifest is self._loaded_from.get(buffer):
+            for turn in self._turns:
+                turn.unsound |= turn.has_used(manifest.version)
         held = self._held
         if held and buffer is held.pin.buffer and buffer.manifest is held.pin.manifest:
             held.is_rotten = True
-            self._cut(held)
             self._fail(f"version {held.load.version} was damaged in memory: loading it again")
 
     def _fail(self, trouble: str) -> None:
@@ -404,4 +477,5 @@ class Loader:
             logger.error("%s", trouble, extra={"version": self._held and self._held.load.version})
         metrics.ENGINE_FAILURES.inc()
         self._trouble, self._closed_at_s = trouble, self._closed_at_s or now_s()
+        self._cut(self._turns)
         self._changes.announce()

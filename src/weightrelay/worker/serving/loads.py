@@ -53,6 +53,13 @@ def load_of(pin: Pin) -> Load:
     )
 
 
+def is_like(load: Load, pin: Pin) -> bool:
+    """Whether they differ only in their tensors' values. Other files may mean another tokenizer,
+    and either difference may make an engine restart."""
+    manifest = pin.manifest
+    return (manifest.layout.weights, _hash_files(manifest)) == (load.model_layout, load.files_hash)
+
+
 def _hash_files(manifest: Manifest) -> str:
     """The files' chunks follow those of the weights."""
     hashes = manifest.chunk_hashes[manifest.layout.weights.chunk_count * HASH_BYTES :]

@@ -1,28 +1,24 @@
 """An engine's answer on its way to the client, whole or as a stream, with the tag added."""
 
 import asyncio
-import contextlib
 
 import msgspec
 from aiohttp import web
 
 from weightrelay.errors import WeightRelayError
 from weightrelay.net.refusals import STATUS_OF, openai_error
-from weightrelay.worker.engine import UNFINISHED, Json, Load, Request
+from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Load, Request
 from weightrelay.worker.serving.rollouts import tag_headers
 
 _ENVELOPE = ("id", "object", "created", "model")
+_UNREAD_S = 60.0  # No swap cuts a stream that goes on across versions, if its client stops reading.
 # JSON may hold these as they are, but some clients, such as httpx, would end an event's line there.
 _LINE_BREAKS = {chr(code).encode(): b"\\u%04x" % code for code in (0x85, 0x2028, 0x2029)}
 
 
-def tag_of(load: Load) -> Json:
-    return {
-        "weights_version": load.version,
-        "weights_hash": load.hash,
-        "weights_step": load.step,
-        "weights_run": load.run,
-    }
+def tag_of(load: Load, prefix: str = "weights_") -> Json:
+    tag = {"version": load.version, "hash": load.hash, "step": load.step, "run": load.run}
+    return {prefix + name: value for name, value in tag.items()}
 
 
 class Whole:
@@ -30,11 +26,13 @@ class Whole:
         self._http, self._request = http, request
         self._tag = tag_of(load) | {"weights_files_hash": load.files_hash}
         self.is_complete = False
+        self.token_count = 0  # of all choices
         self.response = web.Response(headers=_headers(load, "application/json"))
 
     async def add(self, reply: Json) -> None:
         self.response.body = msgspec.json.encode(_as_asked(self._request, reply) | self._tag)
         self.is_complete = True
+        self.token_count = _count_tokens(reply)
 
     def stop_waiting(self) -> None:
         """Nothing is written before `end`."""
@@ -46,11 +44,19 @@ class Whole:
 
 class Stream:
     """Server-sent events. The headers wait for the first chunk, so that an error before it has a
-    status of its own."""
+    status of its own. With `holds_back` nothing is sent before `end`, so it can be discarded."""
 
     def __init__(
-        self, http: web.Request, load: Load, request: Request, choice_count: int, wants_usage: bool
+        self,
+        http: web.Request,
+        load: Load,
+        request: Request,
+        choice_count: int,
+        wants_usage: bool,
+        holds_back: bool = False,
     ) -> None:
+        self._holds_back = holds_back
+        self.token_count = 0  # of all choices. Until the usage comes, a chunk counts for one.
         self._http, self._request, self._wants_usage = http, request, wants_usage
         self._tag = tag_of(load)
         self._envelope = request.new_envelope()
@@ -69,16 +75,19 @@ class Stream:
             "object": self._envelope["object"]
         }
         self._open -= {it["index"] for it in answer["choices"] if it.get("finish_reason")}
+        self.token_count = _count_tokens(answer) or self.token_count + len(answer["choices"])
         # Other chunks than the usage may have no choice either, such as SGLang's routed experts.
         if answer["choices"] or not answer.get("usage") or self._wants_usage:
             self._unsent += _event(_as_chunk(_as_asked(self._request, answer)) | self._tag)
-        if self._unsent and not self._request.cut.is_set():
-            with contextlib.suppress(TimeoutError):
-                try:
-                    async with asyncio.timeout(None) as self._writing:
-                        await self._flush()
-                finally:
-                    self._writing = None
+        if self._unsent and not (self._holds_back or self._request.cut.is_set()):
+            limit_s = _UNREAD_S if self._request.across_versions else None
+            try:
+                async with asyncio.timeout(limit_s) as self._writing:
+                    await self._flush()
+            except TimeoutError:
+                self._request.cut.set()
+            finally:
+                self._writing = None
 
     def stop_waiting(self) -> None:
         """A write that is interrupted loses nothing: its bytes are with the transport."""
@@ -91,6 +100,7 @@ class Stream:
         else:
             if self._open:  # vLLM says nothing of a choice that is cut before its first token.
                 ending = self._request.text_field("") | {"finish_reason": UNFINISHED}
+                ending |= {SPANS: []} if self._request.across_versions else {}
                 choices = [{"index": index} | ending for index in sorted(self._open)]
                 self._unsent += _event(self._envelope | {"choices": choices} | self._tag)
             self._unsent += b"data: [DONE]\n\n"
@@ -102,6 +112,10 @@ class Stream:
             await self.response.prepare(self._http)
         data, self._unsent = self._unsent, bytearray()
         await self.response.write(data)
+
+
+def _count_tokens(answer: Json) -> int:
+    return int((answer.get("usage") or {}).get("completion_tokens") or 0)
 
 
 def _as_asked(request: Request, answer: Json) -> Json:

@@ -1,0 +1,94 @@
+"""Runs in vLLM's API server, and tells the worker which load made each run of a request's tokens.
+
+vLLM's core labels each step's tokens, and the gate sets that label to the load's token. A choice's
+last output has the runs of each label, but vLLM's OpenAI routes leave them out. So those routes get
+an engine that notes them, and the gate sends them with the reply.
+"""
+
+import contextlib
+import json
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
+from contextvars import ContextVar
+from typing import Any
+
+# Each choice's spans, by its index. It is a field of a whole reply. In a stream it is an event of
+# its own, which comes before the last chunk of those choices.
+NOTED = "weightrelay_spans"
+_HANDLERS = ("openai_serving_completion", "openai_serving_chat")  # in the application's state
+
+Message = dict[str, Any]
+Send = Callable[[Message], Awaitable[None]]
+
+_reply: ContextVar["_Reply | None"] = ContextVar("reply", default=None)
+
+
+def has_spans() -> bool:
+    """Older releases have none."""
+    from vllm.outputs import CompletionOutput
+
+    return hasattr(CompletionOutput, "weight_versions")
+
+
+@contextlib.contextmanager
+def sending_spans(state: Any, send: Send) -> Iterator[Send]:
+    """Gives what the request that is handled in the block must send its reply through."""
+    for handler in filter(None, (getattr(state, name) for name in _HANDLERS)):
+        if not isinstance(handler.engine_client, _NotingEngine):
+            handler.engine_client = _NotingEngine(handler.engine_client)
+    before = _reply.set(reply := _Reply(send))
+    try:
+        yield reply.send
+    finally:
+        _reply.reset(before)
+
+
+class _NotingEngine:
+    def __init__(self, engine: Any) -> None:
+        self._engine = engine
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._engine, name)
+
+    def generate(self, prompt: Any, sampling: Any, *more: Any, **options: Any) -> Any:
+        outputs = self._engine.generate(prompt, sampling, *more, **options)
+        return reply.follow(outputs, sampling.n) if (reply := _reply.get()) else outputs
+
+
+class _Reply:
+    def __init__(self, send: Send) -> None:
+        self._send = send
+        self._choice_count = 0
+        self._unsent: dict[int, list[Message]] = {}
+        self._is_streamed = False
+
+    def follow(self, outputs: AsyncGenerator[Any, None], count: int) -> AsyncGenerator[Any, None]:
+        """It is called for each prompt in turn, which is how the reply's choices are numbered."""
+        first = self._choice_count
+        self._choice_count += count
+
+        async def note() -> AsyncGenerator[Any, None]:
+            async with contextlib.aclosing(outputs):
+                async for output in outputs:
+                    for choice in output.outputs:
+                        if choice.weight_versions is not None:
+                            self._unsent[first + choice.index] = [
+                                {"token": it.version, "start": it.start, "end": it.end}
+                                for it in choice.weight_versions
+                            ]
+                    yield output
+
+        return note()
+
+    async def send(self, message: Message) -> None:
+        if "headers" in message:
+            headers = {name: it for name, it in message["headers"] if name != b"content-length"}
+            self._is_streamed = b"event-stream" in headers.get(b"content-type", b"")
+            message = message | {"headers": list(headers.items())}
+        elif self._unsent:
+            noted, self._unsent = json.dumps({NOTED: self._unsent}).encode(), {}
+            if self._is_streamed:
+                body = b"data: %b\n\n%b" % (noted, message["body"])
+            else:  # Parsing a large reply would hold up every other.
+                body = b"%b,%b" % (noted.removesuffix(b"}"), message["body"].removeprefix(b"{"))
+            message = message | {"body": body}
+        await self._send(message)

@@ -1,0 +1,108 @@
+"""A request's use of the engine: what it asks of a swap, and which loads have made its tokens."""
+
+import asyncio
+import contextlib
+import math
+from collections import deque
+from collections.abc import AsyncGenerator, Callable
+from dataclasses import dataclass
+
+from weightrelay.errors import Unavailable
+from weightrelay.worker.engine import SPANS, Json, Load
+from weightrelay.worker.serving.replies import tag_of
+
+LEAST_CUT_S = 3.0  # for an engine to answer a request that was cut, however late the version is
+_RECENT_REQUESTS = 64
+_FIRST_GUESS_S = 0.05  # for a token, until a request has ended
+_MARGIN, _LEAST_S = 2.0, 0.25
+
+
+@dataclass(frozen=True, slots=True)
+class Demand:
+    """What decides whether a request may begin during a drain."""
+
+    max_tokens: float = math.inf  # of each choice
+    across_versions: bool = False
+
+
+UNBOUNDED = Demand()
+
+
+class Turn:
+    """One request's use of one load, or of several in a row if it goes on across versions."""
+
+    def __init__(self, load: Load, ended: Callable[["Turn"], None]) -> None:
+        self.load = load  # the latest
+        self.across_versions = False
+        self.began_in_drain = False  # So a cut may come at once, and it must then be run again.
+        self.is_cut = False
+        self.patience_s = LEAST_CUT_S  # from its cut, for an engine that is busy making replies
+        self.unsound = False  # The weights were found damaged, so even its tokens are suspect.
+        self.on_cut: Callable[[], None] = lambda: None
+        self._ended = ended
+        self._tags: dict[str, Json] = {}  # by each load's token
+        self._is_settled = asyncio.Event()  # No load is under way that it may yet go on with.
+        self.resume(load)
+
+    def __enter__(self) -> "Turn":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._ended(self)
+
+    def pause(self) -> None:
+        if not self.is_cut:
+            self._is_settled.clear()
+
+    def resume(self, load: Load) -> None:
+        """Call it only once that load counts."""
+        self.load = load
+        self._tags[load.token] = tag_of(load, prefix="")
+        self._is_settled.set()
+
+    def cut(self, patience_s: float) -> None:
+        self.is_cut, self.patience_s = True, patience_s
+        self._is_settled.set()
+        self.on_cut()
+
+    def has_used(self, version: int) -> bool:
+        return any(tag["version"] == version for tag in self._tags.values())
+
+    async def tag_spans(self, answers: AsyncGenerator[Json, None]) -> AsyncGenerator[Json, None]:
+        """Puts each load's tag in the place of its token. An engine goes on as soon as it has
+        loaded, but the worker may still find that load unsound, and its tokens then have no tag."""
+        async with contextlib.aclosing(answers):
+            async for answer in answers:
+                for choice in answer["choices"]:
+                    if SPANS in choice:
+                        choice[SPANS] = [await self._tagged(**span) for span in choice[SPANS]]
+                    elif choice.get("finish_reason"):
+                        raise Unavailable("it did not say which versions made this rollout")
+                yield answer
+
+    async def _tagged(self, token: str, start: int, end: int) -> Json:
+        if token not in self._tags:
+            await self._is_settled.wait()
+        if token not in self._tags:
+            raise Unavailable("part of this rollout came from a load that failed")
+        return self._tags[token] | {"start": start, "end": end}
+
+
+class Pace:
+    """Tells from the latest requests how long another may take. It goes by `max_tokens`, since to
+    try every request, and keep those that happen to end soon, would favour short samples."""
+
+    def __init__(self) -> None:
+        self._recent: deque[tuple[float, float]] = deque(maxlen=_RECENT_REQUESTS)
+
+    def note(self, token_count: float, took_s: float) -> None:
+        self._recent.append((token_count, took_s))
+
+    def longest_s(self, max_tokens: float) -> float:
+        if math.isinf(max_tokens):
+            return math.inf
+        made = sum(count for count, _ in self._recent)
+        token_s = sum(took_s for _, took_s in self._recent) / made if made else _FIRST_GUESS_S
+        # Those that were no longer show the time that a prompt takes, and the engine's queue.
+        others_s = (took_s for count, took_s in self._recent if count <= max_tokens)
+        return _MARGIN * max(_LEAST_S, max_tokens * token_s, *others_s)
