@@ -159,7 +159,7 @@ def test_a_chat_goes_on_as_a_completion_of_its_token_ids() -> None:
     assert body == {
         **{"prompt": [*PROMPT, *b"a"], "max_tokens": 98, "top_k": 3, "logprobs": 0},
         **{"frequency_penalty": 0, "repetition_penalty": 1},  # A server may have its own.
-        **{"return_token_ids": True, "return_text": False},
+        **{"return_token_ids": True, "return_text": False, "across_versions": True},
         **{"min_weights_version": 1, "weights_files_hash": "files"},
     }
 
@@ -210,6 +210,56 @@ def test_stop_strings_on_which_engines_differ_are_not_guessed_at() -> None:
     for stop, outcome in (["word", "or"], ("a", "abort")), (["or", "word"], ("aw", "stop")):
         rollout = WithLongToken(b"aWb", cuts=[1]).complete(stop=stop)
         assert (rollout.text, rollout.finish_reason) == outcome
+
+
+def test_an_engine_that_cannot_pause_is_asked_again_without_that() -> None:
+    class Unpausing(Worker):
+        async def post(self, route: str, body: Json, cast_to: object) -> Json:
+            if body.get("across_versions"):
+                raise RefusalError("leave out across_versions")
+            return await super().post(route, body, cast_to)
+
+    assert [it.text for it in Unpausing(b"abc", cuts=[1]).chat().segments] == ["a", "bc"]
+
+
+class Pausing(Worker):
+    """Each of its tokens comes from another version."""
+
+    def _generate(self, body: Json) -> Json:
+        assert body["across_versions"]
+        first, choice = self._version, super()._generate(body)
+        self._version += (count := len(choice["token_ids"]))
+        tag = {"hash": "", "step": None, "run": 7}
+        spans = [tag | {"version": first + at, "start": at, "end": at + 1} for at in range(count)]
+        return choice | {"weights_spans": spans}
+
+
+@pytest.mark.parametrize(
+    "asked",
+    [
+        {"messages": [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]},
+        {"response_format": {"type": "json_object"}},
+        {"frequency_penalty": 0.5},
+    ],
+    ids=["an image", "a grammar", "a penalty"],
+)
+def test_each_span_of_a_paused_rollout_is_a_segment(asked: Json) -> None:
+    rollout = Pausing(script := "a\xe9b".encode()).chat(**asked)
+    assert rollout.finish_reason == "stop"
+    assert [it.text for it in rollout.segments] == ["a", "", "\xe9", "b", ""]
+    assert [(it.version, it.token_ids, it.logprobs) for it in rollout.segments] == [
+        (version, [token], [-token]) for version, token in enumerate([*script, END], 1)
+    ]
+
+
+def test_a_rollout_may_be_both_paused_and_cut() -> None:
+    made = [(it.version, it.text) for it in Pausing(b"abcd", cuts=[2]).chat().segments]
+    assert made == [(1, "a"), (2, "b"), (4, "c"), (5, "d"), (6, "")]
+
+
+def test_a_paused_rollout_is_kept_if_its_text_cannot_be_divided() -> None:
+    rollout = Pausing(b"ab", refuses="/chat/completions/decode").chat()
+    assert ([it.text for it in rollout.segments], rollout.finish_reason) == (["", "", "ab"], "stop")
 
 
 def test_it_goes_on_for_a_bounded_time() -> None:

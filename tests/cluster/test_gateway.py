@@ -326,11 +326,37 @@ def test_a_swap_drains_to_a_deadline_while_new_requests_wait(
         assert short.result().choices[0].finish_reason == "length"
 
 
-def test_a_rollout_longer_than_a_step_finishes_as_segments(
+def test_no_drain_waits_for_a_rollout_across_versions_nor_holds_up_a_short_one(
     tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL, wait_s=3600), drain_s=3600) as lab:
+        stream = lab.ask(stream=True, across_versions=True, **ENDLESS)
+        with lab.ask(stream=True, **ENDLESS):
+            lab.publish()
+            wait_until(lambda: "for 1 rollouts" in str(lab.status()["delay"]), "the drain")
+            assert lab.assert_sound([lab.ask()]) == lab.assert_sound([*lab.ask(stream=True)]) == 1
+        lab.ask(min_weights_version=2, token_interval_s=0.02)
+        with lab.fault("fail-load"):
+            lab.publish()
+            choices = [chunk.choices[0] for chunk in stream]
+        ids, (old, new) = [i for it in choices for i in it.token_ids], choices[-1].weights_spans
+        assert (choices[-1].finish_reason, old["hash"], new["hash"]) == (
+            "abort",
+            lab.hashes[1],
+            lab.hashes[2],
+        )
+        made = lab.trainer.expected_tokens(1, "hi", old["end"])
+        made += lab.trainer.expected_tokens(2, "hi" + text_of(made), new["end"] - new["start"])
+        assert ids == made
+
+
+@pytest.mark.parametrize("across_versions", [False, True])
+def test_a_rollout_longer_than_a_step_finishes_as_segments(
+    tmp_path_factory: pytest.TempPathFactory, across_versions: bool
 ) -> None:
     async def roll_out(lab: Lab) -> list[segments.Rollout]:
         options: Any = {"model": "policy", "max_tokens": 150, "token_interval_s": 0.03}
+        options["across_versions"] = across_versions
         async with openai.AsyncOpenAI(**openai_options(lab.local, WORKER, is_async=True)) as client:
             calls = [segments.complete(client, prompt="hi", **options)]
             calls += [segments.chat(client, messages=HI, **options)]

@@ -9,10 +9,10 @@ import peft
 import torch
 from safetensors.torch import save_file
 
-from tests.engines import models
+from tests.engines import contract, models
 from tests.engines.contract import Driver, choices, ids
 from tests.publisher.reading import published
-from weightrelay.worker.engine import Load
+from weightrelay.worker.engine import Json, Load
 
 PROMPT = list(range(40, 80))
 SEVEN = ["q_proj", "k_proj", "v_proj", "o_proj", "gate_proj", "up_proj", "down_proj"]
@@ -74,6 +74,24 @@ def rollout(driver: Driver, load: Load) -> tuple[list[int], Any]:
     chunks = driver.ask(load, prompt=PROMPT, logprobs=0)
     logprobs = [it for choice in choices(chunks) for it in choice["logprobs"]["token_logprobs"]]
     return ids(chunks), torch.tensor(logprobs)
+
+
+def error_across(driver: Driver, versions: dict[Path, Any], *asked: Json) -> float:
+    """The largest, in any span of these requests. Each version has the model that it should be."""
+    common = {"prompt": PROMPT, "logprobs": 0, "temperature": 1}
+    loads, replies = driver.across(list(versions), *(common | it for it in asked))
+    errors = []
+    for reply in replies:
+        for index in {choice["index"] for chunk in reply for choice in chunk["choices"]}:
+            spans, tokens = choices(reply, index)[-1]["weights_spans"], ids(reply, index)
+            assert [it["token"] for it in spans] == [it.token for it in loads]
+            right = [
+                logprobs_of(model, tokens)[span["start"] : span["end"]]
+                for span, model in zip(spans, versions.values(), strict=True)
+            ]
+            served = torch.tensor(contract.logprobs_of(reply, index))
+            errors.append(float((served - torch.cat(right)).abs().max()))
+    return max(errors)
 
 
 def error_of(driver: Driver, load: Load, model: Any) -> float:

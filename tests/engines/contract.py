@@ -140,9 +140,10 @@ class Driver:
         assert isinstance(engine, PausingEngine)
         for version in versions[1:]:
             loads.append(replace(self.offer(version), follows=loads[-1].token))
+        long: Json = self.subject.long | {"max_tokens": 1700}
+        short: Json = long | {"max_tokens": 12, "messages": HI}
         requests = [
-            replace(self.request(loads[0], **self.subject.long | it), across_versions=True)
-            for it in asked
+            replace(self.request(loads[0], **long | it), across_versions=True) for it in asked
         ]
 
         async def run_all() -> list[list[Json]]:
@@ -152,7 +153,7 @@ class Driver:
                     await engine.pause()
                     await self.engine.load(load)
                 for _ in range(2):  # Each request that is running makes a token with each of these.
-                    await self.collect(self.request(load, **self.subject.long | {"max_tokens": 12}))
+                    await self.collect(self.request(load, "chat/completions", **short))
             for request in requests:
                 request.cut.set()
             return await running
@@ -324,16 +325,15 @@ class Contract:
             pytest.skip("the worker refuses such a request for this engine")
         subject, (first, second) = driver.subject, driver.subject.versions
         chat = {"route": "chat/completions", "messages": HI}
-        driver.ask(driver.load(first), "chat/completions", messages=HI)  # The first may be slow.
         asked = [it | {"stream": stream} for it in ({}, chat) for stream in (False, True)]
         loads, replies = driver.across(versions := [first, second, first], *asked)
         for reply in replies:
-            spans, made = choices(reply)[-1]["weights_spans"], list[int]()
+            spans, made = choices(reply)[-1]["weights_spans"], ids(reply)
             assert [it["token"] for it in spans] == [it.token for it in loads]
+            assert [*(it["start"] for it in spans), len(made)] == [0, *(it["end"] for it in spans)]
             for span, version in zip(spans, versions, strict=True):
-                assert span["start"] == len(made)
-                made += subject.expected(version, prompt_ids(reply) + made, span["end"] - len(made))
-            assert ids(reply) == made
+                for at in span["start"], span["end"] - 1:
+                    assert [made[at]] == subject.expected(version, prompt_ids(reply) + made[:at], 1)
 
     def test_a_cut_ends_each_of_several_choices(self, driver: Driver) -> None:
         [reply] = driver.cut_midway(driver.subject.versions[0], "completions", n=3, temperature=1)

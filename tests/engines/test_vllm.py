@@ -11,6 +11,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -20,6 +21,7 @@ from safetensors.torch import load_file, save_file
 
 from tests.engines import models
 from tests.engines import vllm_kit as kit
+from tests.engines.adapters import PROMPT, error_across
 from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
@@ -103,6 +105,29 @@ class TestContract(Contract):
         return subject_in(
             tmp_path_factory.mktemp("vllm"), kit.options("--dtype", "float32", "--enforce-eager")
         )
+
+    def test_each_span_of_each_choice_has_its_versions_logprobs(self, driver: Driver) -> None:
+        truths = (models.tiny_model(seed).float() for seed in (1, 2))
+        versions = dict(zip(driver.subject.versions, truths, strict=True))
+        several = {"prompt": [PROMPT, PROMPT], "n": 2, "frequency_penalty": 0.5}
+        assert error_across(driver, versions, several, several | {"stream": True, "seed": 1}) < 1e-3
+
+    def test_a_paused_request_keeps_its_tokens_if_the_load_fails(self, driver: Driver) -> None:
+        held = driver.load(driver.subject.versions[0])
+        assert driver.subject.incomplete is not None
+        unfit = replace(driver.offer(driver.subject.incomplete), follows=held.token)
+        request = replace(driver.request(held, max_tokens=1700, stream=True), across_versions=True)
+
+        async def run() -> list[Json]:
+            first = await anext(chunks := driver.engine.generate(request))
+            with pytest.raises(BadWeights):
+                await driver.engine.load(unfit)
+            request.cut.set()
+            return [first, *[it async for it in chunks]]
+
+        last = choices(chunks := driver.run(run()))[-1]
+        assert last["finish_reason"] == "abort"
+        assert last["weights_spans"] == [{"token": held.token, "start": 0, "end": len(ids(chunks))}]
 
     def test_a_grammars_dead_end_does_not_pass_for_a_cut(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])

@@ -15,6 +15,7 @@ from tests.engines import models
 from tests.engines import vllm_kit as kit
 from tests.engines.adapters import (
     base_model,
+    error_across,
     error_of,
     logprobs_of,
     rollout,
@@ -84,6 +85,11 @@ class TestApart:
         tokens, served = rollout(driver, driver.load(version))
         before, after = logprobs_of(earlier, tokens), logprobs_of(model, tokens)
         assert (served - after).norm() < 0.05 * (after - before).norm()
+
+    def test_a_rollout_goes_on_with_the_next_adapter(self, driver: Driver, tmp_path: Path) -> None:
+        later = train(copy.deepcopy(model := with_lora(llama())), 0.01)
+        versions = {version_of(it, tmp_path / str(at)): it for at, it in enumerate([model, later])}
+        assert error_across(driver, versions, {}) < 1e-3
 
     def test_an_unchanged_base_is_not_read_again(self, driver: Driver, tmp_path: Path) -> None:
         driver.load(version_of(model := with_lora(llama()), tmp_path / "0"))

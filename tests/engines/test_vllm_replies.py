@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -98,7 +99,7 @@ async def _wait_for_steps(client: Any) -> None:
 
 def rollout(**asked: Any) -> Callable[[Any], Awaitable[segments.Rollout]]:
     call: Any = segments.chat if "messages" in asked else segments.complete
-    asked = {"model": MODEL, "temperature": 0, "max_tokens": 1500} | asked
+    asked = {"model": MODEL, "temperature": 0, "max_tokens": 1500, "across_versions": False} | asked
     return lambda client: call(client, **asked)
 
 
@@ -155,6 +156,23 @@ class TestReplies:
         for whole, cut in zip(lab.run(*calls), lab.run(*calls, swapping=True), strict=True):
             assert whole.finish_reason != cut.finish_reason == "abort"
             assert len(cut.segments) == 1 and whole.text.startswith(cut.text)
+
+    def test_a_pause_keeps_stop_strings_grammars_penalties_and_tool_calls(self, lab: Lab) -> None:
+        paused = partial(rollout, across_versions=None)  # as `segments` asks by itself
+        calls = [
+            paused(**CHAT, tools=TOOLS, logprobs=True),
+            paused(prompt=WORDS[0], stop="".join(WORDS[3:1000])),
+            paused(**CHAT, structured_outputs={"regex": "x{1400}"}),  # after its reasoning
+            paused(prompt=EURO, frequency_penalty=0.7),
+        ]
+        wholes, swapped = lab.run(*calls), lab.run(*calls, swapping=True)
+        # The penalty changes a token only once it has added up, long after the swap.
+        assert wholes[-1].text.startswith(EURO * 200) and wholes[-1].text != EURO * 500
+        for whole, it in zip(wholes, swapped, strict=True):
+            assert len(it.segments) == 2 and it.finish_reason != "abort"
+            assert outcome(it) == outcome(whole)
+        first = swapped[2].segments[0]
+        assert first.text == "x" * (len(first.token_ids) - SCRIPT.index("</think>"))
 
     def test_a_chat_that_a_completion_would_not_continue_is_not_decoded(self, lab: Lab) -> None:
         strict = [{"type": "function", "function": TOOLS[0]["function"] | {"strict": True}}]

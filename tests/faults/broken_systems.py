@@ -289,6 +289,22 @@ BROKEN = {
             )
         ],
     ),
+    "begins each span a token early": Broken(
+        stage.gateway_swaps,
+        promises.exact,
+        "not of its spans",
+        [
+            Patch(
+                "worker/standin_engine.py", "spans_of(makers)", "spans_of(makers[1:] + makers[-1:])"
+            )
+        ],
+    ),
+    "cuts rollouts across versions": Broken(
+        stage.gateway_swaps,
+        promises.pinned,
+        "though nothing had failed",
+        [Patch("worker/serving/loader.py", "is_like(self.last, pin)", "False")],
+    ),
     "ignores a minimum version": Broken(
         stage.gateway_swaps,
         promises.tagged,
@@ -320,7 +336,7 @@ EVIDENCE: dict[Story, list[str]] = {
     stage.crowd_under_one_relay: ["relay_stretches"],
     stage.pending_version_dies: ["calls_excused"],
     stage.base_rots: ["faults"],
-    stage.gateway_swaps: ["cuts", "minimum_versions"],
+    stage.gateway_swaps: ["cuts", "minimum_versions", "answers_across_versions", "never_cut"],
     stage.engine_fails: ["faults", "cuts", "minimum_versions"],
     stage.replica_swaps: ["pins_on_parts", "revocations"],
     stage.host_lost: ["asked_without_a_host", "refusals_that_name_a_host", "restarts"],

@@ -100,6 +100,13 @@ class Part(msgspec.Struct, frozen=True):
     answers: dict[str, list[int]]
 
 
+class Span(msgspec.Struct, frozen=True):
+    version: int
+    hash: str
+    start: int
+    end: int
+
+
 class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
     """One host's share of a rollout, with the tag of that host's own pin."""
 
@@ -160,6 +167,7 @@ class Rollout(Record, frozen=True):
     sample: str = ""
     logprobs: tuple[float, ...] = ()
     stages: tuple[Stage, ...] = ()  # from a replica of several hosts
+    spans: tuple[Span, ...] | None = None  # if it asked to go on across versions
 
 
 class Scored(Record, frozen=True):

@@ -17,7 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tests.faults import client
-from tests.faults.history import MAX_TOKENS, PROMPTS, Recorder, Rollout, Stage, Status, now
+from tests.faults.history import MAX_TOKENS, PROMPTS, Recorder, Rollout, Span, Stage, Status, now
 
 # Longer than any wait that the documents allow a connected worker.
 PATIENCE_S = 35.0
@@ -29,6 +29,7 @@ LONG_SHARE = 0.03
 BURST_SHARE = 0.02
 BURST = 10
 MINIMUM_SHARE = 0.2
+ACROSS_SHARE = 0.1  # of the short ones
 
 
 class Ask(NamedTuple):
@@ -44,6 +45,7 @@ class Answer(msgspec.Struct):
     tokens: tuple[int, ...]
     finished: bool
     parts: tuple[Stage, ...] = ()
+    spans: tuple[Span, ...] | None = None
 
 
 class Refusal(msgspec.Struct):
@@ -150,15 +152,21 @@ class Caller:
 
 
 class GatewayCaller(Caller):
-    """Half of its requests stream, and some ask for the newest version seen on any worker."""
+    """Half of its requests stream, and some ask for the newest version seen on any worker.
+    Beside each long rollout, and some others, runs a twin that goes on across versions."""
 
     newest = 0
 
     async def _rollout(self, ask: Ask) -> None:
+        has_twin = ask.token_interval_s or random.Random(now()).random() < ACROSS_SHARE
+        await asyncio.gather(*(self._ask(ask, it) for it in {False, bool(has_twin)}))
+
+    async def _ask(self, ask: Ask, across_versions: bool) -> None:
         start = now()
         rng = random.Random(start)
         stream, min_version = rng.random() < 0.5, self.newest * (rng.random() < MINIMUM_SHARE)
         options = {"stream": stream, "min_weights_version": min_version, "return_token_ids": True}
+        options |= {"across_versions": across_versions, "replay": True}
         timeout = aiohttp.ClientTimeout(ask.max_tokens * ask.token_interval_s + PATIENCE_S)
         url, request = f"{self._url}/v1/completions", ask._asdict() | options
         try:
@@ -168,6 +176,8 @@ class GatewayCaller(Caller):
             record = Rollout(start, self._worker, "http", "silent", reason=client.describe(error))
         else:
             record = self._judge_form(start, ask, reply, body)
+        if record.outcome == "answered" and across_versions == (record.spans is None):
+            record = replace(record, outcome="broken", reason=f"with the spans {record.spans}")
         GatewayCaller.newest = max(self.newest, record.version)
         self._recorder.write(replace(record, via="gateway", min_version=min_version))
 
@@ -187,7 +197,9 @@ class GatewayCaller(Caller):
             tokens = tuple(token for choice in choices for token in choice.get("token_ids", ()))
             finished = {"length": True, "abort": False}[choices[-1]["finish_reason"]]
             if reply.status == 200 and tags == {(version, hash)}:
-                return _answered(start, ask, Answer(self._worker, version, hash, tokens, finished))
+                spans = msgspec.convert(choices[-1].get("weights_spans"), tuple[Span, ...] | None)
+                answer = Answer(self._worker, version, hash, tokens, finished, spans=spans)
+                return _answered(start, ask, answer)
         reason = f"{reply.status} {dict(reply.headers)} {body[-200:]!r}"
         return Rollout(start, self._worker, "http", "broken", reason=reason)
 
@@ -215,6 +227,7 @@ def _answered(start: float, ask: Ask, answer: Answer) -> Rollout:
         max_tokens=ask.max_tokens,
         tokens=answer.tokens,
         stages=answer.parts,
+        spans=answer.spans,
     )
 
 

@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tests.faults.history import Audit, LinkSample, Opened, Rollout, Scored, Status, Stopped
 from tests.faults.timeline import (
     ACTIVATION_S,
@@ -188,6 +190,9 @@ def exact(t: Timeline) -> Verdicts:
             continue
         if answer.via == "pin":
             kind, holds = "pins", all(seen == answer.hash for seen in answer.seen)
+        elif answer.spans is not None:
+            kind = "answers_across_versions" if answer.spans[1:] else "answers"
+            holds = _has_true_spans(t, answer)
         else:
             right = calls[0].sent.answers[answer.prompt][: answer.max_tokens]
             owed = right if answer.finished else right[: len(answer.tokens)]
@@ -196,7 +201,24 @@ def exact(t: Timeline) -> Verdicts:
             yield Verdict("wrong_before_scrub")
         else:
             wrong = f"{answer.worker}'s {answer.via} rollout was not of version {answer.version}"
+            if answer.spans is not None:
+                wrong = f"{answer.worker}'s rollout was not of its spans, {answer.spans}"
             yield hold(kind, answer.at, holds, wrong)
+
+
+def _has_true_spans(t: Timeline, answer: Rollout) -> bool:
+    """It was asked with `replay`, so each token is the one at its place in its version's answer."""
+    owed, version = list[int](), answer.version
+    for span in answer.spans or ():
+        tag = replace(answer, version=span.version, hash=span.hash, admitted_by=answer.at)
+        call = t.source_of(tag)
+        if not call or span.version < version or not len(owed) == span.start < span.end:
+            return False
+        owed += call.sent.answers[answer.prompt][span.start : span.end]
+        version = span.version
+        if len(owed) != span.end:
+            return False
+    return list(answer.tokens) == owed and (len(owed) == answer.max_tokens or not answer.finished)
 
 
 def unscrubbed(t: Timeline, answer: Rollout) -> bool:
@@ -361,7 +383,10 @@ def pinned(t: Timeline) -> Verdicts:
 
 def _given_its_time(t: Timeline, answer: Rollout) -> Verdicts:
     run, what = t.run, f"{answer.worker}'s pin on version {answer.version}"
-    if answer.via == "gateway":
+    if answer.spans is not None:
+        wrong = f"{answer.worker} cut a rollout across versions, though nothing had failed"
+        yield hold("never_cut", answer.at, answer.finished, wrong)
+    elif answer.via == "gateway":
         yield from _drained(t, answer)
     elif answer.finished:
         replaced = t.served[answer.worker].reaches(answer.version + 1)

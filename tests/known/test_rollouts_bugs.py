@@ -13,7 +13,7 @@ from weightrelay.worker.engine import Json
 _IMAGE = {"type": "image_url", "image_url": {"url": "data:"}}
 
 
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="W19: token ids don't hold all its state")
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="W19: without a pause, ids lack its state")
 @pytest.mark.parametrize(
     "asked",
     [

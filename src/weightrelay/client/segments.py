@@ -15,7 +15,6 @@ Waiting out refusals is left to the client's `max_retries`.
 import contextlib
 from dataclasses import dataclass, field, replace
 from itertools import accumulate
-from os.path import commonprefix
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -273,7 +272,7 @@ class _Continuation:
             if not segments[at].text and ends[at] < len(text):
                 with contextlib.suppress(Exception):  # The rollout is whole, and must not be lost.
                     so_far, _, _ = await self._spell(rollout, rollout.token_ids[:count], options)
-                    ends[at] = len(commonprefix([so_far, text]))
+                    ends[at] = len(_common_start(so_far, text))
         edges = [0, *accumulate(ends, max)]
         shared = [
             replace(it, text=text[edges[at] : edges[at + 1]]) for at, it in enumerate(segments)
@@ -336,10 +335,16 @@ class _Continuation:
         try:
             reply: Any = await self._client.post(route, body=body, cast_to=object)
         except Exception as error:
-            if getattr(error, "status_code", None) == 400:
+            if _is_refusal(error):
                 raise _CannotGoOnError from None
             raise
         return dict(reply)
+
+
+def _common_start(one: str, other: str) -> str:
+    while not other.startswith(one):
+        one = one[:-1]
+    return one
 
 
 def _share_out(segments: list[Segment], token_count: int, text: str) -> list[Segment]:
@@ -349,9 +354,7 @@ def _share_out(segments: list[Segment], token_count: int, text: str) -> list[Seg
     for segment in segments:
         ids, logprobs = segment.token_ids[:token_count], segment.logprobs[:token_count]
         token_count -= len(ids)
-        own = segment.text if token_count else text
-        while not text.startswith(own):
-            own = own[:-1]
+        own = _common_start(segment.text, text) if token_count else text
         text = text.removeprefix(own)
         if ids:
             shared.append(replace(segment, text=own, token_ids=ids, logprobs=logprobs))

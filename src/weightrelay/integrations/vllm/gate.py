@@ -198,7 +198,7 @@ class Gate:
             if fault := next(filter(None, faults), None):
                 return UNFIT, fault
             conditions, *_ = await engine.collective_rpc("weightrelay_conditions")
-            if has_spans():
+            if hasattr(engine, "update_weight_version"):  # Older releases lack it.
                 await engine.update_weight_version(token)
             await engine.resume_generation()
         except Exception as error:

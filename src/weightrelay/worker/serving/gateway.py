@@ -46,6 +46,7 @@ _ALL_BODIES_BYTES = 1 << 30
 _MOST_VALUES, _VALUE_BYTES = 4 << 20, 40  # enough for 1,024 prompts of 4,096 token ids
 _MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # lists, objects and strings
 _MOST_CHOICES = 1024
+_COMPLETION_TOKENS = 16  # OpenAI's default
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
 # After a cut, for the engine to give its next answer to any request. It may give them one by one.
 _SILENCE_S = LEAST_CUT_S
@@ -123,30 +124,7 @@ class Gateway:
             body, asked = _parse(sent)
             self._check_model(asked.model)
             decoding = _take_decoding(route, body) if decodes else None
-            choice_count = _count_choices(route, body, asked)
-            demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
-            while True:
-                with counted():
-                    turn = await self._loader.admit(_min_version(http, asked), demand)
-                with turn:
-                    _check_files(turn.load, asked)
-                    body["model"] = self._settings.model
-                    request = Request(
-                        *(turn.load.token, route, body, asked.return_text is not False),
-                        across_versions=turn.across_versions,
-                    )
-                    reply, began_s = _reply_to(http, turn, request, asked, choice_count), now_s()
-                    answers = (
-                        self._decode(request, decoding)
-                        if decoding
-                        else self._engine.generate(request)
-                    )
-                    failure = await self._pass_on(turn, request, answers, reply)
-                if not (failure or decoding):
-                    self._loader.pace.note(reply.token_count / choice_count, now_s() - began_s)
-                if not (turn.began_in_drain and turn.is_cut):
-                    break
-                demand = replace(demand, max_tokens=math.inf)  # It was not so short after all.
+            reply, failure = await self._answer(http, route, body, asked, decoding)
             # The turn is over, so a client that is slow to read holds up no swap.
             if failure and not reply.response.prepared:
                 raise failure
@@ -157,6 +135,34 @@ class Gateway:
                 if http.transport:
                     http.transport.abort()
             return reply.response
+
+    async def _answer(
+        self, http: web.Request, route: Route, body: Json, asked: _Asked, decoding: _Decoding | None
+    ) -> tuple[Whole | Stream, WeightRelayError | None]:
+        """A request that a drain has let in must not fare worse than if it had waited. So if the
+        swap cuts it, it runs again after the load."""
+        choice_count = _count_choices(route, body, asked)
+        demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
+        while True:
+            with counted():
+                turn = await self._loader.admit(_min_version(http, asked), demand)
+            with turn:
+                _check_files(turn.load, asked)
+                body["model"] = self._settings.model
+                request = Request(
+                    *(turn.load.token, route, body, asked.return_text is not False),
+                    across_versions=turn.across_versions,
+                )
+                reply, began_s = _reply_to(http, turn, request, asked, choice_count), now_s()
+                answers = (
+                    self._decode(request, decoding) if decoding else self._engine.generate(request)
+                )
+                failure = await self._pass_on(turn, request, answers, reply)
+            if not (failure or decoding):
+                self._loader.pace.note(reply.token_count / choice_count, now_s() - began_s)
+            if not (turn.began_in_drain and turn.is_cut):
+                return reply, failure
+            demand = replace(demand, max_tokens=math.inf)  # It was not so short after all.
 
     def _demand(self, route: Route, body: Json, asked: _Asked) -> Demand:
         if asked.across_versions and not isinstance(self._engine, PausingEngine):
@@ -218,7 +224,7 @@ class Gateway:
                 when = " in time after a cut, so ask again" if is_late else ""
                 failure = Unavailable(f"the engine failed: {describe(error)}{when}")
         if turn.unsound:
-            return Stale(f"version {turn.load.version} was found damaged: discard this rollout")
+            return Stale("its weights were found damaged: discard this rollout")
         return failure
 
     @contextlib.asynccontextmanager
@@ -322,7 +328,9 @@ def _reply_to(
 
 def _max_tokens(route: Route, body: Json) -> float:
     """The engine judges a limit that makes no sense."""
-    limit = (route != "completions" and body.get("max_completion_tokens")) or body.get("max_tokens")
+    limit = body.get("max_tokens", _COMPLETION_TOKENS)
+    if route != "completions":
+        limit = body.get("max_completion_tokens") or body.get("max_tokens")
     return limit if isinstance(limit, int) and 0 <= limit < 1 << 32 else math.inf
 
 

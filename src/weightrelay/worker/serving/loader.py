@@ -467,6 +467,7 @@ class Loader:
         if (manifest := buffer.manifest) and manifest is self._loaded_from.get(buffer):
             for turn in self._turns:
                 turn.unsound |= turn.has_used(manifest.version)
+            self._cut(it for it in self._turns if it.unsound)
         held = self._held
         if held and buffer is held.pin.buffer and buffer.manifest is held.pin.manifest:
             held.is_rotten = True

@@ -1,0 +1,308 @@
+"""The real gateway, loader, buffers and stand-in on virtual time, with rollouts across versions."""
+
+import asyncio
+import json
+import random
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+from itertools import islice
+from pathlib import Path
+from typing import Any
+from unittest.mock import AsyncMock, Mock, patch
+
+import pytest
+
+from tests.faults.reference import text_of
+from tests.simulation.loop import Loop
+from tests.simulation.world import World
+from weightrelay.config import EngineSettings, Settings
+from weightrelay.errors import Rejected, Stale, Unavailable
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.engine import Json, Load
+from weightrelay.worker.serving import gateway
+from weightrelay.worker.serving.loader import Loader
+from weightrelay.worker.standin import generate
+from weightrelay.worker.standin_engine import StandinEngine
+from weightrelay.worker.timeline import Timeline
+
+LAYOUT, OTHER_LAYOUT = (Layout([Tensor(name, DTYPES["U8"], (8,))]) for name in "ab")
+DRAIN_S, WAIT_S, LOAD_S = Settings().drain_s, EngineSettings("").wait_s, 2.0
+LONG: Json = {"max_tokens": 200, "token_interval_s": 0.5}
+ACROSS = LONG | {"across_versions": True}
+
+
+def weights_of(version: int) -> memoryview:
+    return memoryview(random.Random(version).randbytes(1 << 16))
+
+
+class Engine(StandinEngine):
+    def __init__(self, maps_buffer: bool) -> None:
+        super().__init__(Mock())
+        self.maps_buffer = maps_buffer
+        self.faults: list[str] = []  # for its next loads
+
+    async def load(self, load: Load) -> None:
+        fault = self.faults.pop() if self.faults else None
+        await asyncio.sleep(100 if fault == "hangs" else LOAD_S)
+        if fault == "fails":
+            raise Unavailable("out of memory")
+        if fault == "fails late":  # as when another host's copy turns out to have been damaged
+            await super().load(replace(load, data=weights_of(0)))
+            await asyncio.sleep(LOAD_S)
+            raise Unavailable("its copy was damaged")
+        await super().load(replace(load, data=weights_of(load.version)))
+
+
+class Worker:
+    def __init__(self, folder: Path, maps_buffer: bool) -> None:
+        self.world, self.engine = World(seed=1), Engine(maps_buffer)
+        self.world.outside.rate = 1.0
+        self.buffers = Buffers(folder, Settings())
+        self._watcher = Mock(version=0, timeline=Timeline())
+        alone = Mock(hosts=[Mock()], lack=lambda: None, until_lost=lambda _: asyncio.Future())
+        self.admission = Mock(replica=alone, confirm=AsyncMock(), newest_pinned=0, is_closed=False)
+        settings = EngineSettings("standin")
+        self.loader = Loader(
+            self.engine, settings, DRAIN_S, self.admission, self._watcher, self.buffers
+        )
+        self.gateway = gateway.Gateway(self.engine, self.loader, settings)
+
+    def play(self, story: Callable[[], Awaitable[None]]) -> None:
+        async def tell() -> None:
+            await self.publish()
+            await asyncio.sleep(60)
+            await story()
+
+        loop = Loop(self.world, self.world.outside)
+        loading, telling = loop.create_task(self.loader.run()), loop.create_task(tell())
+        with patch("time.clock_gettime", lambda _: loop.time()):
+            while not (telling.done() or loading.done() or self.world.now_s > 5000):
+                self.world.run(10)
+            for task in asyncio.all_tasks(loop):
+                task.cancel()
+            self.world.run(1)
+        asyncio._set_running_loop(None)
+        loop.close()
+        assert self.world.violation is None
+        assert loading.cancelled() or loading.result()
+        telling.result()
+
+    async def publish(self, layout: Layout = LAYOUT) -> None:
+        self._watcher.version = version = self.buffers.version + 1
+        self._watcher.timeline.mark(version, "hear")
+        await self.buffers.drain_standby()
+        await self.buffers.claim_standby(layout)
+        manifest = Mock(version=version, hash=f"h{version}", labels={}, layout=layout)
+        manifest.chunk_hashes, manifest.attempt.fence = b"", version // 3
+        self.buffers.stage(manifest, 0)
+        self.buffers.swap()
+        self._watcher.timeline.mark(version, "build")
+
+    async def ask(self, **options: Any) -> Json:
+        """Gives the choice, with its tag and its time, once each of its tokens is found right."""
+        began_s = self.world.now_s
+        sent = json.dumps({"prompt": "hi", "return_token_ids": True} | options).encode()
+        reply: Any
+        reply, failure = await self.gateway._answer(
+            Mock(headers={}), "completions", *gateway._parse(sent), None
+        )
+        if failure:
+            raise failure
+        whole = json.loads(reply.response.body)
+        [choice], version, made = whole["choices"], whole["weights_version"], list[int]()
+        ids = choice["token_ids"]
+        assert ("weights_spans" in choice) == options.get("across_versions", False)
+        one = {"version": version, "hash": whole["weights_hash"], "start": 0, "end": len(ids)}
+        spans = choice.get("weights_spans", [one | {"run": whole["weights_run"]}])
+        for span in spans:
+            at = span["version"]
+            assert (span["start"], span["hash"], span["run"]) == (len(made), f"h{at}", at // 3)
+            made += islice(generate(weights_of(at), "hi" + text_of(made)), span["end"] - len(made))
+        assert ids == made
+        versions = [span["version"] for span in spans]
+        assert [version, *versions] == sorted([version, *versions])
+        assert choice["finish_reason"] == "abort" or len(ids) == options["max_tokens"]
+        return {**choice, "versions": versions, "took_s": self.world.now_s - began_s}
+
+    async def begin(self, **options: Any) -> asyncio.Task[Json]:
+        asking = asyncio.create_task(self.ask(**options))
+        await asyncio.sleep(5)
+        return asking
+
+
+@pytest.fixture(params=[False, True], ids=["a copy", "mapped"])
+def worker(request: pytest.FixtureRequest, tmp_path: Path) -> Worker:
+    return Worker(tmp_path, request.param)
+
+
+def story(test: Callable[[Worker], Awaitable[None]]) -> Callable[[Worker], None]:
+    return lambda worker: worker.play(lambda: test(worker))
+
+
+def end_of(choice: Json) -> tuple[str, list[int]]:
+    return choice["finish_reason"], choice["versions"]
+
+
+@story
+async def test_a_rollout_goes_on_and_loses_only_the_time_of_the_loads(worker: Worker) -> None:
+    rolling = await worker.begin(**ACROSS)
+    for version in range(2, 5):
+        await worker.publish()
+        newest = await worker.ask(max_tokens=1, min_weights_version=version)
+        assert newest["took_s"] < LOAD_S + 0.25
+        await asyncio.sleep(20)
+    assert end_of(await rolling) == ("length", [1, 2, 3, 4])
+    assert (await rolling)["took_s"] < 100 + 3 * (LOAD_S + 0.25)
+
+
+@story
+async def test_a_drain_holds_up_only_the_requests_that_it_might_cut(worker: Worker) -> None:
+    draining = await worker.begin(**LONG)
+    await worker.publish()
+    await asyncio.sleep(1)
+    short, newer, long, across = await asyncio.gather(
+        worker.ask(max_tokens=8),
+        worker.ask(max_tokens=8, min_weights_version=2),
+        worker.ask(**LONG),
+        worker.ask(**ACROSS),
+    )
+    assert end_of(short) == ("length", [1]) and short["took_s"] < 0.1
+    assert end_of(newer) == end_of(long) == ("length", [2])
+    assert end_of(across) == ("length", [1, 2])
+    assert end_of(await draining) == ("abort", [1])
+
+
+@story
+async def test_a_request_that_only_seemed_short_is_run_again_and_not_cut(worker: Worker) -> None:
+    draining = await worker.begin(**LONG)
+    await worker.publish()
+    await asyncio.sleep(1)
+    assert end_of(await worker.ask(max_tokens=8, token_interval_s=2)) == ("length", [2])
+    assert (await draining)["took_s"] == pytest.approx(5 + DRAIN_S, abs=0.25)
+
+
+@story
+async def test_short_requests_do_not_keep_a_drain_going(worker: Worker) -> None:
+    draining = await worker.begin(max_tokens=600, token_interval_s=0.01)
+    await worker.publish()
+    shorts = []
+    while worker.loader.version == 1:
+        shorts.append(asyncio.create_task(worker.ask(max_tokens=8, token_interval_s=0.05)))
+        await asyncio.sleep(0.1)
+    assert end_of(await draining) == ("length", [1])
+    assert 0.1 * len(await asyncio.gather(*shorts)) < 1 + 0.4 + LOAD_S + 0.5
+
+
+@story
+async def test_a_drain_admits_nothing_older_than_a_reader_has_had(worker: Worker) -> None:
+    draining = await worker.begin(**LONG)
+    await worker.publish()
+    await asyncio.sleep(1)
+    worker.admission.newest_pinned = 2
+    for choice in await asyncio.gather(worker.ask(max_tokens=1), worker.ask(**ACROSS)):
+        assert end_of(choice) == ("length", [2])
+    await draining
+
+
+@story
+async def test_a_load_that_fails_or_hangs_returns_the_tokens_so_far(worker: Worker) -> None:
+    for version, (fault, paused_s) in enumerate([("fails", LOAD_S), ("hangs", WAIT_S)], 1):
+        rolling, worker.engine.faults = await worker.begin(**ACROSS), [fault]
+        await worker.publish()
+        assert end_of(await rolling) == ("abort", [version])
+        assert (await rolling)["took_s"] == pytest.approx(5 + paused_s, abs=0.5)
+        await asyncio.sleep(200)
+
+
+@story
+async def test_no_token_is_tagged_with_a_load_that_did_not_count(worker: Worker) -> None:
+    """One ends while the load is still in doubt, and the other only after it has failed."""
+    worker.engine.faults = ["fails late"]
+    both = [await worker.begin(**ACROSS), await worker.begin(**ACROSS | {"max_tokens": 12})]
+    await worker.publish()
+    for rolling in both:
+        with pytest.raises(Unavailable, match="a load that failed"):
+            await rolling
+
+
+@story
+async def test_another_layout_drains_and_cuts_it_like_any_other(worker: Worker) -> None:
+    rolling = await worker.begin(**ACROSS)
+    await worker.publish(OTHER_LAYOUT)
+    assert end_of(await rolling) == ("abort", [1])
+    assert (await rolling)["took_s"] >= 5 + DRAIN_S
+
+
+@story
+async def test_so_does_one_that_comes_during_a_drain(worker: Worker) -> None:
+    draining, rolling = await worker.begin(**LONG), await worker.begin(**ACROSS)
+    await worker.publish()
+    await asyncio.sleep(1)
+    await worker.publish(OTHER_LAYOUT)
+    assert end_of(await rolling) == end_of(await draining) == ("abort", [1])
+
+
+@story
+async def test_rot_in_an_earlier_spans_weights_voids_only_its_rollouts(worker: Worker) -> None:
+    old, first = await worker.begin(**ACROSS), worker.buffers.active
+    await worker.publish()
+    new = await worker.begin(**ACROSS, min_weights_version=2)
+    assert first is not None
+    worker.buffers.condemn(first, None)
+    with pytest.raises(Stale, match="damaged"):
+        await asyncio.wait_for(old, 1)
+    assert end_of(await new) == ("length", [2])
+
+
+@story
+async def test_a_stop_waits_for_a_paused_rollout_and_then_cuts_it(worker: Worker) -> None:
+    rolling = await worker.begin(**ACROSS)
+    await worker.publish()
+    await asyncio.sleep(LOAD_S / 2)
+    worker.admission.is_closed = True
+    await worker.loader.drain(20)
+    assert end_of(await asyncio.wait_for(rolling, 1)) == ("abort", [1, 2])
+
+
+@story
+async def test_an_engine_that_cannot_pause_refuses(worker: Worker) -> None:
+    worker.gateway = gateway.Gateway(Mock(spec=[]), worker.loader, EngineSettings("sglang"))
+    with pytest.raises(Rejected, match="'sglang' can't pause a request: leave out across_versions"):
+        await worker.ask(**ACROSS)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_span_is_right_whatever_fails(worker: Worker, seed: int) -> None:
+    rng, ends = random.Random(seed), list[tuple[str, list[int]]]()
+
+    async def keep_asking() -> None:
+        while worker.world.now_s < 900:
+            await asyncio.sleep(rng.expovariate(0.5))
+            options = {"max_tokens": rng.choice([1, 8, 100]), "across_versions": rng.random() < 0.7}
+            try:
+                ends.append(end_of(await worker.ask(**options, token_interval_s=rng.random())))
+            except (Stale, Unavailable):
+                assert seed, "nothing has failed"
+            assert seed or ends[-1][0] == "length" or not options["across_versions"]
+
+    async def keep_publishing() -> None:
+        layout = LAYOUT
+        while worker.world.now_s < 900:
+            await asyncio.sleep(rng.choice([1, 5, 30]) * rng.random())
+            if seed and rng.random() < 0.15:
+                worker.engine.faults = [rng.choice(["fails", "fails late", "hangs"])]
+            if seed and rng.random() < 0.1:
+                layout = rng.choice([LAYOUT, OTHER_LAYOUT])
+            await worker.publish(layout)
+
+    async def confirm(*_: object) -> None:
+        await asyncio.sleep(rng.random() ** 8)
+
+    async def tell() -> None:
+        await asyncio.gather(keep_publishing(), *(keep_asking() for _ in range(4)))
+
+    worker.admission.confirm = confirm
+    worker.play(tell)
+    assert any(reason == "length" and len(versions) > 2 for reason, versions in ends)
