@@ -1,4 +1,4 @@
-"""What very many tensors cost a publish, beside the same bytes in 100.
+"""What very many tensors cost a publish and a worker, beside the same bytes in 100.
 
     python -m benchmarks.experts --tensors 140000
 
@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import ml_dtypes
 import numpy as np
@@ -82,33 +82,47 @@ def _steps(form: str, size: int, count: int, folder: Path) -> Iterator[Any]:
         yield folder if form == "folder" else given
 
 
-def _publish(publisher: Publisher, form: str, given: Any) -> tuple[float, str]:
+class _Took(NamedTuple):
+    published_s: float
+    served_s: float  # by a worker, from the same start
+    hash: str
+
+
+def _publish(local: LocalCluster, publisher: Publisher, form: str, given: Any) -> _Took:
     time.sleep(_SETTINGS.min_publish_interval_s)  # so that no commit waits
     began_s = time.monotonic()
     with TensorFiles(given) if form == "folder" else contextlib.nullcontext(given) as weights:
         version = publisher.publish(weights, dtype=torch.bfloat16 if form == "masters" else None)
-    return time.monotonic() - began_s, version.hash
+    published_s = time.monotonic() - began_s
+    local.wait_for_version(version.number)
+    return _Took(published_s, time.monotonic() - began_s, version.hash)
+
+
+def _spread(times_s: list[float]) -> str:
+    return f"{statistics.median(times_s):.2f} ({min(times_s):.2f} to {max(times_s):.2f})"
 
 
 def _measure(form: str, size: int, count: int, versions: int) -> str:
     with (
         tempfile.TemporaryDirectory() as saved,
         tempfile.TemporaryDirectory() as folder,
-        LocalCluster(folder, 0, 0, _SETTINGS) as local,
+        LocalCluster(folder, 1, 1, _SETTINGS) as local,
     ):
         steps = _steps(form, size, count, Path(saved))
         with Publisher(local.config_path) as publisher:
             first, *deltas = (
-                _publish(publisher, form, next(steps))[0] for _ in range(versions + 1)
+                _publish(local, publisher, form, next(steps)) for _ in range(versions + 1)
             )
         with Publisher(local.config_path) as publisher:
-            reopened, last_hash = _publish(publisher, form, next(steps))
+            reopened = _publish(local, publisher, form, next(steps))
     print(
-        f"{form:8}{count:7} tensors: keyframe {first:.2f} s, deltas {statistics.median(deltas):.2f}"
-        f" ({min(deltas):.2f} to {max(deltas):.2f}), a new publisher's first {reopened:.2f}",
+        f"{form:8}{count:7} tensors: keyframe {first.published_s:.2f} s,"
+        f" deltas {_spread([it.published_s for it in deltas])},"
+        f" served {_spread([it.served_s for it in deltas])},"
+        f" a new publisher's first {reopened.published_s:.2f}",
         flush=True,
     )
-    return last_hash
+    return reopened.hash
 
 
 def main() -> None:
