@@ -191,7 +191,7 @@ def main() -> None:
 
 
 def _count_moves(route: Route, layout: Layout, span: range) -> int:
-    return len(trace(route, layout, as_column(span)).moves)
+    return len(trace(route, layout, span).moves)
 
 
 if __name__ == "__main__":

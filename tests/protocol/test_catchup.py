@@ -1,3 +1,4 @@
+from itertools import combinations, starmap
 from unittest.mock import Mock
 
 import numpy as np
@@ -60,5 +61,20 @@ def test_a_span_is_traced_through_many_layouts_without_a_look_at_the_other_tenso
         lookups.append(numbers.get)
     for chunk in range(0, 120, 12):
         _, moves = trace(Route(None, tuple(steps)), layout, np.array([chunk]))
-        assert [move.chunks.item() for move in moves] == [*range(max(chunk - 19, 0), chunk + 1)]
+        assert [index for _, [index] in moves] == [*range(max(chunk - 19, 0), chunk + 1)]
     assert max(it.call_count for it in lookups) <= 10
+
+
+def test_a_run_from_a_keyframe_takes_just_the_steps_that_change_any_of_it() -> None:
+    layout, steps = Layout([Tensor("w", DTYPES["U8"], (8 * CHUNK_BYTES,))]), []
+    hashes, pieces = bytearray(b"\1" * 32 * 8), [PieceInfo(0, 8, 1, b"")]
+    for version, changed_byte in enumerate([0, 0, 31, 32, 100, 255, 255], 1):
+        hashes[changed_byte] ^= 2
+        attempt = entry(version).attempt
+        steps.append(Step(Manifest.make(attempt, None, layout, bytes(hashes), pieces, {})))
+    route = Route(None, tuple(steps))
+    for run in starmap(range, combinations(range(9), 2)):
+        starts, moves = trace(route, layout, np.array(run))
+        as_a_run = trace(route, layout, run)
+        assert as_a_run.moves == [(step, run) for step, _ in moves]
+        assert as_a_run.starts.tolist() == starts.tolist()

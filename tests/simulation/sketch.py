@@ -398,7 +398,7 @@ class Worker(Node):
         for chunk in target.layout.chunks:
             bits = self.bits.get(chunk.key) if starts[chunk.index] == 0 else None
             for step, indexes in moves:
-                if (index := indexes.item(chunk.index)) < 0:
+                if (index := int(indexes[chunk.index])) < 0:
                     continue
                 base = None if step.compacted else step.manifest.base
                 due = base and self.ledger.manifest(base.attempt).hash_at(chunk.key)

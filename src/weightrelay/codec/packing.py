@@ -1,6 +1,7 @@
 """Zstandard for layouts, headers and tables, such that a few bytes can't expand into very many."""
 
 import struct
+import threading
 
 import numpy as np
 import zstandard
@@ -13,6 +14,17 @@ _MAX_RATIO = 64
 _SKIPPABLE = struct.Struct("<4sI")  # a frame that every decoder passes over
 _NUMBER_BYTES = 3
 _PLACE_VALUES = np.array([1, 1 << 8, 1 << 16], np.int64)
+
+
+class _Contexts(threading.local):
+    """Making one takes longer than coding a piece's table with it."""
+
+    def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(1)
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_contexts = _Contexts()
 
 
 def pack(plain: bytes) -> bytes:
@@ -44,14 +56,15 @@ def pack_numbers(numbers: ArrayLike) -> bytes:
     planes = np.asarray(numbers).astype("<u4").view(np.uint8).reshape(-1, 4).T
     if planes[_NUMBER_BYTES].any():
         raise ValueError("a number is too large for a table")
-    return zstandard.compress(planes[:_NUMBER_BYTES].tobytes(), 1)
+    return _contexts.compressor.compress(planes[:_NUMBER_BYTES].tobytes())
 
 
 def unpack_numbers(packed: bytes | memoryview, most: int, what: str) -> NDArray[np.int64]:
     try:
         if not 0 <= zstandard.frame_content_size(packed) <= _NUMBER_BYTES * most:
             raise Corrupt(f"{what} is too large")
-        planes = np.frombuffer(zstandard.decompress(packed), np.uint8).reshape(_NUMBER_BYTES, -1)
+        plain = _contexts.decompressor.decompress(packed)
+        planes = np.frombuffer(plain, np.uint8).reshape(_NUMBER_BYTES, -1)
     except (zstandard.ZstdError, ValueError) as error:
         raise Corrupt(f"{what} is malformed ({error})") from None
     return _PLACE_VALUES @ planes

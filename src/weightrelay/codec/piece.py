@@ -20,7 +20,7 @@ from weightrelay.codec.placement import (
 from weightrelay.codec.tables import Places
 from weightrelay.errors import Corrupt
 from weightrelay.weights.hashing import HASH_BYTES
-from weightrelay.weights.layout import CHUNK_BYTES, Column
+from weightrelay.weights.layout import CHUNK_BYTES, Column, as_column
 
 MAGIC, _SLICE_MAGIC = b"WRP2", b"WRS2"
 _PLAIN_MAGIC, _PLAIN_SLICE_MAGIC = b"WRP1", b"WRS1"  # with a plain table of sizes, and no hashes
@@ -191,8 +191,14 @@ def decode_piece(data: bytes | memoryview) -> Piece:
     return Piece(name, range(first, first + count), rest, sizes, hashes, sealed, slices)
 
 
-def places_in(pieces: Sequence[Piece], chunks: Column) -> Places:
+def places_in(pieces: Sequence[Piece], wanted: range | Column) -> Places:
     """Where each chunk's coding is among these pieces, which are in order. Chunk -1 has none."""
+    if isinstance(wanted, range) and len(pieces) == 1:
+        [only] = pieces
+        if wanted.start in only.span and wanted.stop <= only.span.stop:
+            own = slice(wanted.start - only.span.start, wanted.stop - only.span.start)
+            return Places([only.payload], only.edges_bytes[own], only.sizes_bytes[own])
+    chunks = as_column(wanted)
 
     def locate(piece: Piece) -> tuple[Column, Column]:
         rows = chunks - piece.span.start

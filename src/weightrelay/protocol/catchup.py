@@ -3,8 +3,8 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cache, partial
-from itertools import compress
+from functools import cache, cached_property, partial
+from itertools import compress, pairwise
 from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
@@ -17,7 +17,7 @@ from weightrelay.protocol.announcements import lowest
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.weights.hashing import HASH_BYTES
-from weightrelay.weights.layout import Column, Layout
+from weightrelay.weights.layout import Column, Layout, as_column
 
 _HASH = f"S{HASH_BYTES}"  # as one element of an array. All zeros, for none, equal b"".
 _MOST_JOINED_SPANS = 4  # so that the threads end together
@@ -42,9 +42,10 @@ class Step:
             return range(stop - 1, stop)
         return self.manifest.pieces_of(chunk_index)
 
-    def runs_of(self, chunks: Column) -> list[range]:
+    def runs_of(self, chunks: range | Column) -> list[range]:
         """`pieces_of` for each of these chunks, once each and in order. It passes over any -1."""
-        indexes, runs, stop = sorted(chunks.tolist()), [], 0
+        indexes = chunks if isinstance(chunks, range) else sorted(chunks.tolist())
+        runs, stop = [], 0
         while (position := bisect_left(indexes, stop)) < len(indexes):
             runs.append(run := self.pieces_of(indexes[position]))
             stop = self.piece_chunks[run.start].stop
@@ -63,19 +64,29 @@ class Step:
         return self.manifest.pieces[index].size_bytes
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Route:
     """Steps to apply in order, to `origin` or, where the first is a keyframe, to nothing."""
 
     origin: Manifest | None
     steps: tuple[Step, ...]
 
+    @cached_property
+    def only_layout(self) -> Layout | None:
+        """That of every step, if they have the same."""
+        layouts = {step.manifest.layout for step in self.steps}
+        return layouts.pop() if len(layouts) == 1 else None
 
-class Move(NamedTuple):
-    """Decode these chunks of this step."""
+    @cached_property
+    def deltas(self) -> list[tuple[Step, memoryview, memoryview]]:
+        """Each step after the first, with the chunks' hashes before and after it."""
+        pairs = pairwise(self.steps)
+        return [(new, old.manifest.chunk_hashes, new.manifest.chunk_hashes) for old, new in pairs]
 
-    step: Step
-    chunks: Column  # for each row of the plan, its index in this step's layout, or -1 to skip it
+
+# Decode these chunks of this step. For each row of a plan, it has the index in that step's layout,
+# or -1 to skip it.
+Move = tuple[Step, range | Column]
 
 
 class Plan(NamedTuple):
@@ -171,15 +182,17 @@ def join_spans(route: Route, target: Manifest, spans: Iterable[range]) -> list[r
 
 
 def trace(
-    route: Route, layout: Layout, chunks: Column, held: Sequence[NDArray[np.uint8]] = ()
+    route: Route, layout: Layout, chunks: range | Column, held: Sequence[NDArray[np.uint8]] = ()
 ) -> Plan:
     """How to make these chunks of `layout`. Each of `held` has a hash for each, or zeros.
 
     Bits are matched by hash, never by version number, so a delta can't meet the wrong base. A chunk
     whose base is not held gets neither a start nor a move.
     """
+    if isinstance(chunks, range) and not (held or route.origin) and route.only_layout == layout:
+        return _from_keyframe(route, chunks)
     # Both have a line for the origin and for each step, and a column for each chunk.
-    indexes, hashes = _through(route, layout, chunks)
+    indexes, hashes = _through(route, layout, as_column(chunks))
     is_absent = hashes == b""  # Then the next version added it, and so coded it without a base.
     holders = np.full(hashes.shape, -1)
     for number, own in reversed(list(enumerate(held))):
@@ -188,9 +201,21 @@ def trace(
     # Where there is no such line, this gives the last, after which there are no moves.
     begins = len(route.steps) - may_begin[::-1].argmax(axis=0)
     is_due = (np.arange(len(route.steps))[:, None] >= begins) & (hashes[1:] != hashes[:-1])
-    moves = map(Move, route.steps, np.where(is_due, indexes[1:], -1))
+    moves = zip(route.steps, np.where(is_due, indexes[1:], -1), strict=True)
     starts = holders[begins, np.arange(len(chunks))]
     return Plan(starts, list(compress(moves, is_due.any(axis=1).tolist())))
+
+
+def _from_keyframe(route: Route, chunks: range) -> Plan:
+    """A compaction or a join of 1 TB asks this 70,000 times. The run takes each step that changes
+    any of it, since the coding of an unchanged chunk is empty."""
+    own = slice(first := chunks.start * HASH_BYTES, chunks.stop * HASH_BYTES)
+    moves: list[Move] = [
+        (step, chunks)
+        for step, old, new in route.deltas
+        if old[first] != new[first] or bytes(old[own]) != bytes(new[own])  # Most differ at once.
+    ]
+    return Plan(np.full(len(chunks), -1), [(route.steps[0], chunks), *moves])
 
 
 def _through(route: Route, layout: Layout, chunks: Column) -> tuple[Column, NDArray[np.bytes_]]:

@@ -77,14 +77,14 @@ class Rebuilder:
         The first of `held` that has a chunk's base is used. It may be `out` itself.
         """
         indexes = as_column(chunks)
-        made = await self._follow(route, target.layout, indexes, out, held)
+        made = await self._follow(route, target.layout, chunks, out, held)
         wrong = np.flatnonzero((made.hashes != target.hashes[indexes]).any(axis=1))
         for row in wrong.tolist():
             made.checks[row] = await self._repair(target, indexes.item(row), _row_of(out, row))
         return Made(made.checks, indexes[wrong].tolist())
 
     async def _follow(
-        self, route: Route, layout: Layout, chunks: Column, out: Places, held: Sequence[Held]
+        self, route: Route, layout: Layout, chunks: range | Column, out: Places, held: Sequence[Held]
     ) -> Decoded:
         starts, moves = trace(route, layout, chunks, [it.hashes for it in held])
         keys = [[(step, run) for run in step.runs_of(own)] for step, own in moves]
@@ -96,10 +96,11 @@ class Rebuilder:
 
         def apply() -> Decoded:
             links = [
-                places_in([pieces.pop(key) for key in of_move], move.chunks)
-                for move, of_move in zip(moves, keys, strict=True)
+                places_in([pieces.pop(key) for key in of_move], own)
+                for (_, own), of_move in zip(moves, keys, strict=True)
             ]
-            return decode_rows(links, _chosen(held, starts), out, layout.chunk_dtypes[chunks])
+            dtypes = layout.chunk_dtypes[as_column(chunks)]
+            return decode_rows(links, _chosen(held, starts), out, dtypes)
 
         # Calls that go on side by side share a piece that is wider than their chunks.
         size_bytes = sum(
