@@ -41,11 +41,14 @@ class Computed(Lazy):
 
     def fetch(self, box: Box, dtype: DType) -> npt.NDArray[Any]:
         try:
-            # Cast where it is, so that half as much crosses the bus.
-            part = self.part(box).to(getattr(torch, carrier_of(dtype).name))
+            part = self.part(box)
+            # Cast where it is, so that half as much crosses the bus. That takes memory, which a
+            # trainer may not have left, and then the caller casts it.
+            with contextlib.suppress(torch.OutOfMemoryError):
+                part = part.to(getattr(torch, carrier_of(dtype).name))
             host = torch.empty(part.shape, dtype=part.dtype, device="cpu")
             host.copy_(part)
-        except RuntimeError as error:  # such as a device that is out of memory
+        except RuntimeError as error:  # such as no memory there to put a view in order
             raise BadWeights(f"can't copy {self._name!r} from its device: {error}") from error
         return _as_array(self._name, host)
 
