@@ -45,6 +45,14 @@ class Elsewhere(torch.Tensor):  # type: ignore[misc]
         return cls(result, own.copies)
 
 
+class OnAFullDevice(Elsewhere):
+    @classmethod
+    def __torch_dispatch__(cls, op: Any, _: Any, args: Any, kwargs: Any = None) -> Any:
+        if op is torch.ops.aten._to_copy.default:
+            raise torch.OutOfMemoryError("the device is full")
+        return super().__torch_dispatch__(op, _, args, kwargs)
+
+
 def tied_model() -> Any:
     model = torch.nn.ModuleDict(
         {
@@ -98,6 +106,25 @@ def test_tensors_on_a_device_cross_once_a_chunk_at_a_time_and_already_cast() -> 
     assert published(distant, "bfloat16") == bits_of({k: v.bfloat16() for k, v in state.items()})
     assert max(copies) <= CHUNK_BYTES
     assert sum(copies) == sum(2 * tensor.numel() for tensor in state.values())
+
+
+def test_what_a_device_has_no_room_to_cast_is_cast_on_the_host() -> None:
+    masters = torch.randn(1501, 1201)
+    distant = {"w": OnAFullDevice(masters, [])}
+    assert published(distant, "bfloat16") == bits_of({"w": masters.bfloat16()})
+
+
+def test_small_tensors_are_cast_many_at_a_time() -> None:
+    state = {f"w{n:03}": torch.randn(n % 9, 5, dtype=FLOATS[n // 100]) for n in range(300)}
+    state |= {"w050": torch.randn(700, 1000), "w150": torch.randn(7, 5).T, "w250": torch.randn(())}
+    tensors = tensors_of(state, torch.bfloat16)
+    extents = extents_of(tensors.holdings)
+    expected = bits_of({name: it.bfloat16() for name, it in state.items()})
+    assert read(tensors, extents) == b"".join(bits for *_, bits in expected.values())
+    assert len([*tensors.reads(extents, memoryview(bytearray(extents.size_bytes)))]) < 20
+    two = extents[:2]  # as when another rank borrows the ends of tensors
+    ends = Extents(two.layout, two.chunks, two.offsets_bytes + 4, two.sizes_bytes - 4)
+    assert read(tensors, ends) == expected["w001"][2][4:] + expected["w002"][2][4:]
 
 
 def test_tied_weights_are_sent_once_under_their_first_name() -> None:

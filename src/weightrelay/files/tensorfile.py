@@ -10,6 +10,7 @@ import shlex
 import stat
 from contextlib import ExitStack, closing, suppress
 from functools import cached_property
+from itertools import chain
 from pathlib import Path
 from typing import Self
 
@@ -143,8 +144,8 @@ class TensorFiles:
         """Which of the opened files has each tensor, and where. An adapter's config has -1."""
         numbers = {file: number for number, file in enumerate(self._opened)}
         places = (self._places.get(tensor.name) for tensor in self.layout.tensors)
-        rows = [(numbers[place[0]], place[1]) if place else (-1, 0) for place in places]
-        files, starts_bytes = np.array(rows, np.int64).reshape(-1, 2).T
+        rows = ((numbers[place[0]], place[1]) if place else (-1, 0) for place in places)
+        files, starts_bytes = np.fromiter(chain.from_iterable(rows), np.int64).reshape(-1, 2).T
         return files, starts_bytes
 
     def check_finished(self) -> None:

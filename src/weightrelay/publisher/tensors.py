@@ -3,11 +3,13 @@
 import ctypes
 import math
 import operator
+import sys
 import threading
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
-from functools import cache, lru_cache, partial
+from functools import cache, partial
+from itertools import groupby, islice
 from types import EllipsisType
 from typing import Any
 
@@ -31,6 +33,11 @@ Box = tuple[int | slice | EllipsisType, ...]  # an index that leaves a part of a
 Read = Callable[[], None]
 
 _NUMPY_TYPES = np.ndarray, np.generic
+# Every address from 1 on. A slice of it is the cheapest view of another library's memory, and the
+# only kind that the garbage collector doesn't count.
+_MEMORY = np.frombuffer((ctypes.c_ubyte * sys.maxsize).from_address(1), np.uint8)
+# A call of numpy costs more than casting a tensor this small, so many are cast in one.
+_SMALL_BYTES, _SMALL_AT_ONCE = 16 << 10, 32
 
 
 @dataclass(frozen=True, slots=True)
@@ -156,8 +163,8 @@ class InMemory(msgspec.Struct, frozen=True, gc=False):
     size_bytes: int
     owner: object  # which keeps that memory
 
-    def bits(self) -> Any:
-        return _bytes_type(self.size_bytes).from_address(self.address)
+    def bits(self) -> npt.NDArray[np.uint8]:
+        return _MEMORY[self.address - 1 : self.address - 1 + self.size_bytes]
 
 
 _Source = npt.NDArray[Any] | InMemory | Lazy
@@ -197,9 +204,14 @@ class Arrays(Tensors):
         return buffers, self._about.starts_bytes[numbers]
 
     def reads(self, extents: Extents, out: memoryview) -> Iterator[Read]:
-        for name, offset_bytes, size_bytes in extents:
-            yield partial(self._read, name, offset_bytes, out[:size_bytes])
-            out = out[size_bytes:]
+        for cast, rows in groupby(extents, self._small_cast):
+            while some := list(islice(rows, _SMALL_AT_ONCE if cast else 1)):
+                names, offsets_bytes, sizes_bytes = zip(*some, strict=True)
+                into, out = out[: sum(sizes_bytes)], out[sum(sizes_bytes) :]
+                if cast:
+                    yield partial(self._read_small, names, *cast, into)
+                else:
+                    yield partial(self._read, names[0], offsets_bytes[0], into)
 
     def release(self) -> None:
         # They may be copies that the caller made, and would now be rid of.
@@ -226,6 +238,22 @@ class Arrays(Tensors):
         self._in_place.append(value if is_in_order else None)
         return array_name, value.shape, rows
 
+    def _small_cast(self, extent: tuple[str, int, int]) -> tuple[str, str] | None:
+        """Its array's dtype and the published one, if it is all of a small tensor in memory."""
+        name, _, size_bytes = extent
+        source = self._sources[number := self._about.numbers[name]]
+        if type(source) is not InMemory or source.size_bytes > _SMALL_BYTES:
+            return None
+        dtype = self.holdings[number].dtype
+        is_all = 8 * size_bytes == math.prod(source.shape) * DTYPES[dtype].bits
+        return (source.array_name, dtype) if is_all else None
+
+    def _read_small(self, names: Sequence[str], given: str, dtype: str, out: memoryview) -> None:
+        sources: list[Any] = [self._sources[self._about.numbers[name]] for name in names]
+        joined = np.concatenate([it.bits() for it in sources])
+        into = np.frombuffer(out, carrier_of(DTYPES[dtype]))
+        convert(joined.view(carrier_of(dtype_of(names[0], given))), into)
+
     def _read(self, name: str, offset_bytes: int, out: memoryview) -> None:
         number = self._about.numbers[name]
         source, dtype = self._sources[number], DTYPES[self.holdings[number].dtype]
@@ -246,11 +274,6 @@ class Arrays(Tensors):
 def _name_of(dtype: np.dtype[Any]) -> str:
     """Numpy works this out anew each time."""
     return dtype.name
-
-
-@lru_cache(maxsize=1024)
-def _bytes_type(size_bytes: int) -> Any:
-    return ctypes.c_ubyte * size_bytes
 
 
 def _boxes(shape: tuple[int, ...], start: int, stop: int) -> Iterator[Box]:

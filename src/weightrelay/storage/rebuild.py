@@ -84,7 +84,12 @@ class Rebuilder:
         return Made(made.checks, indexes[wrong].tolist())
 
     async def _follow(
-        self, route: Route, layout: Layout, chunks: range | Column, out: Places, held: Sequence[Held]
+        self,
+        route: Route,
+        layout: Layout,
+        chunks: range | Column,
+        out: Places,
+        held: Sequence[Held],
     ) -> Decoded:
         starts, moves = trace(route, layout, chunks, [it.hashes for it in held])
         keys = [[(step, run) for run in step.runs_of(own)] for step, own in moves]
