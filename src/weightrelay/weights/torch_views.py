@@ -1,9 +1,7 @@
-"""A version's bytes as torch tensors, with no copy. Only those who need torch import this."""
+"""A version's bytes as torch tensors, with no copy. Torch is imported only when one is made."""
 
 from collections.abc import Iterator, Mapping
 from typing import Any
-
-import torch
 
 from weightrelay.weights.layout import Layout, Tensor
 
@@ -18,6 +16,8 @@ class TorchViews(Mapping[str, Any]):
         self._layout, self._data = layout, data
 
     def __getitem__(self, name: str) -> Any:
+        import torch
+
         tensor = self._layout.tensors[self._layout.numbers[name]]
         dtype, shape = _in_torch(tensor)
         if not tensor.size_bytes:
@@ -34,6 +34,8 @@ class TorchViews(Mapping[str, Any]):
 
 def _in_torch(tensor: Tensor) -> tuple[Any, tuple[int, ...]]:
     """Its dtype and shape. What torch has no dtype for comes as flat bytes."""
+    import torch
+
     name, shape = tensor.dtype.array_name, tensor.shape
     if tensor.dtype.name == "F4" and shape[-1] % 2 == 0:
         name, shape = "float4_e2m1fn_x2", (*shape[:-1], shape[-1] // 2)

@@ -36,6 +36,7 @@ from weightrelay.weights.folder import files_in, write_files
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import Header, decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
+from weightrelay.weights.torch_views import TorchViews
 from weightrelay.worker.grants import SOUND, Exactly, Grant, Greeting, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 from weightrelay.worker.unlisted import default_name
@@ -68,8 +69,6 @@ class Weights:
         Torch can't forbid a write. So these view a private mapping, in which a page that is written
         becomes a copy. Each pin has its own, or that page would turn up in another pin's version.
         """
-        from weightrelay.weights.torch_views import TorchViews
-
         if self.revoked:
             raise PinRevoked(f"the pin on version {self.version} has ended: take a new pin")
         with self._opening():
