@@ -35,7 +35,7 @@ Read = Callable[[], None]
 _NUMPY_TYPES = np.ndarray, np.generic
 # Every address from 1 on. A slice of it is the cheapest view of another library's memory, and the
 # only kind that the garbage collector doesn't count.
-_MEMORY = np.frombuffer((ctypes.c_ubyte * sys.maxsize).from_address(1), np.uint8)
+_MEMORY = np.frombuffer(memoryview((ctypes.c_ubyte * sys.maxsize).from_address(1)), np.uint8)
 # A call of numpy costs more than casting a tensor this small, so many are cast in one.
 _SMALL_BYTES, _SMALL_AT_ONCE = 16 << 10, 32
 
