@@ -156,6 +156,7 @@ class Crossing:
         self.claimed = claimed  # what this relay has requested, for its siblings to know
         self.stores: list[Store] = []
         self._announced = ItemSet()  # by any of them
+        self._may_be_due = False  # so that `due` needn't compare long bitmaps after every piece
         self._parted: dict[str, Source] = {}  # by sibling: what its notes say
         self.distrusted: Collection[str] = ()
         self.pace = Pace()
@@ -182,6 +183,7 @@ class Crossing:
     def announced(self, source: Source, series: Series) -> None:
         if isinstance(source, Store):
             self._announced[series] = union([store.announced[series] for store in self.stores])
+            self._may_be_due = True
 
     def requested(self, store: Store, item: Item) -> None:
         store.standing.discard(item)
@@ -410,10 +412,18 @@ class Crossing:
                 store.standing[old] = 0
         self.update_claims(series)
         self._table.changed()
+        self._may_be_due = True
         return [(store.name, bits) for store in sources if (bits := store.standing[series])]
 
     def due(self) -> Iterator[tuple[Store, Series, int]]:
         """The items that a store has now announced. The caller makes each lot owed, in turn."""
+        self._may_be_due = self._may_be_due and any(
+            store.standing[series] & self._at_stores(series)
+            for store in self.stores
+            for series in store.standing.series
+        )
+        if not self._may_be_due:
+            return
         for store, series in product(self.stores, self._wants):
             if store.owed < _MOST_DUE and (
                 bits := store.standing[series] & self._at_stores(series)
