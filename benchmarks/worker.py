@@ -12,7 +12,7 @@ import mmap
 import os
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import cycle, islice
@@ -42,7 +42,7 @@ from weightrelay.protocol.timing import TIMING
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 
-_WORKER, _NEWCOMER = "us-worker-1", "us-worker-2"
+WORKER, NEWCOMER = "us-worker-1", "us-worker-2"
 _TILE_BYTES = 256 << 20
 _BARE_TILES = 8  # far more than any cache holds
 _BARE_CHUNKS = 32  # in one call
@@ -144,14 +144,16 @@ def _relays(local: LocalCluster) -> list[str]:
     return [relay.name for relay in local.cluster.relays]
 
 
-def _wait(condition: Callable[[], object]) -> None:
+def wait(condition: Callable[[], object]) -> None:
     deadline_s = time.monotonic() + _PATIENCE_S
     while not condition():
         assert time.monotonic() < deadline_s, "the cluster is stuck"
         time.sleep(0.02)
 
 
-def _until_served(local: LocalCluster, model: Model, version: int, name: str = _WORKER) -> _Took:
+def until_served(
+    local: LocalCluster, model: Model, version: int, name: str = WORKER, options: Sequence[str] = ()
+) -> _Took:
     """Thaws the relays, or else starts the worker."""
 
     def used() -> list[float]:
@@ -170,15 +172,15 @@ def _until_served(local: LocalCluster, model: Model, version: int, name: str = _
         for relay in list(local.paused):
             local.resume(relay)
         if not local.running(name):
-            local.start(name)
-        _wait(is_served)
+            local.start(name, options=options)
+        wait(is_served)
         wall_s, cpu_s, loop_s = np.subtract(used(), before)
     memory = memory_status(local.pid(name))
     model.check(local, name, version)
     return _Took(wall_s, cpu_s, loop_s, memory["RssAnon"] + memory["RssFile"])
 
 
-def _publish(local: LocalCluster, publisher: weightrelay.Publisher, model: Model) -> int:
+def publish(local: LocalCluster, publisher: weightrelay.Publisher, model: Model) -> int:
     model.step()
 
     def arrived() -> set[tuple[str, bytes]]:
@@ -190,23 +192,23 @@ def _publish(local: LocalCluster, publisher: weightrelay.Publisher, model: Model
         }
 
     before, version = arrived(), publisher.publish(model.tensors).number
-    _wait(lambda: not arrived() & before)
+    wait(lambda: not arrived() & before)
     return version
 
 
 def _time_version(local: LocalCluster, publisher: weightrelay.Publisher, model: Model) -> _Took:
-    local.pause(_WORKER)
-    version = _publish(local, publisher, model)
+    local.pause(WORKER)
+    version = publish(local, publisher, model)
     for relay in _relays(local):
         local.pause(relay)
-    local.resume(_WORKER)
+    local.resume(WORKER)
     time.sleep(2 * TIMING.tick_s)  # A node that finds it was frozen asks for nothing for one tick.
-    return _until_served(local, model, version)
+    return until_served(local, model, version)
 
 
-def _has_all_pages(local: LocalCluster) -> bool:
+def has_all_pages(local: LocalCluster) -> bool:
     """A new worker takes those of its second buffer after its first swap."""
-    files = map(Path.stat, local.cluster.shm_dir(_WORKER).glob("*.safetensors"))
+    files = map(Path.stat, local.cluster.shm_dir(WORKER).glob("*.safetensors"))
     return all(512 * file.st_blocks >= file.st_size for file in files)
 
 
@@ -227,29 +229,29 @@ def main(
     model, cores = Model(int(size_gb * 1e9), tensors), every_core[: max(counts)]
     bare = BareKernel(model, min(_BARE_TILES, 1 + max(counts) // 2))
     os.sched_setaffinity(0, others := every_core[max(counts) :] or every_core)
-    settings, cpus = Settings(keyframe_every=100), {_WORKER: cores, _NEWCOMER: list(cores)}
+    settings, cpus = Settings(keyframe_every=100), {WORKER: cores, NEWCOMER: list(cores)}
     print(f"{model.size_bytes / 1e9:.1f} GB in {tensors} tensors")
     with (
         tempfile.TemporaryDirectory(dir=folder) as root,
         LocalCluster(root, 1, 2, settings, cpus=cpus, relays=relays) as local,
         weightrelay.Publisher(local.config_path) as publisher,
     ):
-        local.stop(_WORKER)
-        local.stop(_NEWCOMER)
-        version = _publish(local, publisher, model)
+        local.stop(WORKER)
+        local.stop(NEWCOMER)
+        version = publish(local, publisher, model)
         # A virtual machine's host provides each page when it is first used, which is far slower.
         for memory in ("new", "used"):
-            local.stop(_WORKER)
-            took = _until_served(local, model, version)
+            local.stop(WORKER)
+            took = until_served(local, model, version)
             print(f"a join from a relay, in {memory} memory: {took}", flush=True)
-            _wait(lambda: _has_all_pages(local))
+            wait(lambda: has_all_pages(local))
         for count in counts:
             cores[:] = every_core[:count]
             restarts, versions, bare_s = [], [], []
             for missed in (0, 1):
-                local.kill(_WORKER)
-                version = _publish(local, publisher, model) if missed else version
-                restarts.append(_until_served(local, model, version))
+                local.kill(WORKER)
+                version = publish(local, publisher, model) if missed else version
+                restarts.append(until_served(local, model, version))
             for _ in range(repeats):
                 bare_s.append(bare.version_s(cores))
                 versions.append(_time_version(local, publisher, model))
@@ -265,12 +267,12 @@ def main(
             )
         publisher.close()
         cores[:] = others
-        local.kill(_WORKER)
-        _until_served(local, model, version)
+        local.kill(WORKER)
+        until_served(local, model, version)
         for memory in ("new", "used"):
-            took = _until_served(local, model, version, _NEWCOMER)
+            took = until_served(local, model, version, NEWCOMER)
             print(f"a join from a peer, in {memory} memory: {took}", flush=True)
-            local.stop(_NEWCOMER)
+            local.stop(NEWCOMER)
 
 
 if __name__ == "__main__":

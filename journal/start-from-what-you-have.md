@@ -59,5 +59,5 @@ These held:
 - None of 32,768 flipped bits in a leftover's header raised an error.
 - The simulation still catches its three mutations whose code had moved, at seeds 1, 0 and 76.
 
-Two costs are left. A worker whose version a `restore` has dropped fetches the whole model, though its other buffer may hold the restored one.
+Two costs were left. A worker whose version a `restore` had dropped fetched the whole model, though its other buffer held the restored one. It now [tries that too](start-from-a-checkpoint.md).
 And SIGTERM during Python's imports ends the process before it can free the old buffers.

@@ -766,7 +766,7 @@ class Rig:
             self, t0, lambda: thread(shape, usual, "both"), "doubtful", node=name, slow=way
         )
 
-    async def kill(self, name, disk="own", *, silently=False, since=None, cut=True):
+    async def kill(self, name, disk="own", *, silently=False, since=None, cut=True, options=()):
         """`disk` is what it has when it is back: "own", "old" (see keep_disk), "empty", or "synced" (see own_disks).
 
         A machine that goes `silently` resets no connection.
@@ -797,7 +797,7 @@ class Rig:
         async def undo():
             if silently:
                 await self._set_blocks(remove=[dark])
-            await self._start(name)
+            await self._start(name, options)
 
         return Fault(self, t0, undo, "down", node=name, disk=disk, **files)
 
@@ -850,8 +850,8 @@ class Rig:
         self.log("moved", node=name)
         await fault.heal()
 
-    async def _start(self, name):
-        await thread(self.c.start, name)
+    async def _start(self, name, options=()):
+        await thread(self.c.start, name, True, options)
         self.off.discard(name)
 
     async def keep_disk(self, *names):

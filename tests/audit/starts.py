@@ -1,4 +1,4 @@
-"""Scenarios for starting from what is at hand: a worker's old buffers, and a trainer's checkpoint."""
+"""Scenarios for starting from what is at hand: a worker's old buffers or `--from`, and a trainer's checkpoint."""
 
 import signal
 from pathlib import Path
@@ -101,6 +101,34 @@ async def old_buffers(r):
         await restart([None, *spoils[turn::3]], ["step"] * count)
     await restart([None, "rotten"], ["step", "add"])
     await restart(["only by a new layout", "torn"], ["step", "reshape", "step"])
+
+
+@scenario(100, **SMALL, workers=3, long_rollouts=False)
+async def hosts_with_checkpoints(r):
+    """Workers are replaced by hosts with `--from`: an older version, one with a wrong tensor, another model, and a file cut short."""
+
+    def save(path, how):
+        tensors = weights.Model(r.seed, r.size).tensors
+        other = weights.Model(r.seed + 1, r.size).tensors
+        tensors |= {"foreign": other, "one tensor": {"embed": other["embed"]}}.get(how, {})
+        weights.write_safetensors(path, tensors)
+        if how == "short":
+            path.write_bytes(path.read_bytes()[:-1])
+
+    async def replace(worker, how):
+        await thread(save, path := r.tmp / f"{worker}.safetensors", how)
+        t0, before = now(), traffic(r.c.pid(worker))
+        await heal(await r.kill(worker, "empty", options=["--from", str(path)]))
+        await r.settle(workers=[worker])
+        used = traffic_since(before, r.c.pid(worker))
+        r.log("taken_up", t0=t0, w=worker, had=1, spoiled=how, **used)
+        r.pin(worker, as_file=True)
+
+    for spoils in ([None, "foreign"], [None, "one tensor", "short"]):
+        await r.versions(2)
+        await r.settle()
+        await together(*map(replace, r.rng.sample(r.workers(), len(spoils)), spoils))
+    await r.versions(2)
 
 
 @scenario(170, **SMALL, workers=2, slow_uploads=True)

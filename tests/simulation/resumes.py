@@ -7,6 +7,8 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
+from safetensors.numpy import save_file
+
 from tests.simulation.fleet import Shape
 from tests.simulation.roles import RealFleet
 from tests.simulation.world import World
@@ -16,6 +18,7 @@ from weightrelay.publisher.previous import Options
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.publisher.version import Version
 from weightrelay.worker.buffers import Pin
+from weightrelay.worker.leftovers import empty
 from weightrelay.worker.node import Worker
 
 _RESUMING_SHARE = 0.25  # of the calls, besides each publisher's first
@@ -49,12 +52,25 @@ class Resumes(RealFleet):
         self._checkpoints.append(bits)
         await super()._publish(leader, bits)
 
-    async def _hand_over_a_checkpoint(self, leader: Leader) -> None:
+    def checkpoint_for(self, worker: str) -> Path | None:
+        if not self._checkpoints:
+            return None
+        path = self._cluster.shm_dir(worker).with_name(f"{worker}.safetensors")
+        save_file(self._draw_checkpoint(), path)
+        if self.rng.random() < 0.5:  # Its host has been rebooted.
+            empty(self._cluster.shm_dir(worker))
+        self.ledger.counts["workers started from a checkpoint"] += 1
+        return path
+
+    def _draw_checkpoint(self) -> dict[str, Any]:
         """It may be of a version or of a call that failed, or a mixture of two."""
         one, other = (self.rng.choice(self._checkpoints) for _ in range(2))
         mixed = one | {name: other[name] for name in list(other)[: self.rng.choice((0, 0, 1))]}
+        return {name: it.view(self._dtype_of(name)) for name, it in mixed.items()}
+
+    async def _hand_over_a_checkpoint(self, leader: Leader) -> None:
         with contextlib.suppress(Unavailable):
-            await leader.resume(Arrays({n: it.view(self._dtype_of(n)) for n, it in mixed.items()}))
+            await leader.resume(Arrays(self._draw_checkpoint()))
             self.ledger.counts["checkpoints handed over"] += 1
 
     async def _call(self, leader: Leader, weights: Arrays, options: Options) -> Version:

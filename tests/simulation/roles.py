@@ -303,10 +303,16 @@ class RealFleet(Fleet):
         else:
             cluster.shm_dir(name).mkdir(parents=True, exist_ok=True)
             worker = Worker(cluster, self._worker_node(name), client)
+            if checkpoint := self.checkpoint_for(name):
+                worker.start_from(checkpoint)
             servers[name] = self._starvable(self._forwarding(serve(worker)))
             if self.keeps_buffers:
                 await worker.take_up_leftovers()
             await self._work(name, worker)
+
+    def checkpoint_for(self, worker: str) -> Path | None:
+        """What its `--from` names."""
+        return None
 
     def _worker_node(self, name: str) -> WorkerNode:
         return find_node(self._cluster.workers, name)

@@ -72,6 +72,5 @@ def test_it_takes_a_peer_s_snapshot_if_the_region_has_lost_the_deltas() -> None:
     assert whole > 1 and crossed == 0 and took_s < 45
 
 
-@pytest.mark.xfail(strict=True, reason="only the newest buffer is hashed")
 def test_it_starts_from_the_other_buffer_if_the_newest_matches_no_version() -> None:
     assert _apart(_restart, 1, "foreign newest", 2)[0] == 0

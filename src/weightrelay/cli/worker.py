@@ -1,5 +1,8 @@
 import importlib
-from typing import TYPE_CHECKING
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
 
 from weightrelay.cli.options import (
     Config,
@@ -20,6 +23,19 @@ from weightrelay.worker.unlisted import find_worker
 if TYPE_CHECKING:
     from weightrelay.worker.engine import MakeEngine
 
+# With it a region serves version 1 without waiting for a keyframe to cross the link, and a new host
+# fetches only deltas. It is off because only the operator knows the path. Give it wherever hosts
+# have the model that the run begins from. See journal/start-from-a-checkpoint.md.
+Checkpoint = Annotated[
+    Path | None,
+    typer.Option(
+        "--from",
+        envvar="WEIGHTRELAY_FROM",
+        readable=False,  # The worker can do without it, and says why it must.
+        help="Start from this Hugging Face folder or safetensors file, and fetch only the rest.",
+    ),
+]
+
 _KINDS = {
     "sglang": "weightrelay.integrations.sglang:SglangEngine",
     "standin": "weightrelay.worker.standin_engine:StandinEngine",
@@ -37,12 +53,13 @@ def run(
     replica: Replica = None,
     part: LayerPart = None,
     tensors: TensorPattern = None,
+    checkpoint: Checkpoint = None,
 ) -> None:
     """Run a worker, which serves the newest version to rollouts on this host."""
     cluster = load_cluster(config, data_root)
     node = find_worker(cluster, name, region, address, replica=replica, part=part, tensors=tensors)
     make_engine = find_engine(cluster.engine.kind) if cluster.engine else None
-    run_node(node.name, run_worker(cluster, node, make_engine))
+    run_node(node.name, run_worker(cluster, node, make_engine, checkpoint))
 
 
 def find_engine(kind: str) -> "MakeEngine":

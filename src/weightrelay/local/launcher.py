@@ -103,9 +103,9 @@ class LocalCluster:
 
     # Stopping and starting nodes.
 
-    def start(self, name: str, wait: bool = True) -> None:
+    def start(self, name: str, wait: bool = True, options: Sequence[str] = ()) -> None:
         """Starts a node again. Waits only until it listens: a fault may keep it from more."""
-        self._spawn(name)
+        self._spawn(name, options)
         if wait:
             self._wait_until(name, "listening", self.probe(name).listens)
 
@@ -297,7 +297,7 @@ class LocalCluster:
                 )
             time.sleep(POLL_S)
 
-    def _spawn(self, name: str) -> None:
+    def _spawn(self, name: str, options: Sequence[str] = ()) -> None:
         if self.running(name):
             raise BadConfig(f"{name} is running already: stop it first")
         # Whatever listens there would answer for the node, and hide its death.
@@ -308,7 +308,12 @@ class LocalCluster:
         command = self._etcd_command(name) if name in self._members else self.node_command(name)
         # etcd takes its settings from these as well, and refuses any that a flag repeats.
         env = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
-        self._run(name, command, self._cpus.get(name), env | (s3.CREDENTIALS if self._s3 else {}))
+        self._run(
+            name,
+            [*command, *options],
+            self._cpus.get(name),
+            env | (s3.CREDENTIALS if self._s3 else {}),
+        )
 
     def _run(
         self,

@@ -205,6 +205,7 @@ class Stalled(_Message, frozen=True, tag=3):
     is_dripping: bool = False
     # With that, for a delta: these are all that it lacks, and they come too slowly for the 30 s.
     is_late: bool = False
+    is_the_rest: bool = False  # of a keyframe, nearly all of which the worker has found on its host
 
 
 class Waiting(_Message, frozen=True, tag=20):

@@ -63,6 +63,7 @@ class Scheduler:
         self._table = Table()
         self._sources, self._wants = self._table.sources, self._table.wants
         self._region_pace = Pace()
+        self.preferred = ItemSet()  # These are requested before the others of their series.
         self._from_peers = deque[tuple[float, int]]()  # in the last `stall_s`: when, and the bytes
         self.is_keyframe: Callable[[Series], bool] = lambda _: False  # A relay knows by the log.
         self.link = Crossing(self._table, timing, owned, rank, claimed or ItemSet())
@@ -193,6 +194,8 @@ class Scheduler:
         while ready:
             source = min(ready, key=self._preference)
             offered = {it: self._may_ask(source, it, bits) for it, bits in missing.items()}
+            for series in filter(offered.get, self.preferred.series):
+                offered[series] = offered[series] & self.preferred[series] or offered[series]
             if item := self._most_urgent(offered, source.kind):
                 series, position = locate(item)
                 missing[series] = self._table.open[series] = without(missing[series], 1 << position)

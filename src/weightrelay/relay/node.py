@@ -97,6 +97,7 @@ class Relay:
         self._prefetcher: Prefetcher = Prefetcher(
             settings, self._watcher, self._link, self._cache, self._assembler
         )
+        self._seeder.on_lacking_the_rest = self._prefetcher.fetch_the_rest
         self._watcher.on_link_restored = self._link.redial_stores
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)
 

@@ -77,6 +77,7 @@ class Prefetcher:
         self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
         self._dropped: set[Attempt] = set()  # those of them that the region turned out to have had
         self._for_workers = SingleFlight[Series, None]()
+        self._rests = SingleFlight[Series, None]()
         self._chain_for_workers = SingleFlight[None, None]()
         self._lost_version = 0  # the newest that another relay held whole when it failed
         # The head when it last had all the deltas that it wants.
@@ -128,6 +129,13 @@ class Prefetcher:
         if len(self._for_workers) < _MOST_FOR_WORKERS:
             self._for_workers.start(series, partial(self._fetch_needed, series, needed))
 
+    def fetch_the_rest(self, series: Series, needed: int) -> None:
+        """Workers have found all of a keyframe on their hosts but these pieces. So these cross
+        first, or alone if the keyframe is an old one. See journal/start-from-a-checkpoint.md."""
+        if any((it.entry.attempt, it.compacted) == series for it in self._watcher.state.keyframes):
+            self._link.scheduler.preferred[series] |= needed
+            self._rests.start(series, partial(self._fetch_preferred, series))
+
     def on_waiting_worker(self, waiting: Waiting) -> None:
         """A lying relay can keep a worker from stalling. So if one has waited as long for a recent
         delta, that is fetched although this relay had taken the region to have it. Once another
@@ -146,7 +154,8 @@ class Prefetcher:
         never stall, and so would never ask for the rest."""
         series, _ = locate(item)
         is_since_start = series.version > self._watcher.first_version
-        return is_since_start or isinstance(item, Attempt) or self.is_asked_for(series)
+        is_wanted = self.is_asked_for(series) or series in self._rests
+        return is_since_start or isinstance(item, Attempt) or is_wanted
 
     def is_asked_for(self, series: Series) -> bool:
         """Whether it is being fetched because a worker has stalled for want of it."""
@@ -354,6 +363,19 @@ class Prefetcher:
                 *map(self._cache.obtain, series.items(needed & existing)),
                 map_bounded(suspects, self._repair, width=min(_REPAIR_WIDTH, len(suspects))),
             )
+
+    async def _fetch_preferred(self, series: Series) -> None:
+        """Hosts of other parts may add theirs meanwhile."""
+        preferred = self._link.scheduler.preferred
+        try:
+            step = Step(await self._cache.manifest(series.attempt), series.compacted)
+            untried = bitmap_of(step.piece_chunks)
+            while bits := preferred[series] & untried:
+                untried &= ~bits
+                width = min(_WIDTH, bits.bit_count())
+                await map_bounded(series.items(bits), self._cache.obtain, width=width)
+        finally:
+            preferred[series] = 0
 
     async def _want_deltas_under(self, keyframe: Step) -> None:
         """Those that this relay has missed, if it is to make the keyframe itself. Compaction alone

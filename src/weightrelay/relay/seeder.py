@@ -54,6 +54,8 @@ class Seeder(Uploader):
         self._trackers = {0: self._new_tracker()}  # by the tag of their part
         self._part_tags: dict[Subscriber, int] = {}
         self._on_lacking, self._on_waiting = on_lacking, on_waiting
+        # In place of `on_lacking`, for a worker that needs no other item of the series.
+        self.on_lacking_the_rest: Callable[[Series, int], None] = lambda *_: None
         # What each stalled worker last asked for that had not arrived yet. Each bitmap is unpacked
         # once: comparing it then costs no more than the length of what is really held.
         self._waiting_for: dict[Subscriber, tuple[Stalled, int]] = {}
@@ -133,7 +135,10 @@ class Seeder(Uploader):
                 subscriber.send(Lacking(series))
             if not message.only_if_held and (lacking := needed & ~self._held[series]):
                 needs_later = message.needs_later and self._do_most_await(series.version)
-                self._on_lacking(series, lacking, needs_later)
+                if message.is_the_rest:
+                    self.on_lacking_the_rest(series, lacking)
+                else:
+                    self._on_lacking(series, lacking, needs_later)
 
     def _join(self, subscriber: Subscriber, hello: Hello) -> None:
         if subscriber not in self._part_tags and len(self._part_tags) >= MAX_WORKERS:

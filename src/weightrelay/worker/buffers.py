@@ -249,6 +249,9 @@ class Pin:
 class Buffers:
     def __init__(self, folder: Path, settings: Settings, part: Part = WHOLE) -> None:
         self.part = part
+        # Where else its first version may be found, until that has been tried.
+        self.checkpoint: Path | None = None
+        self.older_leftover: Path | None = None
         self._folder = folder
         self._room = Room(folder, settings.drain_s)
         self._settings = settings
@@ -344,6 +347,8 @@ class Buffers:
         if self._standby:
             self.is_resuming = True
             mark_newest(self._standby.path)
+        if self.active and not self.active.untaken_bytes:  # Otherwise it has never been filled.
+            self.older_leftover = self.active.folder / WEIGHTS_FILE
         return self._standby
 
     async def drain_standby(self) -> None:
@@ -412,7 +417,7 @@ class Buffers:
     async def _make_second(self, selection: Selection) -> None:
         """Until the first swap, the active buffer only waits to become the standby one."""
         if (old := self.active) and old.layout.weights != selection.layout.weights:
-            self.active = None
+            self.active = self.older_leftover = None
             await in_thread(None, old.remove, file_bytes(selection.layout))
         if self.active is None:
             await self._allocate(selection, partial(setattr, self, "active"))

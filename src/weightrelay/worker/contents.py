@@ -106,6 +106,9 @@ class Contents:
 
     # Asking what it is known to hold.
 
+    def unknown(self, rows: Column) -> Column:
+        return rows[~self.hashes.view(np.uint64)[rows].any(axis=1)]
+
     def has(self, manifest: Manifest, span: range) -> bool:
         is_alike = self.selection.whole == manifest.layout
         return is_alike and not len(self.unlike(manifest, self.rows(span)))

@@ -6,6 +6,7 @@ hosts that serve its model. `engine_node.py` adds an inference engine, and `proc
 """
 
 import zlib
+from pathlib import Path
 from typing import Any, NoReturn
 
 from aiohttp import web
@@ -79,6 +80,10 @@ class Worker:
             self._swarm.run(),
             self.replica.run(),
         )
+
+    def start_from(self, checkpoint: Path) -> None:
+        """Before it runs. It is read only for what old buffers lack."""
+        self._buffers.checkpoint, self._buffers.is_resuming = checkpoint, True
 
     async def take_up_leftovers(self) -> None:
         """Before it runs. Whatever else is in its shared memory is deleted."""

@@ -32,7 +32,10 @@ RESTART_SIGNAL = signal.SIGUSR1
 
 
 async def run_worker(
-    cluster: Cluster, node: WorkerNode, make_engine: "MakeEngine | None" = None
+    cluster: Cluster,
+    node: WorkerNode,
+    make_engine: "MakeEngine | None" = None,
+    checkpoint: Path | None = None,
 ) -> None:
     shm_dir = cluster.shm_dir(node.name)
     will_restart = _stop_at_restart_signal()
@@ -47,6 +50,8 @@ async def run_worker(
                 from weightrelay.worker.engine_node import EngineWorker
 
                 worker = EngineWorker(cluster, node, client, make_engine)
+            if checkpoint:
+                worker.start_from(checkpoint)
             async with serving(cluster, node, client.keys, worker):
                 # Freeing buffers that are of no use takes long, so the server starts first.
                 await worker.take_up_leftovers()

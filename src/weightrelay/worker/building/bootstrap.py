@@ -7,7 +7,8 @@ once, and each bootstrapping worker takes them in an order of its own, so worker
 together feed each other. They follow the head by deltas.
 
 The buffer need not be empty. It may be the last process's, or have had pieces before their commit.
-Spans whose hashes match a kept version take only the deltas since.
+Spans whose hashes match a kept version take only the deltas since. The others are first looked for
+elsewhere on the host (`checkpoints`).
 
 Peers may also send just enough that nothing stalls. So a worker that would be late at its present
 pace asks its relays for help, and tries a span of the keyframe. If that is quick it prefers the
@@ -22,26 +23,32 @@ spans need only deltas.
 """
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Awaitable, Callable
 from functools import partial, reduce
 from operator import or_
+from pathlib import Path
+
+import numpy as np
 
 from weightrelay.codec.piece import Attempt, Piece, PieceName
-from weightrelay.errors import Corrupt, WrongBase
+from weightrelay.errors import Corrupt, NoSpace, WrongBase
 from weightrelay.protocol.catchup import Route, Step, Unclaimed, join_spans, newest_keyframe
 from weightrelay.protocol.detour import Way
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Turns
-from weightrelay.storage.chain import find_route, named_manifest
+from weightrelay.storage.chain import find_route, manifests_after, named_manifest
 from weightrelay.storage.compaction import pieces_under
-from weightrelay.storage.matching import find_starts, starts_among
+from weightrelay.storage.matching import find_starts, numbers_of, starts_among
 from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.building.checkpoints import read_checkpoint
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.relayout import claim_with_chunks
 from weightrelay.worker.head_watcher import HeadWatcher
@@ -89,6 +96,17 @@ class Bootstrap:
         assert self._target is not None
         return min(self._built.values(), key=lambda held: held.version, default=self._target)
 
+    async def read_ahead(self) -> None:
+        """Reads the checkpoint while the first version is being uploaded, until it is cancelled."""
+        path = self._buffers.checkpoint
+        assert path is not None
+        with contextlib.suppress(NoSpace):  # The build reports it.
+            layout = await self._swarm.pending.until_first_layout()
+            standby = await self._buffers.claim_standby(layout)
+            unknown = standby.contents.unknown(np.arange(standby.layout.chunk_count))
+            await read_checkpoint(path, self._passes, standby, unknown)
+        await asyncio.Event().wait()
+
     def forget(self) -> None:
         self._built, self._versions, self._target, self._start = {}, {}, None, None
         self._trials, self._is_trial_due, self._prefers_keyframe = 0, False, False
@@ -104,20 +122,52 @@ class Bootstrap:
         if self._swarm.detour.way is Way.SNAPSHOTS:  # The region has lost the older deltas.
             kept = [target, *(it for it in kept if it.version >= target.version - 1)]
         self._versions = {it.attempt: it for it in kept}
-        at_hand = target, standby.contents.chunks, standby.contents.hashes
+        self._spans = list(standby.selection.touching(target.compacted_chunks))
         if kept:
+            at_hand = target, standby.contents.chunks, standby.contents.hashes
             self._built = await in_thread(None, starts_among, kept, *at_hand)
         elif self._buffers.manifest:  # Its own version has been found to be no start.
             self._built = {}
         else:
-            self._built = await find_starts(self._swarm, self._state, *at_hand)
+            self._built = await self._find_on_host(standby, target)
             self._versions = {it.attempt: it for it in self._built.values()}
             self._buffers.is_resuming &= bool(self._built)
-        self._spans = list(standby.selection.touching(target.compacted_chunks))
         self._target, self._is_outdated = target, False
         if not kept and len(self._built) < len(self._spans):  # Otherwise the swap soon offers all.
             await self._offer_found(target)
         return standby
+
+    async def _find_on_host(self, standby: Buffer, target: Manifest) -> dict[int, Manifest]:
+        """Each place is asked only for the spans that those before it did not give."""
+        buffers, contents = self._buffers, standby.contents
+
+        async def match() -> dict[int, Manifest]:
+            at_hand = target, contents.chunks, contents.hashes
+            return await find_starts(self._swarm, self._state, *at_hand)
+
+        found, spans = await match(), numbers_of(target.spans, contents.chunks)
+        for path in filter(None, (buffers.older_leftover, buffers.checkpoint)):
+            lacking = np.flatnonzero(~np.isin(spans, list(found)))
+            if len(lacking) and await read_checkpoint(path, self._passes, standby, lacking):
+                found = await match()
+                if path == buffers.checkpoint:
+                    _log_match(path, found, len(self._spans))
+        if buffers.checkpoint and 2 * len(found) > len(self._spans):
+            await self._ask_for_the_rest(target, found)
+        buffers.older_leftover = buffers.checkpoint = None
+        return found
+
+    async def _ask_for_the_rest(self, target: Manifest, found: dict[int, Manifest]) -> None:
+        """The region's other hosts have the same checkpoint, and so may all lack the same."""
+        swarm = self._swarm
+        if rest := [number for number in self._spans if number not in found]:
+            route = await find_route(swarm, newest_keyframe(self._state, target.version), target)
+            under = partial(pieces_under, route, Step(target, compacted=True))
+            names = await in_thread(None, lambda: set[PieceName]().union(*map(under, rest)))
+            swarm.stalls.ask_at_once(route.steps[0], [name.index for name in names])
+        oldest = min(held.version for held in found.values())
+        for step in map(Step, await manifests_after(swarm, oldest, target)):
+            swarm.stalls.ask_at_once(step, step.piece_chunks)
 
     async def _offer_found(self, target: Manifest) -> None:
         turns = Turns()
@@ -338,6 +388,18 @@ class Bootstrap:
         for number in range(span_of(chunks[0]).start, span_of(chunks[-1]).stop):
             self._built[number] = self._versions[target.attempt] = target
             self._swarm.offer_span(target, number)
+
+
+def _log_match(path: Path, found: dict[int, Manifest], span_count: int) -> None:
+    if found:
+        oldest, share = min(it.version for it in found.values()), 100 * len(found) // span_count
+        logger.info("%s has %d%% of version %d or later ones", path, share, oldest)
+    else:
+        logger.warning(
+            "%s matches no version that is kept, so the weights are fetched as usual:"
+            " give --from a recent checkpoint, in the dtype that is published",
+            path,
+        )
 
 
 def _are_cut_alike(one: Manifest, other: Manifest) -> bool:

@@ -81,7 +81,9 @@ class Builder:
     async def work_once(self) -> None:
         await self._hash_leftover()
         self._buffers.unstage()  # The last turn was given up, or has failed.
-        awaited = await first_of(self._pre_applier.follow_pending(), self._until_buildable())
+        has_checkpoint = self._buffers.checkpoint is not None
+        ahead = self._bootstrap.read_ahead if has_checkpoint else self._pre_applier.follow_pending
+        awaited = await first_of(ahead(), self._until_buildable())
         was_pinned = bool(self._buffers.standby_pins)
         await self._buffers.drain_standby()  # First, as the head may move on meanwhile.
         if was_pinned:

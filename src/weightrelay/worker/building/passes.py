@@ -71,14 +71,17 @@ class Passes:
 
     async def find_out(self, standby: Buffer, rows: Column) -> None:
         """Hashes those of these rows whose hashes are not known. Nothing may be writing them."""
+        await self.over_rows(standby, standby.contents.unknown(rows), standby.contents.find_out)
 
-        def look_at(share: slice) -> None:
-            within = rows[slice(*rows.searchsorted((share.start, share.stop)))]
-            if len(wanted := within[~standby.contents.hashes[within].any(axis=1)]):
-                standby.take_pages(share)
-                standby.contents.find_out(wanted)
+    async def over_rows(self, buffer: Buffer, rows: Column, work: Callable[[Column], None]) -> None:
+        """Shares out these rows, which are in order, once they have their pages."""
 
-        await self._over_all_of(standby, look_at)
+        def work_on(share: slice) -> None:
+            if len(within := rows[slice(*rows.searchsorted((share.start, share.stop)))]):
+                buffer.take_pages(share)
+                work(within)
+
+        await self._over_all_of(buffer, work_on)
 
     def _share_count(self, piece: Piece, contents: Contents) -> int:
         """The swap waits for a version's last piece, so one that comes alone gets every thread.

@@ -123,6 +123,8 @@ class PendingVersions:
         elif self.first_layout is None:
             series, self.first_layout = Series(self._first[0]), self._first[1]
             own_items = _own_items(self._part, self.first_layout, is_delta=False)
+            if self._buffers.checkpoint:  # The manifest will show which pieces it lacks.
+                own_items = 1
             self._prefetch(series, own_items & ~self._held[series])
             self._cache.arrivals.announce()
 

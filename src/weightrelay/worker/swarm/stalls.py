@@ -12,7 +12,9 @@ cause, and `relay/seeder.py` answers them.
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+
+from msgspec.structs import replace
 
 from weightrelay.codec.piece import (
     Attempt,
@@ -29,7 +31,7 @@ from weightrelay.protocol.announcements import (
     pack,
     positions,
 )
-from weightrelay.protocol.catchup import choose_keyframe
+from weightrelay.protocol.catchup import Step, choose_keyframe
 from weightrelay.protocol.detour import Detour, Way
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.lateness import Lateness
@@ -71,6 +73,7 @@ class Stalls:
         self.late_at_s = -math.inf  # when it last said that it had waited long
         self._was_receiving = deque[bool](maxlen=5)  # at each of the last few seconds
         self._lateness = Lateness()
+        self._rest_of: Series | None = None
         self.detour = Detour()
 
     def ask_relays_for(self, keyframe: Keyframe) -> None:
@@ -78,6 +81,15 @@ class Stalls:
         series, first_piece = Series(keyframe.entry.attempt, keyframe.compacted), pack(1 << 1)
         stalled = Stalled(series, first_piece, is_bootstrapping=True, only_if_held=True)
         self._peers.report_stall(stalled)
+
+    def ask_at_once(self, step: Step, indexes: Collection[int]) -> None:
+        """For what a checkpoint lacks, if no peer is serving. Of a keyframe, these pieces are to
+        cross the link first, and no others are to cross for this worker."""
+        series, needed = Series(step.manifest.attempt, step.compacted), bitmap_of(indexes)
+        if self._is_keyframe(series):
+            self._rest_of = series
+        if needed & ~self._scheduler.available(series) and not self._has_fresh_peer():
+            self.report(series, needed)
 
     def report_if_urgent(self, item: Item) -> None:
         """Reports a stall at once for an item that is out of reach, if waiting for one would make
@@ -107,7 +119,7 @@ class Stalls:
         is_bootstrapping = not self._buffers.version
         only_if_held = self.detour.stalled(series, has_snapshots=self._can_skip(series))
         stalled = Stalled(series, pack(needed), needs_later, is_bootstrapping, only_if_held)
-        self._peers.report_stall(stalled)
+        self._peers.report_stall(replace(stalled, is_the_rest=series == self._rest_of))
 
     def _can_skip(self, series: Series) -> bool:
         """Whether this worker is too far behind to serve, and is on its way by deltas, though a

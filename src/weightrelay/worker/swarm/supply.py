@@ -100,6 +100,7 @@ class Swarm:
         self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held, self._part)
         self._repairs = Repairs(relays, lambda: self._fetcher.sources, self._snapshots)
         self._assembler = Assembler(self._manifest_at_hand, self._accept_assembled)
+        self._peers.on_request = self._snapshots.prepare
         self.pending = PendingVersions(
             watcher,
             buffers,
