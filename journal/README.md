@@ -11,6 +11,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [uneven](uneven.md): mixed dtypes, and concentrated and dense changes, in every workload
 - [planes](planes.md): the first codec
 - [classes](classes.md): coding by the base's exponent, which replaced it for most deltas
+- [fp8-deltas](fp8-deltas.md): FP8's changes, in a list for each band of exponents
 - [choosing](choosing.md): which coding a chunk gets
 - [keyframes](keyframes.md): coding with no base
 - [sparse](sparse.md): a coding with no tables, for tiny tensors

@@ -1,5 +1,6 @@
 """A slow decoder for chunks, written from docs/format.md, that shares no code with the package."""
 
+from collections.abc import Callable, Iterator
 from io import BytesIO
 
 import numpy as np
@@ -37,6 +38,8 @@ def decode(coded: bytes, base: bytes, size_bytes: int, dtype: str) -> bytes:
         words = keyframe_reference.decode(body, size_bytes // 2)
     elif coding == 6:
         words = _sparse(body.read(), np.frombuffer(base, word).tolist())
+    elif coding == 7:
+        words = _by_band(body.read(), np.frombuffer(base, word))
     else:
         assert coding == 3
         change_count, gap_bytes = _integer(body, 4), _integer(body, 4)
@@ -49,7 +52,7 @@ def decode(coded: bytes, base: bytes, size_bytes: int, dtype: str) -> bytes:
     return words.astype(word).tobytes()
 
 
-def _sparse(coded: bytes, words: list[int]) -> Integers:
+def _reader(coded: bytes) -> tuple[Iterator[int], Callable[..., int]]:
     bits = (byte >> bit & 1 for byte in coded for bit in range(8))
 
     def take(width: int, has_quotient: int = 0) -> int:
@@ -58,6 +61,27 @@ def _sparse(coded: bytes, words: list[int]) -> Integers:
             quotient += 1
         return (quotient << width) + sum(next(bits) << bit for bit in range(width))
 
+    return bits, take
+
+
+def _by_band(coded: bytes, base: Integers) -> Integers:
+    bits, take = _reader(coded)
+    ordinals = np.where(base < 128, base, base ^ 127).astype(int)
+    for band in range(8):
+        places, width, index = np.flatnonzero(base >> 4 & 7 == band), take(0, 1), -1
+        if count := (1 << width) + take(width) - 1:
+            gap_width, step_width, has_quotient = take(5), take(4), take(1)
+        for _ in range(count):
+            index += 1 + take(gap_width, 1)
+            step = 1 + take(step_width, has_quotient)
+            ordinals[places[index]] += ~(step >> 1) if step & 1 else step >> 1
+    assert len(list(bits)) < 8
+    ordinals %= 256
+    return np.where(ordinals < 128, ordinals, ordinals ^ 127).astype(np.uint64)
+
+
+def _sparse(coded: bytes, words: list[int]) -> Integers:
+    bits, take = _reader(coded)
     gap_width, step_width, has_quotient = take(5), take(6), take(1)
     index = take(gap_width, 1)
     while index != len(words):

@@ -1,10 +1,11 @@
 /* The kernel without Python, for test_portability.py. Its argument is the planes' widths, and its
  * input a base and then the new words. It writes their delta and their keyframe, once it has
- * decoded each, and after each the hash. */
+ * decoded each, and after each the hash. Of BF16 it then writes the FP8. */
 
 #include <stdio.h>
 
 #include "passes.h"
+#include "quantize.h"
 
 Isa isa;
 
@@ -26,6 +27,19 @@ static bool round_trip(const Chunk *chunk, const byte *new) {
            fwrite(coded, 1, size, stdout) == size && fwrite(rebuilt.hash, HASH_BYTES, 1, stdout) == 1;
 }
 
+/* As one row, without the top bit of their exponents. */
+static bool quantize(byte *words, size_t count) {
+    static uint32_t maxima[MAX_WORDS / FP8_BLOCK];
+    static float scales[MAX_WORDS / FP8_BLOCK];
+    for (size_t i = 0; i < count; i++) words[2 * i + 1] &= 0xBF;
+    Run run = {2, count, 0, 0, 0};
+    measure_run(run, words, count, maxima), memcpy(scales, maxima, sizeof scales);
+    for (size_t i = 0; i < MAX_WORDS / FP8_BLOCK; i++)
+        scales[i] = (scales[i] > 1e-4f ? scales[i] : 1e-4f) / 448;
+    quantize_run(run, words, count, scales, decoded);
+    return fwrite(decoded, 1, count, stdout) == count;
+}
+
 int main(int count, char **arguments) {
     if (count != 2) return 2;
     isa = best_isa();
@@ -33,5 +47,6 @@ int main(int count, char **arguments) {
     Chunk delta = {(const byte *)arguments[1], strlen(arguments[1]), size, input, &scratch, false};
     Chunk keyframe = delta;
     keyframe.base = NULL;
-    return !(round_trip(&delta, input + size) && round_trip(&keyframe, input + size));
+    if (!round_trip(&delta, input + size) || !round_trip(&keyframe, input + size)) return 1;
+    return size && !strcmp(arguments[1], "\1\10\7") && !quantize(input + size, size / 2);
 }

@@ -7,9 +7,12 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from ml_dtypes import bfloat16
 
+from tests.codec import test_bands
 from tests.codec.odd_updates import CHANGES, PLACES, odd_update
 from tests.codec.test_classes import update
+from tests.publisher.fp8_reference import quantize
 from weightrelay.codec.chunk import Coding, coding_of, encode_chunk
 from weightrelay.codec.planes import WIDTHS
 from weightrelay.weights.dtypes import DTYPES
@@ -45,6 +48,9 @@ def test_another_build_gives_the_same_bytes(
         seen |= {coding_of(delta), coding_of(keyframe)}
         command = [*emulator, str(program), WIDTHS[name].decode()]
         expected = delta + hash_chunk(new) + keyframe + hash_chunk(new)
+        if name == "BF16" and new:  # It quantises them as one row, without their top exponent bit.
+            finite = (np.frombuffer(new, np.uint16) & 0xBFFF).view(bfloat16)
+            expected += quantize(finite[None])[0].tobytes()
         assert subprocess.check_output(command, input=base + new) == expected, index
     assert seen >= set(Coding) - {Coding.UNCHANGED}
 
@@ -59,3 +65,5 @@ def updates() -> Iterator[tuple[str, bytes, bytes]]:
     for rate in (1e-7, 3e-7, 1e-5):  # These are coded by class, in 16 lanes and in bundles.
         yield "BF16", *update("BF16", 100_001, rate, seed=1, wild=0.0001)
     yield "BF16", *update("BF16", CHUNK_BYTES // 2, 1e-8, seed=1)  # in 64 lanes, without bundles
+    for rate in (3e-7, 1e-4):
+        yield "F8_E4M3", *test_bands.update(rate, 100_001)

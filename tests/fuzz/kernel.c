@@ -9,6 +9,7 @@
 #include <sys/mman.h>
 
 #include "passes.h"
+#include "quantize.h"
 
 #define PAGE (1 << 16) /* the largest in use */
 #define ROOM (MAX_CODED_BYTES + PAGE)
@@ -143,7 +144,7 @@ static size_t encode(const Chunk *chunk, const byte *new, size_t way, byte *code
         return size;
     }
     size_t size = way == 1 ? encode_planes(chunk, new, written) : encode_classes(chunk, new);
-    coded[0] = way > 1 ? BY_CLASS : chunk->base ? STEPS : PLANES;
+    coded[0] = way > 1 ? (is_byte_float(chunk) ? BY_BAND : BY_CLASS) : chunk->base ? STEPS : PLANES;
     memcpy(coded + 1, written, size);
     return size + (size > 0);
 }
@@ -195,11 +196,44 @@ static void try_worst_case(size_t count, int level) {
     decode_on_each(chunk, coded, 1 + chunk.size_bytes, decoded);
 }
 
+/* As many changes of 8-bit floats as the lists hold, or one more. */
+static void try_longest_lists(size_t changes) {
+    size_t size = MAX_CHUNK_BYTES, coded_bytes = 0;
+    byte *base = place(base_room, size), *new = place(new_room, size);
+    for (size_t i = 0; i < size; i++)
+        base[i] = noise(), new[i] = base[i] + (size - i <= changes ? 1 + noise() % 255 : 0);
+    Chunk chunk = {(const byte *)"\1\4\3", 3, size, base, NULL, false};
+    for (isa = PORTABLE; isa <= best_isa(); isa++)
+        chunk.scratch = scratches[isa], coded_bytes = encode(&chunk, new, 2, coded);
+    assert((coded_bytes > 0) == (changes <= MOST_LISTED));
+    assert(decode_on_each(chunk, coded, coded_bytes, decoded));
+    assert(!memcmp(decoded, coded_bytes ? new : base, size));
+}
+
+/* It measures `base`, and quantises `new`, as if the trainer had written between the passes. */
+static void try_quantizing(const byte *base, const byte *new, size_t count, size_t each) {
+    Run run = {each, 1 + noise() % 700, noise() % 100000, 0, 0};
+    size_t down = (run.first + count - 1) / run.columns / FP8_BLOCK + 1;
+    size_t size = down * ((run.columns + FP8_BLOCK - 1) / FP8_BLOCK) * sizeof(float);
+    for (isa = PORTABLE; isa <= best_isa(); isa++) {
+        void *blocks = memset(place(coded_room, size), 0, size), *out = place(out_room, count);
+        measure_run(run, base, count, blocks);
+        if (isa == PORTABLE) memcpy(again, blocks, size);
+        assert(!memcmp(again, blocks, size));
+        for (float *it = blocks; it < (float *)blocks + size / sizeof *it; it++)
+            *it = (*it > 1e-4f && *it < 1e38f ? *it : 1e-4f) / 448;
+        quantize_run(run, new, count, blocks, out);
+        if (isa == PORTABLE) memcpy(decoded, out, count);
+        assert(!memcmp(decoded, out, count));
+    }
+}
+
 int LLVMFuzzerInitialize(void) {
     map_memory();
     for (size_t i = 0; i < sizeof check_key; i++) ((byte *)&check_key)[i] = noise();
     for (int level = 0; level <= 60; level += 60)
         try_worst_case(MAX_WORDS, level), try_worst_case(MAX_WORDS - 1, level);
+    try_longest_lists(MOST_LISTED), try_longest_lists(MOST_LISTED + 1);
     return 0;
 }
 
@@ -214,6 +248,7 @@ int LLVMFuzzerTestOneInput(const byte *data, size_t data_size) {
     chunk.base = below(4) < 3 ? base : NULL;
     make_words(base, new, count, each);
     assert(is_codable(&chunk));
+    if (count && (each == 2 || each == 4)) try_quantizing(base, new, count, each);
 
     size_t size = 0;
     for (isa = PORTABLE; isa <= best_isa(); isa++) {

@@ -24,6 +24,7 @@ class Coding(IntEnum):
     BY_CLASS = 4  # the same for 16-bit floats, given the base's exponents
     KEYFRAME = 5  # BF16 words themselves, faster than by planes
     SPARSE = 6  # as STEPS, for so few changes that its tables would outweigh them
+    BY_BAND = 7  # the changes of 8-bit floats, given the base's exponents
 
 
 def coding_of(coded: bytes | memoryview) -> Coding:

@@ -11,6 +11,9 @@
 #error "weightrelay needs a little-endian machine"
 #endif
 
+/* So that it is compiled for its caller's instruction set. */
+#define ALWAYS_INLINE static inline __attribute__((always_inline))
+
 typedef uint8_t byte;
 
 typedef struct {

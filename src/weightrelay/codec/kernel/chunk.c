@@ -16,6 +16,8 @@ bool is_short_float(const Chunk *chunk) {
     return chunk->plane_count >= 3 && widths[0] == 1 && widths[1] >= 5 && word_bytes(chunk) == 2;
 }
 
+bool is_byte_float(const Chunk *chunk) { return chunk->plane_count == 3 && word_bytes(chunk) == 1; }
+
 Base base_of(const Chunk *chunk) {
     return (Base){chunk->base, chunk->size_bytes / 2, 15 - chunk->widths[1]};
 }
@@ -29,7 +31,8 @@ static Chunk without_base(const Chunk *chunk) {
 /* ---- Encoding: see journal/choosing.md ---- */
 
 /* For each coding, the size above which it is worth making. Those of STEPS and PLANES err low, so
- * that no chunk comes out larger than it would with those two alone. */
+ * that no chunk comes out larger than it would with those two alone. For 8-bit floats,
+ * BY_BAND takes the place of BY_CLASS. */
 typedef struct {
     double bytes[BY_CLASS + 1]; /* infinite if it is out of the running, or already made */
     bool has_keyframe;
@@ -37,18 +40,25 @@ typedef struct {
 
 size_t changed_bytes(const Chunk *chunk, const void *new) {
     if (!chunk->base) return chunk->size_bytes;
+    if (chunk->is_compared && is_byte_float(chunk)) return chunk->scratch->bands.count;
     if (chunk->is_compared) return 2 * chunk->scratch->classes.rounds[1].count;
     return word_bytes(chunk) * count_changes(chunk, new);
 }
 
-static Chunk compared(const Chunk *chunk, const Word *new) {
+static Chunk compared(const Chunk *chunk, const void *new) {
     Chunk result = *chunk;
-    if (chunk->is_compared || !chunk->base || !is_short_float(chunk)) return result;
+    if (chunk->is_compared || !chunk->base) return result;
+    if (is_byte_float(chunk)) {
+        begin_bands(&chunk->scratch->bands);
+        result.is_compared =
+            compare_bytes(&chunk->scratch->bands, chunk->base, new, chunk->size_bytes);
+    }
+    if (!is_short_float(chunk)) return result;
     Base all = base_of(chunk), part = all;
     begin_classes(&chunk->scratch->classes, all);
     for (size_t i = 0; i < all.count; i += part.count, part.words += part.count) {
         part.count = all.count - i < PART_WORDS ? all.count - i : PART_WORDS;
-        compare_part(&chunk->scratch->classes, part, i, new + i);
+        compare_part(&chunk->scratch->classes, part, i, (const Word *)new + i);
     }
     return result.is_compared = true, result;
 }
@@ -60,9 +70,10 @@ static bool bid_on_deltas(const Chunk *chunk, const void *new, Bids *bids) {
         bids->bytes[STEPS] = estimate_planes(chunk, new, WIDEST_STRIDE, 0);
         return true;
     }
-    size_t changes = changed_bytes(chunk, new) / sizeof(Word);
+    size_t changes = changed_bytes(chunk, new) / word_bytes(chunk);
     if (changes == 0) return false;
-    if (changes > FEW_CHANGES) plan_classes(&chunk->scratch->classes, &bids->bytes[BY_CLASS]);
+    if (is_byte_float(chunk)) bids->bytes[BY_CLASS] = plan_bands(&chunk->scratch->bands);
+    else if (changes > FEW_CHANGES) plan_classes(&chunk->scratch->classes, &bids->bytes[BY_CLASS]);
     size_t stride = changes / STEPS_SAMPLE;
     if (stride > 2 * WIDEST_STRIDE) stride = 2 * WIDEST_STRIDE;
     bids->bytes[STEPS] = estimate_planes(chunk, new, stride, changes) / SAMPLE_ERROR;
@@ -90,6 +101,8 @@ static Coding lowest(const Bids *bids) {
 static size_t make(const Chunk *chunk, const void *new, Coding coding, byte *to) {
     Chunk alone = without_base(chunk);
     *to = coding;
+    if (coding == BY_CLASS && is_byte_float(chunk))
+        return *to = BY_BAND, write_bands(&chunk->scratch->bands, to + 1);
     if (coding == BY_CLASS)
         return write_classes(&chunk->scratch->classes, to + 1, chunk->size_bytes);
     if (coding == STEPS) return encode_planes(chunk, new, to + 1);
@@ -133,7 +146,10 @@ size_t encode_chunk(const Chunk *chunk, const void *new) {
 size_t encode_classes(const Chunk *chunk, const void *new) {
     Scratch *scratch = chunk->scratch;
     double bytes;
-    if (!compared(chunk, new).is_compared || !plan_classes(&scratch->classes, &bytes)) return 0;
+    if (!compared(chunk, new).is_compared) return 0;
+    if (is_byte_float(chunk))
+        return plan_bands(&scratch->bands), write_bands(&scratch->bands, scratch->coded);
+    if (!plan_classes(&scratch->classes, &bytes)) return 0;
     return write_classes(&scratch->classes, scratch->coded, chunk->size_bytes);
 }
 
@@ -147,6 +163,11 @@ static bool copy(const void *from, size_t size, void *out) {
 bool read_by_class(const Chunk *chunk, Reader coded, const void *wanted) {
     return chunk->base && is_short_float(chunk) &&
            read_classes(&chunk->scratch->classes, base_of(chunk), coded, wanted);
+}
+
+bool read_by_band(const Chunk *chunk, Reader coded) {
+    return chunk->base && is_byte_float(chunk) &&
+           read_bands(&chunk->scratch->bands, chunk->base, chunk->size_bytes, coded);
 }
 
 bool decode_chunk(const Chunk *chunk, Reader coded, void *out) {
@@ -164,6 +185,9 @@ bool decode_chunk(const Chunk *chunk, Reader coded, void *out) {
         return true;
     case KEYFRAME: return decode_keyframe(chunk, coded, out);
     case SPARSE: return chunk->base && decode_sparse(chunk, coded, out);
+    case BY_BAND:
+        if (!read_by_band(chunk, coded)) return false;
+        return step_bytes(&chunk->scratch->bands, chunk->base, 0, chunk->size_bytes, out), true;
     default: return false;
     }
 }

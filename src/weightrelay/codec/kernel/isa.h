@@ -13,6 +13,7 @@ extern Isa isa;
 #define FOR_AVX512                                                                                 \
     __attribute__((target("avx2,bmi,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512dq,avx512vl,"         \
                           "avx512cd,avx512vbmi,avx512vbmi2")))
+#define FOR_THIS_ISA(it) (isa == AVX512 ? it##_avx512 : isa == AVX2 ? it##_avx2 : it##_portable)
 
 static inline Isa best_isa(void) {
     if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2")) return PORTABLE;
@@ -22,5 +23,6 @@ static inline Isa best_isa(void) {
 #else
 #define HAS_X86 0
 #define FOR_PORTABLE
+#define FOR_THIS_ISA(it) it##_portable
 static inline Isa best_isa(void) { return PORTABLE; }
 #endif

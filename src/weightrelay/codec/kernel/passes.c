@@ -51,8 +51,11 @@ static const byte *copy_stretch(void *context, size_t start, size_t size) {
 static const byte *step_stretch(void *context, size_t start, size_t size) {
     Rebuild *it = context;
     Scratch *scratch = it->chunk.scratch;
-    step_words(&scratch->classes, base_of(&it->chunk), start / 2, size / 2,
-               (Word *)scratch->stretch);
+    if (is_byte_float(&it->chunk))
+        step_bytes(&scratch->bands, it->chunk.base, start, size, scratch->stretch);
+    else
+        step_words(&scratch->classes, base_of(&it->chunk), start / 2, size / 2,
+                   (Word *)scratch->stretch);
     digests()->check_and_stream(&it->check, scratch->stretch, size, it->out + start);
     return scratch->stretch;
 }
@@ -70,8 +73,9 @@ bool rebuild_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte
         Reader rest = codings[i];
         const byte *first = take(&rest, 1);
         if (!first) continue;
-        if (*first == BY_CLASS && i == count - 1) {
-            if (!read_by_class(&it.chunk, rest, NULL)) return false;
+        if ((*first == BY_CLASS || *first == BY_BAND) && i == count - 1) {
+            if (*first == BY_CLASS && !read_by_class(&it.chunk, rest, NULL)) return false;
+            if (*first == BY_BAND && !read_by_band(&it.chunk, rest)) return false;
             /* Decoding is quicker than memory, and the next chunk's base usually follows. */
             const byte *next = (const byte *)it.chunk.base + chunk->size_bytes;
             return digest_stretches(step_stretch, &it, next, digest), true;
@@ -96,17 +100,21 @@ typedef struct {
 #define PART_BYTES (2 * PART_WORDS)
 
 /* A part of the base is set aside before it is overwritten. If it is compared at once, the next can
- * take its place. */
+ * take its place. But a comparison of 8-bit floats may give up. */
 static const byte *capture_stretch(void *context, size_t start, size_t size) {
     Capture *it = context;
     Scratch *scratch = it->chunk.scratch;
+    bool is_bytes = is_byte_float(&it->chunk);
     for (size_t at = start, end = start + size; at < end; at += PART_BYTES) {
         Chunk part = it->chunk;
-        byte *aside = scratch->chunk + (part.is_compared ? 0 : at);
+        byte *aside = scratch->chunk + (part.is_compared && !is_bytes ? 0 : at);
         part.base = aside, part.size_bytes = end - at < PART_BYTES ? end - at : PART_BYTES;
         if (it->chunk.base) digests()->check(&it->of_base, it->kept + at, part.size_bytes, aside);
         digests()->check(&it->of_new, it->source + at, part.size_bytes, it->kept + at);
-        if (part.is_compared)
+        if (part.is_compared && is_bytes)
+            it->chunk.is_compared =
+                compare_bytes(&scratch->bands, aside, it->kept + at, part.size_bytes);
+        else if (part.is_compared)
             compare_part(&scratch->classes, base_of(&part), at / 2, (const Word *)(it->kept + at));
     }
     return it->kept + start;
@@ -117,6 +125,8 @@ Captured capture_chunk(const Chunk *chunk, const byte *source, byte *kept, const
     Capture it = {*chunk, source, kept, {.is_short = true}, {.is_short = true}};
     it.chunk.base = kept, it.chunk.is_compared = base_check && is_short_float(chunk);
     if (it.chunk.is_compared) begin_classes(&chunk->scratch->classes, base_of(&it.chunk));
+    if (base_check && is_byte_float(chunk))
+        it.chunk.is_compared = true, begin_bands(&chunk->scratch->bands);
     it.chunk.base = base_check ? chunk->scratch->chunk : NULL;
     digests()->hash(&(Stretches){capture_stretch, &it, {source, kept}}, chunk->size_bytes,
                     digest->hash);

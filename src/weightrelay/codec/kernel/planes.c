@@ -108,9 +108,18 @@ static Changes gather(const Chunk *chunk, const byte *new, size_t start, size_t 
         size_t at = start * word_bytes(chunk);
         return loops_for(chunk)->gather(new + at, (const byte *)chunk->base + at, count, gaps, steps);
     }
+    Changes found = {0, 0};
+    if (word_bytes(chunk) == 1) {
+        const Change *it = changes_from(&chunk->scratch->bands, start);
+        for (size_t next = start; it->place < start + count; next = it++->place + 1) {
+            add_gap(it->place - next, gaps, &found);
+            byte step = new[it->place] - ((const byte *)chunk->base)[it->place];
+            ((byte *)steps)[found.count++] = zigzag8(step);
+        }
+        return found;
+    }
     const Classes *classes = &chunk->scratch->classes;
     const Word *from = steps_from(classes, start);
-    Changes found = {0, 0};
     for (size_t first = 0, next = 0; first < count; first += GROUP) {
         EACH_MARKED(i, classes->masks[(start + first) / GROUP]) {
             add_gap(first + i - next, gaps, &found), next = first + i + 1;

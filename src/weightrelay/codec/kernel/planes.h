@@ -4,6 +4,7 @@
 
 #include "classes.h"
 #include "digests.h"
+#include "bands.h"
 #include "rans.h"
 
 #define MAX_CHUNK_BYTES (1 << 20)
@@ -19,6 +20,7 @@ typedef struct {
     byte plane[MAX_CHUNK_BYTES];
     byte coded[MAX_CODED_BYTES + RANS_ROOM(MAX_CHUNK_BYTES)];
     Classes classes;
+    Bands bands;
 } Scratch;
 
 typedef struct {
@@ -27,7 +29,7 @@ typedef struct {
     size_t size_bytes;
     const void *base; /* NULL in a keyframe */
     Scratch *scratch;
-    bool is_compared; /* The scratch's classes hold every change, so encoding reads no base. */
+    bool is_compared; /* The scratch's classes, or for 8-bit words its bands, hold every change. */
 } Chunk;
 
 /* The others rely on this. */

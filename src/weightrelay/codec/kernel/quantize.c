@@ -2,10 +2,9 @@
 
 #include "isa.h"
 
-#define INLINE static inline __attribute__((always_inline))
 #define MAGNITUDE 0x7fffffff
 #define EXPONENT 0x7f800000
-#define LARGEST 0x43e00000       /* 448, as an FP32 */
+#define LARGEST 0x7e             /* 448 */
 #define LEAST_NORMAL (121 << 23) /* 2^-6 */
 #define AHEAD_BYTES 2048
 
@@ -14,14 +13,14 @@ typedef union {
     int32_t bits;
 } Float;
 
-INLINE int32_t bits_at(const byte *source, size_t i, size_t word_bytes) {
+ALWAYS_INLINE int32_t bits_at(const byte *source, size_t i, size_t word_bytes) {
     uint16_t half;
     int32_t whole;
     if (word_bytes == 2) return memcpy(&half, source + 2 * i, 2), (uint32_t)half << 16;
     return memcpy(&whole, source + 4 * i, 4), whole;
 }
 
-INLINE uint32_t greatest(const byte *source, size_t count, size_t word_bytes) {
+ALWAYS_INLINE uint32_t greatest(const byte *source, size_t count, size_t word_bytes) {
     int16_t half = 0; /* A vector holds twice as many of these. */
     int32_t whole = 0;
     for (size_t i = 0; i < count; i++) {
@@ -35,19 +34,20 @@ INLINE uint32_t greatest(const byte *source, size_t count, size_t word_bytes) {
 
 /* Adding 2^20 times the power of two below a value leaves it 3 bits after its first, rounded to
  * even. They are the low bits of the sum. */
-INLINE byte to_e4m3(int32_t bits, float factor) {
+ALWAYS_INLINE byte to_e4m3(int32_t bits, float factor) {
     Float scaled = {.bits = bits & MAGNITUDE};
     scaled.value *= factor;
-    scaled.bits = (uint32_t)scaled.bits < LARGEST ? scaled.bits : LARGEST;
     int32_t power = scaled.bits & EXPONENT;
     power = power > LEAST_NORMAL ? power : LEAST_NORMAL;
-    Float sum = {.bits = power + (20 << 23)};
+    Float sum = {.bits = power + (20u << 23)};
     sum.value += scaled.value;
-    return (sum.bits + ((power - LEAST_NORMAL) >> 20)) | ((uint32_t)bits >> 24 & 0x80);
+    byte rounded = (uint32_t)sum.bits + ((power - LEAST_NORMAL) >> 20);
+    /* Only a value that was written after its block was measured can be too large. */
+    return (rounded < LARGEST ? rounded : LARGEST) | ((uint32_t)bits >> 24 & 0x80);
 }
 
-INLINE void in_block(const byte *restrict source, size_t count, size_t word_bytes, void *block,
-                     byte *restrict out) {
+ALWAYS_INLINE void in_block(const byte *restrict source, size_t count, size_t word_bytes,
+                            void *block, byte *restrict out) {
     if (out) {
         float factor = 1 / *(const float *)block;
         for (size_t i = 0; i < count; i++) out[i] = to_e4m3(bits_at(source, i, word_bytes), factor);
@@ -60,8 +60,8 @@ INLINE void in_block(const byte *restrict source, size_t count, size_t word_byte
 }
 
 /* Without `out` it measures. */
-INLINE void walk(Run run, size_t word_bytes, const byte *source, size_t count, uint32_t *blocks,
-                 byte *out) {
+ALWAYS_INLINE void walk(Run run, size_t word_bytes, const byte *source, size_t count,
+                        uint32_t *blocks, byte *out) {
     size_t columns = run.columns, across = (columns + FP8_BLOCK - 1) / FP8_BLOCK;
     size_t row = run.first / columns, column = run.first % columns;
     for (size_t done = 0, size; done < count; done += size) {
@@ -90,15 +90,12 @@ WALKER(walk_portable, FOR_PORTABLE)
 #if HAS_X86
 WALKER(walk_avx2, FOR_AVX2)
 WALKER(walk_avx512, FOR_AVX512)
-#define WALK (isa == AVX512 ? walk_avx512 : isa == AVX2 ? walk_avx2 : walk_portable)
-#else
-#define WALK walk_portable
 #endif
 
 void measure_run(Run run, const byte *source, size_t count, uint32_t *maxima) {
-    WALK(run, source, count, maxima, NULL);
+    FOR_THIS_ISA(walk)(run, source, count, maxima, NULL);
 }
 
 void quantize_run(Run run, const byte *source, size_t count, const float *scales, byte *out) {
-    WALK(run, source, count, (void *)scales, out + run.out_start);
+    FOR_THIS_ISA(walk)(run, source, count, (void *)scales, out + run.out_start);
 }

@@ -1,0 +1,1 @@
+# FP8 deltas by the base's exponent
