@@ -5,9 +5,11 @@ import json
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
+import torch
 from ml_dtypes import bfloat16, float8_e4m3fn
 from safetensors.numpy import save_file
 
@@ -23,6 +25,7 @@ from weightrelay.publisher.fp8.quantized import Quantized
 from weightrelay.publisher.fp8.scheme import Quantize, scheme_of, with_quantization
 from weightrelay.publisher.ranks.ownership import layout_of, make_plan
 from weightrelay.publisher.ranks.replicas import extents_of
+from weightrelay.publisher.torch.devices import Computed
 from weightrelay.weights.layout import Layout
 
 LAYER = "model.layers.0."
@@ -33,6 +36,15 @@ def matrix(rows: int, columns: int, dtype: Any = bfloat16) -> Array:
     """Its rows differ in size, so that each part of a block has a maximum of its own."""
     rng = np.random.default_rng([rows, columns])
     return (rng.normal(0, 0.02, (rows, columns)) * rng.lognormal(size=(rows, 1))).astype(dtype)
+
+
+class Elsewhere(torch.Tensor):  # type: ignore[misc]
+    """A subclass is read through torch, as a tensor on a device is."""
+
+
+def on_device(array: Array) -> Any:
+    words = torch.from_numpy(array.view(f"i{array.itemsize}"))
+    return words.view(getattr(torch, array.dtype.name)).as_subclass(Elsewhere)
 
 
 def bits(arrays: dict[str, Array]) -> Bits:
@@ -61,6 +73,17 @@ def test_every_kernel_gives_the_reference_s_bits(shape: tuple[int, int], dtype: 
     expected = bits(quantized(weights, [DOWN]))
     for _ in every_isa():
         assert fp8(weights) == expected
+    assert fp8({name: on_device(it) for name, it in weights.items()}) == expected
+
+
+def test_only_a_full_device_leaves_the_work_to_the_host(monkeypatch: pytest.MonkeyPatch) -> None:
+    masters = matrix(300, 300, np.float32)
+    expected = bits(quantized({DOWN: masters.astype(bfloat16)}, [DOWN]))
+    with monkeypatch.context() as patch:
+        patch.delattr(Computed, "fetch")
+        assert fp8({DOWN: on_device(masters)}, "bfloat16") == expected
+    monkeypatch.setattr(torch.nn.functional, "pad", Mock(side_effect=torch.OutOfMemoryError))
+    assert fp8({DOWN: on_device(masters)}, "bfloat16") == expected
 
 
 def test_every_finite_bf16_is_rounded_rightly_under_any_scale() -> None:
@@ -71,11 +94,10 @@ def test_every_finite_bf16_is_rounded_rightly_under_any_scale() -> None:
     given = {DOWN: weights.view(bfloat16)}
     for _ in every_isa():
         assert fp8(given) == bits(quantized(given, [DOWN]))
+    assert fp8({DOWN: on_device(given[DOWN])}) == fp8(given)
 
 
 def test_masters_views_torch_and_files_give_the_bits_of_the_bf16_weights(tmp_path: Path) -> None:
-    import torch
-
     masters = {DOWN: matrix(700, 1700, np.float32), "norm.weight": matrix(1, 9, np.float32)[0]}
     rounded = {name: it.astype(bfloat16) for name, it in masters.items()}
     expected = bits(quantized(rounded, [DOWN]))
@@ -87,13 +109,14 @@ def test_masters_views_torch_and_files_give_the_bits_of_the_bf16_weights(tmp_pat
         assert fp8(files) == expected
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_any_sharding_gives_the_same_bits(seed: int) -> None:
+@pytest.mark.parametrize("place", [np.asarray, on_device])
+@pytest.mark.parametrize("seed", range(8))
+def test_any_sharding_gives_the_same_bits(seed: int, place: Any) -> None:
     rng = np.random.default_rng(seed)
     whole = matrix(total := int(rng.integers(1, 900)), int(rng.integers(1, 3000)))
     cuts = rng.integers(0, total + 1, rng.integers(1, 12)) // (unit := rng.choice([1, 64])) * unit
     spans = list(pairwise([0, *sorted(cuts.tolist()), total]))
-    shards = [{DOWN: Rows(whole[start:stop], start=start, total=total)} for start, stop in spans]
+    shards = [{DOWN: Rows(place(whole[a:b]), start=a, total=total)} for a, b in spans]
     shards += [{}, {DOWN: Rows(whole[:0], start=total + 200, total=total)}]
     ranks = [Quantized(tensors_of(it, None), scheme_of("fp8_block")) for it in shards]
     holdings = [it.holdings for it in ranks]
@@ -111,9 +134,9 @@ def test_any_sharding_gives_the_same_bits(seed: int) -> None:
 def test_a_weight_that_is_not_finite_is_refused_by_name(value: float) -> None:
     weights = {f"h.{n}.o_proj.weight": matrix(200, 200, np.float32) for n in range(3)}
     weights["h.1.o_proj.weight"][199, 199] = value
-    for _ in every_isa():
+    for place in (np.asarray, on_device):
         with pytest.raises(BadWeights, match=r"'h.1.o_proj.weight' has a NaN or an infinity"):
-            fp8(weights, "bfloat16")
+            fp8({name: place(it) for name, it in weights.items()}, "bfloat16")
 
 
 def test_only_known_projections_of_the_language_model_are_quantised() -> None:
@@ -144,6 +167,12 @@ def test_the_configuration_lists_every_matrix_that_is_kept() -> None:
     assert with_quantization(files, layout) == files  # or each version would have new files
     with pytest.raises(BadWeights, match="not a JSON object"):
         with_quantization({"config.json": b"[]"}, layout)
+
+
+def test_integers_that_are_no_weights_do_not_pass_for_quantised_ones() -> None:
+    weights = {"seed": np.ones(9, "u1"), "attn.bias": np.ones((2, 2), "u1"), DOWN: matrix(9, 9)}
+    weights["routes"] = np.ones((2, 2), np.int64)
+    assert fp8(weights) == bits(quantized(weights, [DOWN]))
 
 
 def test_what_can_not_be_quantised_is_refused() -> None:

@@ -11,7 +11,7 @@ from dataclasses import KW_ONLY, dataclass
 from functools import cache, partial
 from itertools import groupby, islice
 from types import EllipsisType
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -29,6 +29,7 @@ from weightrelay.runtime.threads import Latch
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import Column
 
+T = TypeVar("T")
 Box = tuple[int | slice | EllipsisType, ...]  # an index that leaves a part of a tensor
 Read = Callable[[], None]
 
@@ -90,6 +91,13 @@ class Tensors(ABC):
     def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
         """Calls that copy the extents into `out`, end to end."""
 
+    def lazy(self) -> Mapping[str, "Lazy"]:
+        """Those that aren't in this process's memory. Use them only within `watched`."""
+        return {}
+
+    def watched(self, read: Callable[[], T]) -> T:
+        return read()
+
     def release(self) -> None:
         """They will not be read again."""
         self._staging = _Staging()
@@ -108,7 +116,7 @@ class Timed(Tensors):
         return self._tensors.locate(names)
 
     def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
-        return (partial(self._time, read) for read in self._tensors.reads(extents, out))
+        return (partial(self.watched, read) for read in self._tensors.reads(extents, out))
 
     def stuck_s(self) -> float:
         return now_s() - min(self._began_s.copy().values(), default=math.inf)
@@ -117,10 +125,13 @@ class Timed(Tensors):
         self._tensors.release()
         super().release()
 
-    def _time(self, read: Read) -> None:
+    def lazy(self) -> Mapping[str, "Lazy"]:
+        return self._tensors.lazy()
+
+    def watched(self, read: Callable[[], T]) -> T:
         self._began_s[thread := threading.get_ident()] = now_s()
         try:
-            read()
+            return read()
         finally:
             del self._began_s[thread]
 
@@ -212,6 +223,10 @@ class Arrays(Tensors):
                     yield partial(self._read_small, names, *cast, into)
                 else:
                     yield partial(self._read, names[0], offsets_bytes[0], into)
+
+    def lazy(self) -> Mapping[str, Lazy]:
+        named = () if self.is_in_place else zip(self._about.numbers, self._sources, strict=True)
+        return {name: it for name, it in named if isinstance(it, Lazy)}
 
     def release(self) -> None:
         # They may be copies that the caller made, and would now be rid of.

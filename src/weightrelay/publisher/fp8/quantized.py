@@ -5,21 +5,22 @@ or after their weights, and a block may lie across chunks and ranks. After that 
 weights can be quantised by itself, just before it is coded. See journal/fp8-quantizing.md.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
 from functools import lru_cache, partial
+from itertools import pairwise
 
 import numpy as np
 
 from weightrelay.codec import blocks
-from weightrelay.codec.blocks import BLOCK, Runs
+from weightrelay.codec.blocks import BLOCK, Floats, Runs
 from weightrelay.codec.tables import Buffer, Places
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.casting import carrier_of
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.fp8.borders import blocks_in, borders_of, joined
 from weightrelay.publisher.fp8.scheme import FP8, SCALE_SUFFIX, Scheme, choose
-from weightrelay.publisher.ranks.ownership import Holding, layout_of, runs_alike
+from weightrelay.publisher.ranks.ownership import Holding, layout_of
 from weightrelay.publisher.ranks.replicas import extents_of
 from weightrelay.publisher.tensors import Read, Tensors
 from weightrelay.runtime.tasks import map_bounded
@@ -28,6 +29,10 @@ from weightrelay.weights.layout import CHUNK_BYTES, Column
 
 # What has to be copied is used while it is still in the cache.
 _COPIED_BYTES, _IN_PLACE_BYTES = 8 << 20, 32 << 20
+# The ways to read a tensor. A matrix on a device has a way of its own, which is its number.
+_UNQUANTIZED, _ON_HOST = -2, -1
+
+_OnDevice = Callable[[range, Floats, memoryview | None], bool]
 
 
 class _Plan:
@@ -86,8 +91,11 @@ class Quantized(Tensors):
 
     def __init__(self, source: Tensors, scheme: Scheme) -> None:
         self._source, self._plan = source, _plan(tuple(source.holdings), scheme)
-        self.scheme = scheme
         self._maxima = self._scales = np.zeros(self._plan.block_count, np.float32)
+        self._devices = _on_devices(source, self._plan)
+        self._device_maxima: list[tuple[Column, Floats]] = []
+        self._ways = np.where(self._plan.ratios > 1, _ON_HOST, _UNQUANTIZED)
+        self._ways[list(self._devices)] = list(self._devices)
         super().__init__(self._plan.holdings, is_in_place=False)
 
     async def measure(self, pool: Executor | None, threads: int) -> bytes:
@@ -95,6 +103,9 @@ class Quantized(Tensors):
         extents = self._plan.measured
         batches = (extents[rows] for rows in self._batches(extents))
         await map_bounded(batches, partial(in_thread, pool, self._measure), width=2 * threads)
+        while self._device_maxima:
+            numbers, found = self._device_maxima.pop()
+            self._maxima[numbers] = np.maximum(self._maxima[numbers], found)
         if not (are_finite := np.isfinite(self._maxima)).all():
             block = are_finite.argmin()
             name = next(name for name, (own, _) in self._plan.scales.items() if block < own.stop)
@@ -121,12 +132,12 @@ class Quantized(Tensors):
 
     def reads(self, extents: Extents, out: memoryview) -> Iterator[Read]:
         sources = self._sources_of(extents)
-        sizes_bytes = sources.sizes_bytes // self._plan.ratios[sources.tensors]
-        starts_bytes = sizes_bytes.cumsum() - sizes_bytes
         for rows in self._batches(sources):
-            yield partial(self._read, sources[rows], starts_bytes[rows], out)
+            yield partial(self._read, part := sources[rows], out)
+            out = out[self._published_bytes(part).sum() :]
 
     def release(self) -> None:
+        self._devices = {}
         self._source.release()
         super().release()
 
@@ -149,26 +160,67 @@ class Quantized(Tensors):
         return Extents(layout, chunks[used], starts[used], (stops - starts)[used])
 
     def _measure(self, sources: Extents) -> None:
-        blocks.measure(*self._runs(sources, np.zeros_like(sources.chunks)), self._maxima)
+        for rows, way in self._by_way(sources):
+            if way == _ON_HOST or not self._on_device(sources[rows], None):
+                blocks.measure(*self._runs(sources[rows]), self._maxima)
 
-    def _read(self, sources: Extents, starts_bytes: Column, out: memoryview) -> None:
-        is_plain = self._plan.ratios[sources.tensors] == 1
-        for run in runs_alike(range(len(sources)), is_plain.astype(np.int64)):
-            rows = slice(run.start, run.stop)
-            part = sources[rows]
-            if not is_plain[run.start]:
-                blocks.quantize(*self._runs(part, starts_bytes[rows]), self._scales, out)
-                continue
-            for read in self._source.reads(part, out[starts_bytes[run.start] :][: part.size_bytes]):
-                read()
+    def _read(self, sources: Extents, out: memoryview) -> None:
+        for rows, way in self._by_way(sources):
+            size_bytes = self._published_bytes(part := sources[rows]).sum()
+            into, out = out[:size_bytes], out[size_bytes:]
+            if way == _UNQUANTIZED:
+                for read in self._source.reads(part, into):
+                    read()
+            elif way == _ON_HOST or not self._on_device(part, into):
+                blocks.quantize(*self._runs(part), self._scales, into)
 
-    def _runs(self, sources: Extents, out_starts: Column) -> tuple[Places, Runs]:
+    def _by_way(self, sources: Extents) -> Iterator[tuple[slice, int]]:
+        """Rows that one call can take. For a device, those are consecutive bytes of one matrix."""
+        ways, starts = self._ways[sources.tensors], sources.tensor_offsets_bytes
+        skips = (np.diff(starts) != sources.sizes_bytes[:-1]) & (ways[1:] >= 0)
+        cuts = 1 + np.flatnonzero(skips | (np.diff(ways) != 0))
+        for start, stop in pairwise([0, *cuts.tolist(), len(sources)]):
+            yield slice(start, stop), ways.item(start)
+
+    def _on_device(self, sources: Extents, out: memoryview | None) -> bool:
+        """False if the device is too full, which leaves the work to the host."""
+        plan, number = self._plan, sources.tensors.item(0)
+        ratio, strip = plan.ratios.item(number), BLOCK * plan.columns.item(number)
+        first = sources.tensor_offsets_bytes.item(0) // ratio
+        elements = range(first, first + sources.size_bytes // ratio)
+        name = plan.layout.tensors[number].name
+        touched = joined([plan.blocks_of(name, first // strip, elements[-1] // strip + 1)])
+        own = self._scales[touched]
+        if not self._source.watched(partial(self._devices[number], elements, own, out)):
+            return False
+        if out is None:
+            self._device_maxima.append((touched, own))
+        return True
+
+    def _published_bytes(self, sources: Extents) -> Column:
+        return sources.sizes_bytes // self._plan.ratios[sources.tensors]
+
+    def _runs(self, sources: Extents) -> tuple[Places, Runs]:
+        out_starts = (sizes_bytes := self._published_bytes(sources)).cumsum() - sizes_bytes
         plan, tensors, places = self._plan, sources.tensors, self._source.places(sources)
         word_bytes, columns = plan.ratios[tensors], plan.columns[tensors]
         firsts = sources.tensor_offsets_bytes // word_bytes - plan.top_rows[tensors] * columns
         if plan.needs_fp32[tensors].any():
             places, word_bytes = _as_fp32(sources, places), np.full_like(word_bytes, 4)
         return places, Runs(word_bytes, columns, firsts, plan.first_blocks[tensors], out_starts)
+
+
+def _on_devices(source: Tensors, plan: _Plan) -> dict[int, _OnDevice]:
+    if not (lazy := source.lazy()):
+        return {}
+    from weightrelay.publisher.torch.devices import Computed
+    from weightrelay.publisher.torch.fp8 import DeviceMatrix
+
+    return {
+        plan.layout.numbers[it.name]: DeviceMatrix(tensor, it).run
+        for it in source.holdings
+        if it.name in plan.chosen and isinstance(tensor := lazy.get(it.name), Computed)
+    }
 
 
 def _as_fp32(sources: Extents, places: Places) -> Places:

@@ -59,7 +59,9 @@ def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
     groups, kept = dict[str, str](), set[str]()
     for tensor in tensors:
         name = tensor.name
-        if (is_quantised(tensor) and not name.endswith(".bias")) or name.endswith(SCALE_SUFFIX):
+        is_packed = tensor.dtype.bits <= 8 or "weight" in name.rpartition(".")[2]
+        is_weight = len(tensor.shape) > 1 and not name.endswith(".bias")  # as old masks are named
+        if (is_weight and is_packed and is_quantised(tensor)) or name.endswith(SCALE_SUFFIX):
             raise BadWeights(
                 f"{name!r} shows that these weights are quantised already: leave out quantize"
                 " (--quantize) to publish them as they are"
