@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import datasets
+import numpy as np
 import peft
 import pytest
 import torch
@@ -30,7 +31,9 @@ from tests.engines.training import (
     with_lora,
     with_parameters_in,
 )
+from tests.publisher.fp8_reference import quantized
 from tests.publisher.reading import Bits, bits_of, published
+from tests.publisher.test_fp8 import bits
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.callback import PublishCallback
@@ -98,6 +101,20 @@ def test_grpo_publishes_every_step(launch: Launch, tmp_path: Path, lora: bool) -
         expected = bits_of(peft.get_peft_model_state_dict(model.bfloat16()))
         expected |= saved(model.unload(), tmp_path)
     assert (version, step, tensors) == (4, "3", expected if lora else saved(model, tmp_path))
+
+
+@pytest.mark.parametrize("lora", [None, "apart", "merged"])
+def test_the_callback_publishes_fp8(launch: Launch, tmp_path: Path, lora: str | None) -> None:
+    local, model = launch(), with_lora(tiny_model()) if lora else tiny_model()
+    form: dict[str, Any] = {"dtype": "bfloat16", "merge_lora": lora == "merged"}
+    callback = PublishCallback(local.config_path, quantize="fp8_block", **form)
+    make_trainer(model, tmp_path, [callback], max_steps=2).train()
+    plain = {n: np.frombuffer(b, t).reshape(s) for n, (t, s, b) in published(model, **form).items()}
+    # The other projections are too short to be joined.
+    names = [it for it in plain if it.endswith(("o_proj.weight", "down_proj.weight"))]
+    assert served(local, callback) == (3, "2", bits(quantized(plain, names)))
+    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+        assert "quantization_config" in json.loads(weights.files["config.json"])
 
 
 def test_training_goes_on_while_a_version_is_stored(launch: Launch, tmp_path: Path) -> None:

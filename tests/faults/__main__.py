@@ -17,6 +17,7 @@ from typing import Any
 import msgspec
 
 from tests.faults import replica_kinds
+from tests.faults.calls import QUANTIZE_VARIABLE
 from tests.faults.campaign import Order, Outcome
 from tests.faults.history import now
 from tests.faults.machines import (
@@ -51,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="serve from replicas of several hosts, and fail those",
     )
+    add("--quantize", action="store_true", help="have the trainer publish FP8 from BF16")
     add("--only", type=int, metavar="N", help="run just the cluster of this number")
     add("--minutes", type=float, help="strike no more faults after this long")
     add("--size", default="50MB", help="of the model")
@@ -146,6 +148,8 @@ def main() -> int:
         os.environ.update({BUCKET_VARIABLE: "yes", **s3.CREDENTIALS})
     if options.replicas:
         os.environ[REPLICAS_VARIABLE] = "yes"
+    if options.quantize:
+        os.environ[QUANTIZE_VARIABLE] = "yes"
     skipped = {
         k: need for k in options.kinds if (need := KINDS[k].needs) not in (None, *provided())
     }
@@ -162,6 +166,7 @@ def main() -> int:
         + " --gateway" * options.gateway
         + " --bucket" * options.bucket
         + " --replicas" * options.replicas
+        + " --quantize" * options.quantize
     )
     print(f"{command}\nEach cluster takes about 10 s a fault. Follow them in {folder}", flush=True)
     outcomes: list[Outcome] = []

@@ -18,7 +18,7 @@ import numpy.typing as npt
 
 import weightrelay
 from tests.faults import client, holds, ranks, reference
-from tests.faults.calls import Alternating
+from tests.faults.calls import QUANTIZED, Alternating
 from tests.faults.history import (
     MAX_TOKENS,
     PROMPTS,
@@ -30,6 +30,7 @@ from tests.faults.history import (
     new_id,
     now,
 )
+from tests.publisher.fp8_reference import quantized
 from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision
 from weightrelay.local.units import parse_size
@@ -74,9 +75,10 @@ class Model:
     def step(self) -> Arrays:
         self._policy.step()
         self._draft.step()
+        draft = {} if QUANTIZED else self._draft.tensors  # It is quantised already.
         arrays = {
             **self._policy.tensors,
-            **{f"draft.{name}": array for name, array in self._draft.tensors.items()},
+            **{f"draft.{name}": array for name, array in draft.items()},
             "stamp": np.frombuffer(os.urandom(16), np.uint8),
         }
         if self.steps % CHECKPOINT_EVERY == 0:
@@ -89,7 +91,7 @@ class Model:
 
 
 def truth_of(arrays: Arrays, parts: Iterable[str] = ()) -> Truth:
-    tensors = reference.from_arrays(arrays)
+    tensors = reference.from_arrays(quantized(arrays, [n for n in arrays if n.endswith(QUANTIZED)]))
     whole, size_bytes = _as_part(tensors), sum(len(tensor.data) for tensor in tensors)
     by_part = {part: _as_part(reference.part_of(tensors, part)) for part in parts}
     return Truth(whole.hash, size_bytes, whole.answers, by_part)
