@@ -61,7 +61,7 @@ def test_the_specification_s_example_is_what_is_written() -> None:
 
 @pytest.mark.parametrize("rate", [3e-8, 3e-7, 1e-6, 3e-6, 3e-5])
 def test_a_step_is_far_smaller_than_by_xor_and_zstd(rate: float) -> None:
-    new, base = map(memoryview, update(rate))
+    new, base = (memoryview(it) for it in update(rate))
     coded = encode_chunk(new, base, FP8)
     assert coding_of(coded) is Coding.BY_BAND
     assert 1.8 * len(coded) < len(zstandard.compress(np.bitwise_xor(new, base).data, 1))
