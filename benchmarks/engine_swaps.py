@@ -3,11 +3,14 @@
     make engines && .venv-engines/bin/python -m benchmarks.engine_swaps transformers
 
 The model has SmolLM2-135M's shape and random weights. After each swap, the reply's logprobs are
-compared with those of the trainer's own model.
+compared with those of the trainer's own model. For `--rollouts`, see `long_rollouts`.
 """
 
 import argparse
+import asyncio
 import contextlib
+import copy
+import itertools
 import json
 import os
 import secrets
@@ -25,6 +28,7 @@ import openai
 import torch
 
 import weightrelay
+from benchmarks import long_rollouts
 from tests.cluster.kit import openai_options
 from tests.engines import sglang_server, vllm_kit
 from tests.engines.models import save, tiny_model
@@ -80,14 +84,18 @@ def logprob_error(client: openai.OpenAI, version: int, model: Any) -> float:
     return float(statistics.mean(map(abs, errors)))
 
 
+def take_step(model: Any) -> None:
+    for parameter in model.parameters():
+        parameter.data.view(-1)[secrets.randbelow(30) :: 30] *= -1
+
+
 def measure_swaps(local: LocalCluster, client: openai.OpenAI, model: Any, files: Path) -> None:
     pauses_ms, errors, stale_errors = [], [], []
     with weightrelay.Publisher(local.config_path) as publisher:
         number = publisher.publish(model, files=files).number
         local.wait_for_version(number, timeout_s=600)
         for _ in range(10):
-            for parameter in model.parameters():
-                parameter.data.view(-1)[secrets.randbelow(30) :: 30] *= -1
+            take_step(model)
             stale_errors.append(logprob_error(client, number, model))
             number = publisher.publish(model, files=files).number
             errors.append(logprob_error(client, number, model))
@@ -120,11 +128,46 @@ def measure_speed(local: LocalCluster, client: openai.OpenAI, requests: int, n: 
     print(f"{requests} requests of {n} choices:", json.dumps(figures))
 
 
+def measure_rollouts(
+    asked: argparse.Namespace, options: dict[str, Any], model: Any, files: Path
+) -> None:
+    log, settings = files.with_name("steps"), Settings(drain_s=long_rollouts.DRAIN_S)
+    options["arguments"] += ["--worker-cls", "benchmarks.timed_rank.TimedWorker"]
+    options["arguments"] += ["--dtype", asked.dtype]
+    options["environment"]["STEP_LOG"] = str(log)
+    engine = EngineSettings("vllm", options=options | {"self_check": False})
+    take_step(other := copy.deepcopy(model))
+    models = itertools.cycle([model, other])
+    with (
+        LocalCluster(files.with_name("cluster"), 1, 1, settings, engine=engine) as local,
+        weightrelay.Publisher(local.config_path) as publisher,
+    ):
+
+        def publish() -> int:
+            return publisher.publish(next(models), files=files).number
+
+        local.wait_for_version(publish(), timeout_s=600)
+        client = openai.AsyncOpenAI(**openai_options(local, WORKER, is_async=True))
+        how = asked.swaps, asked.rollouts == "paused", asked.check
+        rollouts = asyncio.run(long_rollouts.run(client, publish, *how, log))
+    if asked.check:
+        folders = [save(other, files.with_name("other")), files]
+        long_rollouts.compare_with_fresh(rollouts, folders, asked.dtype)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     warnings.filterwarnings("ignore", "deprecated")  # says the client of the completions route
     parser.add_argument("kind", choices=["transformers", "sglang", "vllm"])
-    kind, seed = parser.parse_args().kind, secrets.randbits(32)
+    add = parser.add_argument
+    add("--rollouts", choices=["paused", "cut"], help="measure swaps under long rollouts, on vLLM")
+    add("--swaps", type=int, default=4, help="under those")
+    add("--dtype", default="bfloat16", help="for those")
+    add("--check", action="store_true", help="compare each of their tokens with a fresh server")
+    asked = parser.parse_args()
+    kind, seed = asked.kind, secrets.randbits(32)
+    if asked.rollouts and kind != "vllm":
+        parser.error("--rollouts needs vllm")
     os.environ["PATH"] += f"{os.pathsep}{Path(sys.prefix).with_name('.venv')}/bin"  # for etcd
     print(f"{kind}, on {core_count()} cores, seed {seed}")
     model = tiny_model(seed, "llama", **SHAPE)
@@ -134,6 +177,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         files = save(model, (folder := Path(name)) / "model")
         with engine_options(kind, folder) as options:
+            if asked.rollouts:
+                measure_rollouts(asked, options, model, files)
+                return
             engine, settings = EngineSettings(kind, options=options), Settings(cutoff_s=6.0)
             with LocalCluster(folder / "cluster", 1, 1, settings, engine=engine) as local:
                 client = openai.OpenAI(**openai_options(local, WORKER))
