@@ -148,7 +148,7 @@ def measure_rollouts(
 
         local.wait_for_version(publish(), timeout_s=600)
         client = openai.AsyncOpenAI(**openai_options(local, WORKER, is_async=True))
-        how = asked.swaps, asked.rollouts == "paused", asked.check
+        how = asked.swaps, asked.rollouts, asked.check
         rollouts = asyncio.run(long_rollouts.run(client, publish, *how, log))
     if asked.check:
         folders = [save(other, files.with_name("other")), files]
@@ -160,7 +160,7 @@ def main() -> None:
     warnings.filterwarnings("ignore", "deprecated")  # says the client of the completions route
     parser.add_argument("kind", choices=["transformers", "sglang", "vllm"])
     add = parser.add_argument
-    add("--rollouts", choices=["paused", "cut"], help="measure swaps under long rollouts, on vLLM")
+    add("--rollouts", choices=long_rollouts.WAYS, help="measure swaps under long rollouts, on vLLM")
     add("--swaps", type=int, default=4, help="under those")
     add("--dtype", default="bfloat16", help="for those")
     add("--check", action="store_true", help="compare each of their tokens with a fresh server")

@@ -23,6 +23,12 @@ from weightrelay import segments
 STEP_S, DRAIN_S = 18.0, 2.0
 SLOTS = 16
 PROMPT_TOKENS, MEDIAN_TOKENS, MOST_TOKENS, SHORT_TOKENS = 64, 400, 800, 2
+# What a swap does to a rollout. Without a pause, one with a grammar or a penalty is discarded.
+WAYS: dict[str, dict[str, Any]] = {
+    "paused": {},
+    "cut": {"max_segments": 100},
+    "discarded": {"max_segments": 1},
+}
 
 
 class Step(NamedTuple):
@@ -39,7 +45,7 @@ async def run(
     client: openai.AsyncOpenAI,
     publish: Callable[[], object],
     swaps: int,
-    pauses: bool,
+    way: str,
     finishes: bool,
     log: Path,
 ) -> list[segments.Rollout]:
@@ -51,18 +57,13 @@ async def run(
 
     async def roll_out(count: int, **more: Any) -> segments.Rollout:
         prompt = [rng.randrange(5, 90) for _ in range(PROMPT_TOKENS)]
-        made = await segments.complete(client, prompt=prompt, max_tokens=count, **options | more)
-        assert (made.finish_reason, len(made.token_ids), len(made.logprobs)) == (
-            "length",
-            count,
-            count,
-        )
-        return made
+        return await segments.complete(client, prompt=prompt, max_tokens=count, **options | more)
 
     async def fill_slot() -> None:
         while time.monotonic() < ended_s:
             count = min(round(rng.lognormvariate(math.log(MEDIAN_TOKENS), 0.4)), MOST_TOKENS)
-            rollouts.append(await roll_out(count, **({} if pauses else {"max_segments": 100})))
+            rollouts.append(made := await roll_out(count, **WAYS[way]))
+            assert way == "discarded" or len(made.token_ids) == len(made.logprobs) == count
 
     async def ask_briefly() -> None:
         while (asked_s := time.monotonic()) < ended_s:
@@ -84,7 +85,9 @@ async def run(
         task.result()
     steps = [Step(*json.loads(line)) for line in log.read_text().splitlines()]
     figures = _account([it for it in steps if began_s < it.began_s < ended_s])
-    figures["rollouts"] = len(rollouts)
+    figures["finished"] = sum(it.finish_reason == "length" for it in rollouts)
+    discarded = sum(len(it.token_ids) for it in rollouts if it.finish_reason != "length")
+    figures["tokens_discarded"] = f"{discarded / sum(len(it.token_ids) for it in rollouts):.1%}"
     figures["of_several_versions"] = sum(len(it.segments) > 1 for it in rollouts)
     figures["short_request_median_and_worst_s"] = _rounded(
         [statistics.median(waits_s), max(waits_s)]

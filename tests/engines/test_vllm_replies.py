@@ -159,15 +159,15 @@ class TestReplies:
 
     def test_a_pause_keeps_stop_strings_grammars_penalties_and_tool_calls(self, lab: Lab) -> None:
         paused = partial(rollout, across_versions=None)  # as `segments` asks by itself
+        euro_or_end = [*lab.tokenizer.encode(EURO), models.EOS]
         calls = [
             paused(**CHAT, tools=TOOLS, logprobs=True),
             paused(prompt=WORDS[0], stop="".join(WORDS[3:1000])),
             paused(**CHAT, structured_outputs={"regex": "x{1400}"}),  # after its reasoning
-            paused(prompt=EURO, frequency_penalty=0.7),
+            paused(prompt=EURO, frequency_penalty=0.8, allowed_token_ids=euro_or_end),
         ]
         wholes, swapped = lab.run(*calls), lab.run(*calls, swapping=True)
-        # The penalty changes a token only once it has added up, long after the swap.
-        assert wholes[-1].text.startswith(EURO * 200) and wholes[-1].text != EURO * 500
+        assert wholes[-1].finish_reason == "stop"  # once the penalty has added up
         for whole, it in zip(wholes, swapped, strict=True):
             assert len(it.segments) == 2 and it.finish_reason != "abort"
             assert outcome(it) == outcome(whole)
