@@ -98,6 +98,8 @@ def main(
         for name in starting:
             cluster.start(name, wait=False)
         served_s, wrong = _watch(cluster, versions, new, began_s, step_s, limit_s)
+        for name in new:  # Or a relay that they have swamped might not answer.
+            cluster.kill(name)
         crossed_bytes = sum(total("link_bytes")) - sum(crossed_before)
         wire_bytes = network.link_bytes(region).down - wire_before
         sent_bytes = max(b - a for a, b in zip(sent_before, total("sent_bytes"), strict=True))
