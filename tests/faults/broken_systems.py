@@ -199,7 +199,7 @@ BROKEN = {
         "link carried",
         [
             Patch("protocol/crossing.py", "= owned, rank", "= (lambda _: -1), rank"),
-            Patch("protocol/crossing.py", "[it.announced[series] | it.crossing[series]", "[0"),
+            Patch("protocol/siblings.py", "[it.announced[series] | it.crossing[series]", "[0"),
         ],
     ),
     "stops without draining": Broken(

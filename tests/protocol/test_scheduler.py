@@ -288,7 +288,7 @@ def test_what_a_silent_relay_had_requested_crosses_without_waiting_for_a_stall()
     node.connect("store", ACROSS_LINK)
     node.want(bits(1))
     assert node.requests() == []
-    node.scheduler.link.fell_silent("sibling")
+    node.scheduler.link.siblings.fell_silent("sibling")
     assert node.requests() == [("store", 1)]
 
 
@@ -370,7 +370,7 @@ def test_what_a_slow_sibling_holds_crosses_only_once_it_is_down() -> None:
     node.want(bits(1, 2))
     assert node.requests() == []
     for _ in range(2):
-        node.scheduler.link.fell_silent("sibling")
+        node.scheduler.link.siblings.fell_silent("sibling")
     assert node.requests() == [("store", 1), ("store", 2)]
 
 
@@ -384,7 +384,9 @@ def test_another_s_share_is_taken_once_it_has_lain_a_while_but_for_its_next_item
     node = Node(owned=bits(99))
     node.connect("store", ACROSS_LINK)
     if is_parted:
-        node.scheduler.link.parted({"sibling": [Announcement(V1, b"", pack(bits(*crossing)))]})
+        node.scheduler.link.siblings.parted(
+            {"sibling": [Announcement(V1, b"", pack(bits(*crossing)))]}
+        )
     else:
         node.connect("sibling", SERVER, held=0, crossing=bits(*crossing))
     node.want(bits(*range(1, 9)))

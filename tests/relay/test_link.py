@@ -95,11 +95,11 @@ def test_a_sibling_that_caused_stalls_is_believed_again_once_this_relay_has_caug
     link._distrusted_until_s["r1:1"] = math.inf
     link.scheduler.want(SERIES, 0xFF, 0.0, is_awaited=True)
     link._review_distrust()
-    assert "r1:1" in link.scheduler.link.distrusted
+    assert "r1:1" in link.scheduler.link.siblings.distrusted
     link.scheduler.want(SERIES, 0, 0.0, is_awaited=False)
     link.scheduler.want(Series(Attempt(2, 1, 1)), pending, 0.0, is_awaited=False)
     link._review_distrust()
-    assert not link.scheduler.link.distrusted
+    assert not link.scheduler.link.siblings.distrusted
 
 
 @pytest.mark.parametrize(("lease_s", "given_up"), [(2, ["store:1"]), (15, [])])

@@ -5,7 +5,7 @@ others' *sibling*. This is the part of a relay's `Scheduler` that decides for th
 link. It does no I/O and reads no clock. journal/mesh.md says why it is like this.
 
 1. An item crosses once. A relay tells its siblings what it holds or has requested, and they leave
-   that alone if they believe it (see `Sibling`). Its own share is its to take at once, and
+   that alone if they believe it (`siblings.py`). Its own share is its to take at once, and
    another's once that has lain untaken for a second, and so is *ripe*.
 2. A request can't be taken back. So a store owes only what it can send in half a second, and the
    rest stays free for whoever has room.
@@ -21,9 +21,8 @@ link. It does no I/O and reads no clock. journal/mesh.md says why it is like thi
 
 import math
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from enum import Enum
 from functools import reduce
 from itertools import filterfalse, islice, product
 from operator import and_
@@ -31,17 +30,15 @@ from operator import and_
 from weightrelay.codec.piece import Item
 from weightrelay.codec.placement import PIECES_PER_RANGE
 from weightrelay.protocol.announcements import (
-    Announcement,
     ItemSet,
     Series,
     bitmap_of,
     positions,
-    unpack,
     without,
 )
+from weightrelay.protocol.siblings import Siblings
 from weightrelay.protocol.sources import (
     ACROSS_LINK,
-    SERVER,
     SLOWDOWN,
     Kind,
     Pace,
@@ -70,35 +67,6 @@ STANDING_SERIES = 16
 # become owed this many at a time.
 _MOST_DUE = 1024
 _RANGES_PER_STORE = 64  # A delta is spread over one more store for each of these.
-
-
-class Sibling(Enum):
-    """How another relay of the region stands. `relay/link.py` gathers the evidence.
-
-    UP -> DOWN      It has missed its heartbeats, or can't be reached.
-    DOWN -> PARTED  Its notes come through the stores. It is DOWN again when they stop.
-    -> UP           It is heard again.
-    -> DISTRUSTED   Its claims have caused two stalls in a row, or one while it was PARTED. That
-                    ends after two minutes, or if it is heard and this relay has caught up, or if it
-                    comes back within reach.
-    """
-
-    UP = "is heard directly, owns a share, and is believed"
-    PARTED = "is heard only through the stores, and is believed"
-    DISTRUSTED = "may be using the link, but owns no share and is not believed"
-    DOWN = "is not heard at all"
-
-    @classmethod
-    def of(cls, *, is_heard: bool, sends_notes: bool, is_distrusted: bool) -> "Sibling":
-        if not (is_heard or sends_notes):
-            return cls.DOWN
-        if is_distrusted:
-            return cls.DISTRUSTED
-        return cls.UP if is_heard else cls.PARTED
-
-    @property
-    def is_believed(self) -> bool:
-        return self in (Sibling.UP, Sibling.PARTED)
 
 
 @dataclass(eq=False)
@@ -157,8 +125,7 @@ class Crossing:
         self.stores: list[Store] = []
         self._announced = ItemSet()  # by any of them
         self._may_be_due = False  # so that `due` needn't compare long bitmaps after every piece
-        self._parted: dict[str, Source] = {}  # by sibling: what its notes say
-        self.distrusted: Collection[str] = ()
+        self.siblings = Siblings(table)
         self.pace = Pace()
         self.limit_bytes_per_s = math.inf  # this relay's share of the region's
         # By how much this relay's own ticks have lately been late.
@@ -224,7 +191,9 @@ class Crossing:
                 want.untaken.clear()
             return
         busy_count = sum(bool(store.owed) for store in stores)
-        is_lone = busy_count == 1 and not any(map(self._next_requests_of, self._siblings()))
+        is_lone = busy_count == 1 and not any(
+            map(self.siblings.next_requests_of, self.siblings.believed())
+        )
         if not busy_count:
             self._former_s_per_byte = self.pace.usual_s(1)
         for store in stores:
@@ -237,72 +206,30 @@ class Crossing:
             store.late = ItemSet(it for it, at_s in store.requested_at_s.items() if at_s < since_s)
         ticks = 1 + round((timing.deadline_s + self._news_delay_s(now_s)) / timing.tick_s)
         for series, want in self._wants.items():
-            want.untaken.appendleft(want.bits & self._at_stores(series) & ~self._taken(series))
+            want.untaken.appendleft(
+                want.bits & self._at_stores(series) & ~self.siblings.taken(series)
+            )
             if len(want.untaken) > ticks:
                 want.untaken.pop()
             want.ripe = reduce(and_, islice(want.untaken, ticks)) * (len(want.untaken) >= ticks)
 
-    # Siblings, and what they leave to this relay.
-
-    def parted(self, relays: Mapping[str, Iterable[Announcement]]) -> None:
-        """These are now the relays that are up but out of reach, with what they have announced.
-        Their manifests are of no use, as this relay needs its own."""
-        self._parted = {name: Source(name, SERVER) for name in relays}
-        for name, relay in self._parted.items():
-            for it in relays[name]:
-                relay.announced[it.series] |= unpack(it.held) & ~1
-                relay.crossing[it.series] |= unpack(it.crossing) & ~1
-
-    def fell_silent(self, name: str) -> None:
-        """A relay has missed its heartbeats, so what it had requested must cross for another."""
-        self._table.sources[name].crossing = ItemSet()
-        self._table.sources[name].silent_ticks += 1
-
-    def claimants(self, series: Series) -> list[str]:
-        """The other relays that say that they hold, or have requested, what is wanted of it."""
-        bits = self._wants[series].bits if series in self._wants else 0
-        siblings = self._siblings()
-        return [it.name for it in siblings if bits & (it.announced[series] | it.crossing[series])]
-
-    def _siblings(self) -> list[Source]:
-        """The other relays whose word counts. One that is merely slow still has what it holds.
-
-        What a failed one held counts for a tick more, in which `Prefetcher` drops whole versions.
-        """
-        known = *self._table.in_region(), *self._parted.values()
-        return [it for it in known if self._state_of(it).is_believed]
-
-    def _state_of(self, sibling: Source) -> Sibling:
-        is_noted = self._parted.get(sibling.name) is sibling
-        return Sibling.of(
-            is_heard=not is_noted and not sibling.refusals and sibling.silent_ticks < 2,
-            sends_notes=is_noted,
-            is_distrusted=sibling.name in self.distrusted,
-        )
-
-    def _taken(self, series: Series) -> int:
-        """What another relay holds or has requested."""
-        return union([it.announced[series] | it.crossing[series] for it in self._siblings()])
+    # What the siblings leave to this relay.
 
     def _free_to_take(self, series: Series) -> int:
         """News of a request takes a moment to arrive, so the owner is left its next items."""
-        owned, untaken = self._owned(series), ~self._taken(series)
+        owned, untaken = self._owned(series), ~self.siblings.taken(series)
         others = self._wants[series].ripe & self._table.unrequested(series) & untaken & ~owned
         if not (owned and others):  # One that owns nothing isn't sure that the others hear it.
             return owned & untaken
-        count = sum(map(self._next_requests_of, self._siblings()))
+        count = sum(map(self.siblings.next_requests_of, self.siblings.believed()))
         first = next(islice(positions(others), count, None), others.bit_length())
         return owned & untaken | others >> first << first
 
-    def _next_requests_of(self, sibling: Source) -> int:
-        """How many it may make before this relay hears of them: one for each that is open, and
-        one for each piece that its announcements may be queued behind."""
-        count = sum((sibling.crossing[it] & w.bits).bit_count() for it, w in self._wants.items())
-        return count and count + sibling.owed
-
     def _news_delay_s(self, now_s: float) -> float:
         """Another relay's announcements queue behind the pieces that it owes this one."""
-        asked_s = [next(iter(it.requested_at_s.values())) for it in self._siblings() if it.owed]
+        asked_s = [
+            next(iter(it.requested_at_s.values())) for it in self.siblings.believed() if it.owed
+        ]
         return min(now_s - min(asked_s, default=now_s), self.queue_s())
 
     # Which store to ask, and for what.
@@ -326,7 +253,8 @@ class Crossing:
     def may_cross(self, series: Series, unrequested: int) -> bool:
         """Usually the siblings have taken all the rest, and no store need be looked at."""
         return bool(
-            self.stores and (without(unrequested, self._taken(series)) or self.is_held_up(series))
+            self.stores
+            and (without(unrequested, self.siblings.taken(series)) or self.is_held_up(series))
         )
 
     def may_ask(self, store: Store, series: Series, unrequested: int) -> int:
@@ -334,7 +262,7 @@ class Crossing:
         offered, stalled = self._offered_by(store, series), self._wants[series].stalled
         free = offered & unrequested & (self._free_to_take(series) | stalled)
         if free:  # After a stall another relay may be at work again, so its pieces come last.
-            return free & (~self._taken(series) | 1) or free if stalled else free
+            return free & (~self.siblings.taken(series) | 1) or free if stalled else free
         # Last of all it takes over from a slow store, and from a relay that has caused a stall.
         slow = [it for it in stores if it.late[series] and self._is_slow_beside(it, store)]
         owed = union([it.late[series] for it in slow])
@@ -401,7 +329,7 @@ class Crossing:
         ]
         if not sources or any(not it.compacted for s in sources for it in s.requested.series):
             return []
-        bits = self._table.unrequested(series) & self._owned(series) & ~self._taken(series)
+        bits = self._table.unrequested(series) & self._owned(series) & ~self.siblings.taken(series)
         # One may be busy with a keyframe.
         sources.sort(key=lambda store: (store.name == self._overtaken_store, store.owed))
         sources = sources[: -(-ranges // _RANGES_PER_STORE)]
@@ -435,7 +363,11 @@ class Crossing:
     # The link's pace.
 
     def busy_siblings(self) -> list[str]:
-        return [it.name for it in self._siblings() if self._awaits_pieces(it.crossing.__getitem__)]
+        return [
+            it.name
+            for it in self.siblings.believed()
+            if self._awaits_pieces(it.crossing.__getitem__)
+        ]
 
     def shares(self, *, is_beginning: bool = False) -> dict[str, float]:
         """Each store's share of the link. Busy relays get equal ones, and so do their busy stores.
@@ -443,7 +375,9 @@ class Crossing:
         At the beginning of a version the siblings' claims are still on their way, so all count.
         """
         busy = {it.name for it in self.stores if self._awaits_pieces(it.asked_for)}
-        relays = 1 + len(self.busy_siblings() if busy and not is_beginning else self._siblings())
+        relays = 1 + len(
+            self.busy_siblings() if busy and not is_beginning else self.siblings.believed()
+        )
         return {it.name: 1 / relays / len(busy | {it.name}) for it in self.stores}
 
     def _awaits_pieces(self, bits_of: Callable[[Series], int]) -> bool:
@@ -496,7 +430,7 @@ class Crossing:
         """Another relay has nothing to show until a piece has crossed the link and then reached
         this one. It is given the time for both. So that a false claim can't hold the region up,
         each counts for a stall at most, unless pieces have really been taking longer."""
-        pace, near = self.pace, self._siblings()
+        pace, near = self.pace, self.siblings.believed()
         is_timed = pace.usual_reply_s < math.inf
         coming = union([it.crossing[series] | it.requested[series] * is_timed for it in near])
         if not (self.stores and coming & want.bits):
@@ -510,9 +444,9 @@ class Crossing:
     def withheld(self, series: Series, want: Want) -> int:
         """What a sibling should have passed on by now, as it has stopped using the link. If that
         waited for a stall, the link would stand idle for it. Each call counts as a tick."""
-        siblings = self._siblings()
+        siblings = self.siblings.believed()
         withheld = want.bits & union([it.announced[series] for it in self._table.in_region()])
-        is_idle = not any(map(self._next_requests_of, siblings))
+        is_idle = not any(map(self.siblings.next_requests_of, siblings))
         want.withheld_ticks = want.withheld_ticks + 1 if withheld and is_idle else 0
         withheld_s = want.withheld_ticks * self._timing.tick_s - self.passing_time_s(series, want)
         return withheld if withheld_s > self._timing.stall_s else 0
@@ -529,7 +463,7 @@ class Crossing:
     def is_all_taken(self, series: Series, want: Want) -> bool:
         """Whether the siblings have taken all of it that the stores have, which is not nothing."""
         bits = want.bits & self._at_stores(series)
-        return bool(bits) and not bits & ~self._taken(series)
+        return bool(bits) and not bits & ~self.siblings.taken(series)
 
 
 def _in_turns(bits: int, ranges: int, count: int) -> list[int]:

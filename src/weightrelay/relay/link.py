@@ -34,8 +34,9 @@ from weightrelay.protocol.announcements import (
     pack,
     unpack,
 )
-from weightrelay.protocol.crossing import STANDING_SERIES, Sibling
+from weightrelay.protocol.crossing import STANDING_SERIES
 from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.siblings import Sibling
 from weightrelay.protocol.sources import ACROSS_LINK, SERVER
 from weightrelay.protocol.timing import TIMING, Timing, sibling_silence_s
 from weightrelay.protocol.tracker import OWNER_SEEDS, owned_by
@@ -116,7 +117,7 @@ class Link:
             rank=self._rank,
             claimed=for_siblings.crossing,
         )
-        self.scheduler.link.distrusted = self._distrusted_until_s
+        self.scheduler.link.siblings.distrusted = self._distrusted_until_s
         self.fetcher = Fetcher(client, self.scheduler, self._accept, sources_show_all=True)
         self.fetcher.on_stalled, self.fetcher.on_left = self._on_stalled, self._on_left
         self.fetcher.on_note, self.fetcher.on_message = self._on_note, on_message
@@ -261,9 +262,9 @@ class Link:
             "another relay is not passing on its share, so this one brings it over the link",
             extra={"version": series.version},
         )
-        if not self.scheduler.link.claimants(series):  # They may all have yielded.
+        if not self.scheduler.link.siblings.claimants(series):  # They may all have yielded.
             self._yielding.end()
-        for sibling in self.scheduler.link.claimants(series):
+        for sibling in self.scheduler.link.siblings.claimants(series):
             version, at_s = self._stalls.get(sibling, (0, -math.inf))
             since_s = now_s() - at_s  # Versions that stall together have one cause.
             is_again = version != series.version and TIMING.tick_s < since_s < TIMING.disconnect_s
@@ -357,7 +358,7 @@ class Link:
             self._take_notes()
 
     def _take_notes(self) -> None:
-        self.scheduler.link.parted(
+        self.scheduler.link.siblings.parted(
             {
                 sibling: [it for note in self._noted[sibling].fresh() for it in note]
                 for sibling in self._parted_siblings()

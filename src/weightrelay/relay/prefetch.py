@@ -143,7 +143,7 @@ class Prefetcher:
         series, head = waiting.series, self._watcher.state.version
         self._link.note_waiting_worker(series)
         is_recent = not series.compacted and head - MAX_BEHIND <= series.version <= head
-        is_due = waiting.is_late or bool(self._link.scheduler.link.distrusted)
+        is_due = waiting.is_late or bool(self._link.scheduler.link.siblings.distrusted)
         if is_due and is_recent and series not in self._fetched:
             if waiting.is_late and series.version <= self._region_version:
                 self._link.distrust_parted()

@@ -429,7 +429,7 @@ class Fetcher(Generic[T]):
         silence_s = TIMING.link_deadline_s if subscription.is_across_link else link.silence_s()
         if late_s > max(silence_s, link.queue_s() / 3) and address in self._presence:
             self._presence[address] = Presence.DOWN
-            self._scheduler.link.fell_silent(address)
+            self._scheduler.link.siblings.fell_silent(address)
 
     def _fail_unannounced(self) -> None:
         """It is Missing only if every source has shown that it lacks the item."""

@@ -1,0 +1,92 @@
+"""Which of a region's other relays a relay believes, and what they hold or have requested.
+
+`crossing.py` leaves that to them. This does no I/O and reads no clock.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from enum import Enum
+
+from weightrelay.protocol.announcements import Announcement, ItemSet, Series, unpack
+from weightrelay.protocol.sources import SERVER, Source, Table, union
+
+
+class Sibling(Enum):
+    """How another relay of the region stands. `relay/link.py` gathers the evidence.
+
+    UP -> DOWN      It has missed its heartbeats, or can't be reached.
+    DOWN -> PARTED  Its notes come through the stores. It is DOWN again when they stop.
+    -> UP           It is heard again.
+    -> DISTRUSTED   Its claims have caused two stalls in a row, or one while it was PARTED. That
+                    ends after two minutes, or if it is heard and this relay has caught up, or if it
+                    comes back within reach.
+    """
+
+    UP = "is heard directly, owns a share, and is believed"
+    PARTED = "is heard only through the stores, and is believed"
+    DISTRUSTED = "may be using the link, but owns no share and is not believed"
+    DOWN = "is not heard at all"
+
+    @classmethod
+    def of(cls, *, is_heard: bool, sends_notes: bool, is_distrusted: bool) -> "Sibling":
+        if not (is_heard or sends_notes):
+            return cls.DOWN
+        if is_distrusted:
+            return cls.DISTRUSTED
+        return cls.UP if is_heard else cls.PARTED
+
+    @property
+    def is_believed(self) -> bool:
+        return self in (Sibling.UP, Sibling.PARTED)
+
+
+class Siblings:
+    def __init__(self, table: Table) -> None:
+        self._table, self._wants = table, table.wants
+        self._parted: dict[str, Source] = {}  # by sibling: what its notes say
+        self.distrusted: Collection[str] = ()
+
+    def parted(self, relays: Mapping[str, Iterable[Announcement]]) -> None:
+        """These are now the relays that are up but out of reach, with what they have announced.
+        Their manifests are of no use, as this relay needs its own."""
+        self._parted = {name: Source(name, SERVER) for name in relays}
+        for name, relay in self._parted.items():
+            for it in relays[name]:
+                relay.announced[it.series] |= unpack(it.held) & ~1
+                relay.crossing[it.series] |= unpack(it.crossing) & ~1
+
+    def fell_silent(self, name: str) -> None:
+        """A relay has missed its heartbeats, so what it had requested must cross for another."""
+        self._table.sources[name].crossing = ItemSet()
+        self._table.sources[name].silent_ticks += 1
+
+    def claimants(self, series: Series) -> list[str]:
+        """The other relays that say that they hold, or have requested, what is wanted of it."""
+        bits = self._wants[series].bits if series in self._wants else 0
+        siblings = self.believed()
+        return [it.name for it in siblings if bits & (it.announced[series] | it.crossing[series])]
+
+    def believed(self) -> list[Source]:
+        """The other relays whose word counts. One that is merely slow still has what it holds.
+
+        What a failed one held counts for a tick more, in which `Prefetcher` drops whole versions.
+        """
+        known = *self._table.in_region(), *self._parted.values()
+        return [it for it in known if self._state_of(it).is_believed]
+
+    def _state_of(self, sibling: Source) -> Sibling:
+        is_noted = self._parted.get(sibling.name) is sibling
+        return Sibling.of(
+            is_heard=not is_noted and not sibling.refusals and sibling.silent_ticks < 2,
+            sends_notes=is_noted,
+            is_distrusted=sibling.name in self.distrusted,
+        )
+
+    def taken(self, series: Series) -> int:
+        """What another relay holds or has requested."""
+        return union([it.announced[series] | it.crossing[series] for it in self.believed()])
+
+    def next_requests_of(self, sibling: Source) -> int:
+        """How many it may make before this relay hears of them: one for each that is open, and
+        one for each piece that its announcements may be queued behind."""
+        count = sum((sibling.crossing[it] & w.bits).bit_count() for it, w in self._wants.items())
+        return count and count + sibling.owed
