@@ -81,6 +81,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [vllm](vllm.md), and the other [engines](engines.md): loading them so that a tag can't be wrong
 - [replies](replies.md): why the gateway stopped rebuilding replies, and how long a cut waits
 - [engine-fit](engine-fit.md): telling that an engine's model is the version
+- [vllm-attached](vllm-attached.md): a vLLM that the user starts, its other routes, and new files
+- [vllm-loads](vllm-loads.md): a rank's load against vLLM's own reload
 - [vllm-self-check](vllm-self-check.md): checking vLLM's reload against a fresh server
 - [sglang](sglang.md): a probe tells what SGLang skips or rounds
 - [example](example.md): online RL on a small real model

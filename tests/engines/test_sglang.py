@@ -42,6 +42,7 @@ from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.adapter import CONFIG_TENSOR, padded
 from weightrelay.worker.engine import CheckingEngine, Json, Load, Setup
+from weightrelay.worker.passing import Call
 
 HELLO = [{"role": "user", "content": "hello"}]
 TOOLS = [{"type": "function", "function": {"name": "rm"}}]
@@ -171,6 +172,36 @@ class TestSglang(Contract):
         for version in driver.subject.versions:
             fresh = transformers.AutoModelForCausalLM.from_pretrained(version)
             assert_has_logprobs_of(fresh, driver, driver.load(version))
+
+    def test_its_own_generate_is_that_versions_and_is_checked(self, driver: Driver) -> None:
+        load, engine = driver.load(version := driver.subject.versions[0]), driver.engine
+        assert isinstance(engine, SglangEngine)
+
+        async def call(path: str, is_cut: bool = False, **body: object) -> list[Any]:
+            asked = Call(load.token, path, body, asyncio.Event())
+            if is_cut:
+                asked.cut.set()
+            return [it async for it in engine.pass_on(asked)]
+
+        prompt = driver.subject.prompt
+        sampling = {"temperature": 0, "max_new_tokens": TOKENS, "ignore_eos": True}
+        generate = partial(call, "/generate", sampling_params=sampling, input_ids=prompt)
+        [reply] = driver.run(generate(return_logprob=True))
+        assert reply["output_ids"] == greedy(version, prompt, TOKENS)
+        assert len(reply["meta_info"]["output_token_logprobs"]) == TOKENS
+        assert "output_top_logprobs" not in reply["meta_info"] and load.token not in str(reply)
+        [batch] = driver.run(generate(input_ids=[prompt] * 2))
+        [event, done] = driver.run(generate(stream=True))
+        assert [it["output_ids"] for it in (*batch, event.data)] == [reply["output_ids"]] * 3
+        assert done.data is None
+        assert driver.run(call("/tokenize", prompt="hi"))[0]["tokens"]
+        harmful: list[Json] = [{"lora_path": "x"}, {"rid": ""}, {"input_ids": [1 << 20]}]
+        for more in *harmful, {"sampling_params": {"stop_regex": "a"}}:
+            with pytest.raises(Rejected):
+                driver.run(generate(**more))
+        [cut] = driver.run(generate(True, sampling_params=sampling | {"max_new_tokens": 700}))
+        ending = "abort" if len(cut["output_ids"]) < 700 else "length"
+        assert cut["meta_info"]["finish_reason"]["type"] == ending
 
     def test_a_chat_does_not_sample_by_the_generation_config(self, driver: Driver) -> None:
         load, asked = driver.load(driver.subject.versions[0]), {"n": 16, "temperature": None}

@@ -238,7 +238,9 @@ class TestTied(LikeAFreshServer):
         version = driver.subject.versions[0]
         path = edited(version, lambda _: None) / "config.json"
         path.write_text(json.dumps(json.loads(path.read_text()) | {"dtype": "float16"}))
+        server = kit.processes_under(os.getpid())
         assert answer(driver, driver.load(path.parent)) == fresh[version]
+        assert kit.processes_under(os.getpid()) == server, "its files say the same as before"
 
 
 class TestTensorParallel(LikeAFreshServer):
@@ -303,11 +305,13 @@ class TestFailures:
         imports, starts = re.findall(r"\| +vllm\.envs\n", log), log.count("startup complete")
         assert 0 < len(imports) <= 2 * starts
 
-    def test_it_listens_on_no_port_and_keeps_no_buffer_mapped(self, driver: Driver) -> None:
+    def test_it_listens_on_no_port_and_keeps_no_deleted_buffer_mapped(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])
         processes = kit.processes_under(os.getpid())
         assert not [c for c in processes["api"].net_connections() if c.status == "LISTEN"]
-        assert str(load.path) not in maps_of(processes["rank"])
+        assert str(load.path) in maps_of(processes["rank"])
+        load.path.unlink()
+        wait_until(lambda: str(load.path) not in maps_of(processes["rank"]), "it to be unmapped")
 
     def test_prompt_logprobs_come_in_one_whole_reply(self, driver: Driver) -> None:
         [reply] = driver.ask(driver.load(driver.subject.versions[0]), prompt_logprobs=1)
@@ -511,4 +515,7 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         "without sinks": "model.layers.1.self_attn.sinks is missing,"
         " model.layers.1.attn.sinks is missing, or a part of it",
         "with a copy": "vLLM's reload leaves copy at its random start",
+        # After a start on real weights, a copy shows, and no constant passes for one.
+        **{case: ["copy"] for case in ("unmoved", "unmoved in MLA")},
+        "writing": True,  # Its loader must not get a mapping that lasts.
     }

@@ -5,6 +5,7 @@ Servers take long to start, so these engines all run in this one process.
 
 import json
 import os
+import shutil
 import sys
 from operator import methodcaller
 from pathlib import Path
@@ -16,6 +17,8 @@ from vllm.model_executor.models.qwen2 import Qwen2ForCausalLM
 
 from tests.engines import models
 from weightrelay.integrations.vllm import rank
+from weightrelay.integrations.vllm.description import RANK
+from weightrelay.integrations.vllm.server import HALVED, OWN_FOLDER
 
 KINDS: dict[str, dict[str, Any]] = {
     "gpt_oss": {"num_local_experts": 4},  # Only if the first has experts can any.
@@ -49,6 +52,14 @@ class _WithTrained(Qwen2ForCausalLM):  # type: ignore[misc]
         super().__init__(vllm_config=vllm_config, prefix=prefix)
         self.register_buffer("table", torch.zeros(64))
         self.model.norm.register_buffer("e_score_correction_bias", torch.zeros(64))
+
+
+class _Writing(Qwen2ForCausalLM):  # type: ignore[misc]
+    """Its loader changes a tensor that it is given."""
+
+    def load_weights(self, weights: Any) -> Any:
+        doubled = ((n, it.mul_(2) if n == "model.norm.weight" else it) for n, it in weights)
+        return super().load_weights(doubled)
 
 
 def start(folder: Path, **options: object) -> Any:
@@ -135,6 +146,19 @@ def _findings(root: Path) -> dict[str, object]:
     engine = start_on_dummies(folder := root / "falcon_h1-1")
     engine.apply_model(lambda it: setattr(it, "copy", it.model.embed_tokens.weight.t().clone()))
     found["with a copy"] = load(engine, folder)
+
+    for case, folder in {"unmoved": plain, "unmoved in MLA": root / "deepseek_v3-1"}.items():
+        engine = start(folder, worker_extension_cls=RANK)
+        engine.apply_model(lambda it: setattr(it, "copy", it.model.norm.weight.clone()))
+        [fault] = engine.collective_rpc("weightrelay_load", args=(OWN_FOLDER + HALVED,))
+        found[case] = fault or engine.collective_rpc("weightrelay_unmoved")[0]
+
+    ModelRegistry.register_model("Writing", _Writing)
+    own, buffer = {"hf_overrides": {"architectures": ["Writing"]}}, root / "buffer"
+    engine = start_on_dummies(plain, **own)
+    for version in plain, plain, root / "plain-2":  # in place, as in a worker's buffer
+        fault = load(engine, shutil.copytree(version, buffer, dirs_exist_ok=True))
+    found["writing"] = fault or answer(engine) == answer(start(version, **own))
     return found
 
 

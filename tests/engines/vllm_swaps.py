@@ -157,18 +157,14 @@ class Campaign:
         self.await_version([self.publish() for _ in range(VERSIONS_WHILE_DOWN)][-1])
 
     def freeze_in_load(self, rank: Any) -> None:
-        """It is stopped while it has the worker's buffer mapped."""
-
-        def is_loading() -> bool:
-            return b".safetensors" in Path(f"/proc/{rank.pid}/maps").read_bytes()
-
+        """It is stopped while it reads the worker's buffer."""
         for _ in range(20):
             self.publish()
             deadline = now() + 3
             while now() < deadline:
-                if is_loading():
+                if kit.is_loading(rank):
                     rank.suspend()
-                    if is_loading():
+                    if kit.is_loading(rank):
                         return
                     rank.resume()
         raise AssertionError("no load was caught in the act")

@@ -23,6 +23,7 @@ from tests.faults.history import now
 from tests.faults.machines import (
     BUCKET_VARIABLE,
     GATEWAY_VARIABLE,
+    LASTING_VARIABLE,
     PRIVATE_MOUNTS,
     REPLICAS_VARIABLE,
     provided,
@@ -46,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--jobs", type=int, default=jobs, help="how many clusters share the faults, side by side")
     add("--crowds", action="store_true", help="give every cluster one region of 14 workers")
     add("--gateway", action="store_true", help="give every worker an engine, and fail that too")
+    add("--lasting", action="store_true", help="as --gateway, with servers that outlive workers")
     add("--bucket", action="store_true", help="keep versions in an S3 server, and fail that too")
     add(
         "--replicas",
@@ -59,6 +61,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--output", type=Path, default=Path("results/faults.json"))
     add("--keep", action="store_true", help="keep logs and histories even without a violation")
     options = parser.parse_args()
+    options.gateway |= options.lasting
     if options.replicas:
         if options.crowds or options.gateway:
             parser.error("--replicas goes with neither --crowds nor --gateway")
@@ -144,6 +147,8 @@ def main() -> int:
     options, began_s = parse_arguments(), time.monotonic()
     if options.gateway:
         os.environ[GATEWAY_VARIABLE] = "yes"
+    if options.lasting:
+        os.environ[LASTING_VARIABLE] = "yes"
     if options.bucket:
         os.environ.update({BUCKET_VARIABLE: "yes", **s3.CREDENTIALS})
     if options.replicas:
@@ -164,6 +169,7 @@ def main() -> int:
         f"python -m tests.faults --seed {options.seed} --faults {faults} --jobs {options.jobs}"
         + " --crowds" * options.crowds
         + " --gateway" * options.gateway
+        + " --lasting" * options.lasting
         + " --bucket" * options.bucket
         + " --replicas" * options.replicas
         + " --quantize" * options.quantize

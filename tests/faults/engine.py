@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Mapping
 from dataclasses import replace
 
 from weightrelay.errors import BadWeights, Unavailable
 from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.passing import Call, Kind
 from weightrelay.worker.standin_engine import StandinEngine
 
 FRAIL = "tests.faults.engine:FrailEngine"
@@ -140,3 +141,24 @@ class SilentEngine(StandinEngine):
 
     async def holds(self, token: str) -> bool:
         return not self._lost.exists() and await super().holds(token)
+
+
+class RestartingEngine(FrailEngine):
+    def would_restart(self) -> bool:
+        return (self._folder / "new-files").exists()
+
+
+class RoutedEngine(FrailEngine):
+    other_routes: Mapping[str, Kind] = {
+        "/metrics": "state",
+        "/generate": "generating",
+        "/v1/messages": "uncuttable",
+    }
+
+    async def state(self, path: str) -> tuple[str, bytes]:
+        await self._while("freeze")
+        return "text/plain", b"clashing 1\nengine:running %d\n" % self._running
+
+    def pass_on(self, call: Call) -> AsyncGenerator[Json, None]:
+        body = call.body | {"model": "policy", "return_token_ids": True}
+        return self.generate(Request(call.token, "completions", body, cut=call.cut))

@@ -15,6 +15,7 @@ from weightrelay.local.network import Host, LinkBytes, Network, Placement
 Need = Literal["root", "libfaketime", "gateway", "bucket"]
 
 GATEWAY_VARIABLE = "FAULTS_GATEWAY"
+LASTING_VARIABLE = "FAULTS_LASTING"
 BUCKET_VARIABLE = "FAULTS_BUCKET"
 REPLICAS_VARIABLE = "FAULTS_REPLICAS"
 DISK_BYTES = 512 << 20

@@ -16,7 +16,14 @@ from tests.faults import history, split
 from tests.faults.damage import Damage, Fleet, excuses
 from tests.faults.engine import FRAIL
 from tests.faults.history import Opened, Published, Publishing, now
-from tests.faults.machines import REPLICAS_VARIABLE, OwnClocks, own_disks, provided
+from tests.faults.lasting_server import LASTING
+from tests.faults.machines import (
+    LASTING_VARIABLE,
+    REPLICAS_VARIABLE,
+    OwnClocks,
+    own_disks,
+    provided,
+)
 from tests.faults.members import EditedCluster, SplitCluster
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import Unavailable
@@ -121,6 +128,8 @@ class Rig:
         self.network = Namespaces(LINK_BITS_PER_S, ROUND_TRIPS_S) if "root" in provided() else None
         self.clocks = OwnClocks(self.network or Loopback(), folder / "clocks")
         engine = ENGINE if "gateway" in provided() else None
+        if os.environ.get(LASTING_VARIABLE):
+            engine = EngineSettings(LASTING, load_timeout_s=ENGINE.load_timeout_s)
         self.local = (SplitCluster if IS_SPLIT else EditedCluster)(
             folder,
             REGIONS,

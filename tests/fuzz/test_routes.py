@@ -58,6 +58,7 @@ from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Publication
+from weightrelay.protocol.restarts import Restart
 from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.storage import requests
 from weightrelay.weights.header import encode_header
@@ -135,6 +136,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", report=REPORT))
         calls.append(("POST", "/replica", packed(fuzz, "replica")))
         calls.append(("POST", "/goodbye", packed(fuzz, REPORT.condition)))
+        calls.append(("POST", "/restart", packed(fuzz, Restart("worker", 2))))
         return fuzz.choose([*calls, *[("POST", "/head", query)] * 3])
     wish = Replicate(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, compacted=True))
     calls += [

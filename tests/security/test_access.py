@@ -61,7 +61,7 @@ ROUTES = [
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
     *("POST /confirm", "GET /mark", "POST /forget"),
-    *(*AMONG_HOSTS, "POST /replica"),
+    *(*AMONG_HOSTS, "POST /replica", "POST /restart"),
 ]
 
 
@@ -89,7 +89,7 @@ GRANTED = {
     | grant([SUBSCRIBE["relay"]], "relay")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
     | grant(["POST /forget"], "operator")
-    | grant([SUBSCRIBE["worker"], "POST /goodbye", "POST /replica"], "worker"),
+    | grant([SUBSCRIBE["worker"], "POST /goodbye", "POST /replica", "POST /restart"], "worker"),
     "us-worker-1": grant(HEALTH, *ROLES, "nobody", "api key", "wrong api key")
     | grant(WATCH, *ROLES, "api key")
     | grant([SUBSCRIBE["worker"], CHUNK, *AMONG_HOSTS], "worker")

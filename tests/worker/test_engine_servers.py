@@ -15,8 +15,8 @@ from aiohttp import web
 
 from tests.waiting import wait_until
 from weightrelay.errors import Rejected, Unavailable
+from weightrelay.integrations.vllm import asgi, connection, gate
 from weightrelay.integrations.vllm import engine as vllm_engine
-from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm import server as vllm_server
 from weightrelay.integrations.vllm.answers import Exchange
 from weightrelay.worker.engine import Json, Request, Setup
@@ -54,28 +54,26 @@ def test_a_swap_does_not_start_the_count_of_a_hung_cores_silence_again(
     async def run() -> None:
         (server := gate.Gate(Mock()))._token, engine = "a", vllm()
         engine.is_paused = engine.pause_generation = hang
-        assert server._health(engine) == 200
+        assert server.health(engine) == 200
         clock.monotonic.return_value = 60
         loading = server._load_unless_it_dies(engine, {"path": "", "token": "b"})
         assert (await asyncio.wait_for(loading, 20))[0] == 500
 
-    monkeypatch.setenv(gate.STEP_TIMEOUT, "60")
     monkeypatch.setattr(gate, "time", clock := Mock(monotonic=Mock(return_value=0)))
     asyncio.run(run())
 
 
-def test_a_ranks_death_is_told_before_vllm_knows_of_it(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_ranks_death_is_told_before_vllm_knows_of_it() -> None:
     async def run() -> None:
         (engine := vllm()).collective_rpc.side_effect = lambda name, **_: (
             [rank.pid, 1 << 30] if name == "weightrelay_begin" else [""]  # One is on another host.
         )
         await (server := gate.Gate(Mock()))._load(engine, "", "a")
-        assert server._health(engine) == 200
+        assert server.health(engine) == 200
         rank.kill()
         os.waitid(os.P_PID, rank.pid, os.WEXITED | os.WNOWAIT)
-        assert server._health(engine) == 503
+        assert server.health(engine) == 503
 
-    monkeypatch.setenv(gate.STEP_TIMEOUT, "60")
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as rank:
         asyncio.run(run())
 
@@ -103,14 +101,14 @@ def test_a_server_that_speculates_on_a_cpu_is_refused(
 def test_a_raised_step_timeout_lets_a_long_step_go_by_without_refusals(
     monkeypatch: pytest.MonkeyPatch, timeout_s: int, silent_s: int, status: int
 ) -> None:
-    monkeypatch.setenv(gate.STEP_TIMEOUT, str(timeout_s))
     monkeypatch.setattr(gate, "time", Mock(monotonic=lambda: silent_s))
     (server := gate.Gate(Mock()))._ping = Mock(done=lambda: False)
-    assert server._health(vllm()) == status
+    server.step_timeout_s = timeout_s
+    assert server.health(vllm()) == status
 
 
 def test_streams_with_a_backlog_leave_vllm_s_event_loop_free_to_answer() -> None:
-    async def stream(_: object, __: object, send: gate.Send) -> None:
+    async def stream(_: object, __: object, send: asgi.Send) -> None:
         for _ in range(20):
             await send({"body": b"data: {}\n\n", "more_body": True})
 
@@ -252,7 +250,7 @@ def test_a_vllm_that_is_busy_right_after_a_load_holds_that_load(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(vllm_engine.VllmEngine, "_model_of", AsyncMock(return_value=(Mock(), None)))
-    monkeypatch.setattr(vllm_server, "_ANSWER_S", 0.01)
+    monkeypatch.setattr(connection, "ANSWER_S", 0.01)
     monkeypatch.setattr(vllm_server.Server, "_start", AsyncMock())
     monkeypatch.setattr(vllm_server.Server, "_ask", lambda _: asyncio.sleep(1000))
     monkeypatch.setattr(vllm_server.Server, "_loop_ticks", Mock(side_effect=range(10)))
@@ -302,7 +300,7 @@ def test_a_silent_vllm_is_given_up_only_if_it_is_idle_or_takes_too_long(
     """A process that spins stands for its event loop."""
     answers, clock = asyncio.Event(), Mock(return_value=0.0)
     monkeypatch.setattr(vllm_server.Server, "_start", AsyncMock())
-    monkeypatch.setattr(vllm_server, "now_s", clock, raising=False)
+    monkeypatch.setattr(connection, "now_s", clock, raising=False)
 
     async def answer(_: web.BaseRequest) -> web.Response:
         await answers.wait()
@@ -320,7 +318,7 @@ def test_a_silent_vllm_is_given_up_only_if_it_is_idle_or_takes_too_long(
             wait_until(lambda: server._loop_ticks() > 20, "it to be seen at work")
 
             answers.clear()
-            monkeypatch.setattr(vllm_server, "_ANSWER_S", 0.01)
+            monkeypatch.setattr(connection, "ANSWER_S", 0.01)
             monkeypatch.setattr(server, "_loop_ticks", ticks := Mock(side_effect=range(10**9)))
             for clock.return_value, held, is_stalled in (0, "a", 0), (20, "a", 1), (60, None, 1):
                 assert (await server.held(), server.is_stalled) == (held, is_stalled)

@@ -113,15 +113,15 @@ def test_buffers_on_a_disk_are_not_held_to_the_limit(
 def test_a_vllm_whose_core_has_hung_for_30_seconds_is_not_said_to_be_ready(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setenv(gate.STEP_TIMEOUT, str(Options().step_timeout_s))
     monkeypatch.setattr(gate, "time", clock := Mock())
     door, engine = gate.Gate(Mock()), Mock(errored=False, is_paused=asyncio.Event().wait)
+    door.step_timeout_s = Options().step_timeout_s
 
     async def ask() -> list[int]:
         answers = []
         for now_s in (0, 30, 60):
             clock.monotonic.return_value = now_s
-            answers.append(door._health(engine))
+            answers.append(door.health(engine))
         return answers
 
     assert asyncio.run(ask()) == [200, gate.STALLED, 503]

@@ -40,7 +40,7 @@ _KINDS = {
     "sglang": "weightrelay.integrations.sglang:SglangEngine",
     "standin": "weightrelay.worker.standin_engine:StandinEngine",
     "transformers": "weightrelay.integrations.transformers.engine:TransformersEngine",
-    "vllm": "weightrelay.integrations.vllm.engine:make_engine",
+    "vllm": "weightrelay.integrations.vllm.kinds:make_engine",
 }
 
 

@@ -3,18 +3,30 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Mapping
+from http import HTTPStatus
+from pathlib import Path
 
 import aiohttp
 import msgspec
 
-from weightrelay.errors import Rejected, Unavailable
+from weightrelay.errors import BadConfig, Missing, Rejected, Unavailable
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.engine import Json, Request
+from weightrelay.worker.passing import Call, Event
 
+KEEP_ALIVE_S = 3.0  # vLLM and SGLang close an idle connection after 5 s.
 _ABORT_EVERY_S = 0.5
 _OPTION_BYTES = 256 << 10
 # What goes into a prompt, which servers tokenize apart from their loops, and lists of token ids.
-_MAY_BE_LONG = ("prompt", "messages", "tools", "input_ids", "logit_bias", "allowed_token_ids")
+_MAY_BE_LONG = {"prompt", "messages", "tools", "input_ids", "logit_bias", "allowed_token_ids"}
+_MAY_BE_LONG |= {"input", "instructions", "system", "token_ids", "features", "content_parts"}
+
+
+def key_in(key_file: str) -> str:
+    try:
+        return Path(key_file).read_text().strip()
+    except OSError as error:
+        raise BadConfig(f"can't read {key_file}: {error.strerror}; check api_key_file") from None
 
 
 def check_sizes(body: Json) -> None:
@@ -28,7 +40,9 @@ def check_sizes(body: Json) -> None:
 
 
 @contextlib.asynccontextmanager
-async def aborting(request: Request, abort: Callable[[], Awaitable[object]]) -> AsyncIterator[None]:
+async def aborting(
+    request: Request | Call, abort: Callable[[], Awaitable[object]]
+) -> AsyncIterator[None]:
     """From the request's cut until the block ends, tells the server again and again to abort it.
     Once is not enough: a server ignores that for a request which it is still tokenizing."""
 
@@ -62,20 +76,45 @@ async def posting(
             yield reply
 
 
+async def getting(
+    server: str,
+    session: aiohttp.ClientSession,
+    route: str,
+    headers: Mapping[str, str] | None = None,
+) -> tuple[str, bytes]:
+    """For `PassingEngine.state`."""
+    with broken_as_unavailable(server):
+        async with session.get(route, headers=headers) as reply:
+            if reply.status == HTTPStatus.NOT_FOUND:
+                raise Missing(f"{server} has been started without {route}")
+            if reply.status != 200:
+                raise _blame(server, reply.status, await complaint(reply))
+            return reply.headers.get("Content-Type", reply.content_type), await reply.read()
+
+
 async def read_chunks(server: str, reply: aiohttp.ClientResponse) -> AsyncGenerator[Json, None]:
+    async with contextlib.aclosing(read_events(server, reply)) as events:
+        async for _, chunk in events:
+            if chunk is None:
+                await reply.content.read()  # so that the connection is kept
+                return
+            yield chunk
+    raise Unavailable(f"{server}'s reply broke off")
+
+
+async def read_events(server: str, reply: aiohttp.ClientResponse) -> AsyncGenerator[Event, None]:
     rest = b""
     async for data in reply.content.iter_any():
         *events, rest = (rest + data).split(b"\n\n")
         for event in events:
-            if event == b"data: [DONE]":
-                await reply.content.read()  # so that the connection is kept
-                return
-            if event.startswith(b"data: "):
-                chunk = msgspec.json.decode(event.removeprefix(b"data: "))
+            name, _, said = event.partition(b"data: ")
+            if said == b"[DONE]":
+                yield Event(None, None)
+            elif said:
+                chunk = msgspec.json.decode(said)
                 if error := chunk.get("error"):
                     raise _blame(server, error.get("code"), error.get("message"))
-                yield chunk
-    raise Unavailable(f"{server}'s reply broke off")
+                yield Event(name.removeprefix(b"event: ").strip().decode() or None, chunk)
 
 
 async def complaint(reply: aiohttp.ClientResponse) -> str:
@@ -91,7 +130,8 @@ def broken_as_unavailable(server: str) -> Iterator[None]:
     try:
         yield
     except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-        raise Unavailable(f"{server} is not answering: {error!r}") from None
+        # Its `repr` may have the request's headers, with the server's key.
+        raise Unavailable(f"{server} is not answering: {type(error).__name__}: {error}") from None
 
 
 def _blame(server: str, status: int, message: str) -> Rejected | Unavailable:

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import traceback
 from collections.abc import AsyncIterator
-from typing import Protocol, cast
+from typing import Protocol, cast, runtime_checkable
 
 import prometheus_client
 from aiohttp import web
@@ -35,6 +35,11 @@ class Service(Protocol):
 
     async def check_ready(self) -> None:
         """Raises, with the reason, unless the node can do its job."""
+
+
+@runtime_checkable
+class _WithMoreMetrics(Protocol):
+    async def more_metrics(self) -> bytes: ...
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:
@@ -109,6 +114,8 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
     async def scrape(_: web.Request) -> web.Response:
         metrics.READY.set(await _why_unready(service) is None)
         text = prometheus_client.generate_latest(metrics.REGISTRIES[keys.role])
+        if isinstance(service, _WithMoreMetrics):
+            text += await service.more_metrics()
         return web.Response(body=text, headers={"Content-Type": _METRICS_TYPE})
 
     app = web.Application(

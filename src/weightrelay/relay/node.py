@@ -145,6 +145,7 @@ class Relay:
                 self._seeder.route("/subscribe/worker"),
                 web.post("/goodbye", self._goodbye),
                 web.post("/replica", self._registry.get_replica),
+                web.post("/restart", self._registry.get_restart),
             ],
             (Role.OPERATOR,): [web.post("/forget", self._registry.post_forget)],
             STATUS_READERS: [

@@ -41,6 +41,7 @@ from weightrelay.protocol.reports import (
     charged,
     describe,
 )
+from weightrelay.protocol.restarts import Restart, may_restart
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.traffic import Traffic
@@ -214,6 +215,15 @@ class WorkerRegistry:
                 with contextlib.suppress(Corrupt):
                     hosts.append(Host(said.name, row.address, said.part))
         return web.Response(body=messages.encode(HostList(hosts[:MAX_PARTS])))
+
+    async def get_restart(self, request: web.Request) -> web.Response:
+        asked, now = messages.decode(await request.read(), Restart), now_s()
+        present = (
+            row.condition
+            for row, heard_at_s in self._newest_rows().values()
+            if now - heard_at_s < SILENT_S + _VOUCHED_S and not _has_left(row.condition)
+        )
+        return web.Response(body=messages.encode(may_restart(asked, present)))
 
     async def get_history(self, request: web.Request) -> web.Response:
         check_asker(request, self._watcher.state)

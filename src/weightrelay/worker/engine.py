@@ -242,6 +242,14 @@ class StallingEngine(Protocol):
 
 
 @runtime_checkable
+class RestartingEngine(Protocol):
+    """An engine may have this method too, if some loads take as long as a start."""
+
+    def would_restart(self) -> bool:
+        """For the version of the last `check`. A region's workers then take turns to load it."""
+
+
+@runtime_checkable
 class MeteredEngine(Protocol):
     """An engine may have this method too, if it can be slow to make the replies of a cut."""
 

@@ -6,7 +6,7 @@ from aiohttp import web
 
 from weightrelay.config import Cluster, WorkerNode, split_address
 from weightrelay.errors import BadConfig, Stale
-from weightrelay.net.access import API_KEY, Routes
+from weightrelay.net.access import ANYONE, API_KEY, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
@@ -103,9 +103,18 @@ class EngineWorker(Worker):
         routes, idle = super().routes(), web.post("/engine/idle", self._answer_when_idle)
         return {
             **routes,
+            (ANYONE,): [web.get("/health", self._answer_health)],
             (API_KEY,): self._gateway.routes(self._open_requests),
             (Role.WORKER,): [*routes[Role.WORKER,], *self._stage.routes(), idle],
         }
+
+    async def more_metrics(self) -> bytes:
+        return await self._gateway.engine_metrics()
+
+    async def _answer_health(self, _: web.Request) -> web.Response:
+        """Routers send rollouts wherever this succeeds, so a live engine is not enough."""
+        await self.check_ready()
+        return web.Response()
 
     async def _answer_when_idle(self, _: web.Request) -> web.Response:
         if self.replica.hosts[1:]:

@@ -34,7 +34,7 @@ import os
 import re
 import select
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -137,6 +137,14 @@ class MappedFile:
             if _CAN_POPULATE:
                 self._take_slices(first * _SLICE_BYTES, count)
             self._is_taken[first : first + count] = [True] * count
+
+    def map_pages(self, is_wanted: Callable[[], bool]) -> None:
+        """So that a reader meets no page fault."""
+        step_bytes = _KEPT_SLICES * _SLICE_BYTES
+        for start in range(0, self._size_bytes, step_bytes):
+            if is_wanted():
+                size_bytes = min(step_bytes, self._size_bytes - start)
+                _libc.madvise(self._address + start, size_bytes, _POPULATE_READ)
 
     def notice_edit(self, path: Path) -> bool:
         """Whether its name now leads to another file, or to one of another size. A file that was

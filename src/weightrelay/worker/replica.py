@@ -31,6 +31,7 @@ from weightrelay.protocol.replica import (
     objection,
 )
 from weightrelay.protocol.reports import MAX_TEXT
+from weightrelay.protocol.restarts import Restart
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
@@ -118,6 +119,17 @@ class Replica:
 
     def may_swap(self) -> bool:
         return self._agreement.may_swap(self._held())
+
+    async def may_restart(self, version: int) -> bool:
+        """Whether it is its engine's turn to restart. If no relay tells, it is."""
+        question = messages.encode(Restart(self.host.name, version))
+        for relay in self._relays.addresses:
+            with contextlib.suppress(WeightRelayError):
+                reply = await self._client.ask(
+                    relay, "POST", "/restart", question, timeout_s=_SILENCE_S
+                )
+                return messages.decode(reply, bool)
+        return True
 
     # What admission asks.
 

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -24,17 +25,20 @@ from weightrelay.integrations.sglang.departures import check_computes_as_configu
 from weightrelay.integrations.sglang.endings import heed_endings
 from weightrelay.integrations.sglang.fitness import Fitness
 from weightrelay.integrations.sglang.folder import Folder, check_unchanged
+from weightrelay.integrations.sglang.native import OTHER_ROUTES, Generate, choice_of
 from weightrelay.integrations.sglang.probe import Findings, Probe
 from weightrelay.integrations.sglang.requests import check_request
 from weightrelay.integrations.sglang.scratch import scratch_in, write_part
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import SANITIZE, Settings
+from weightrelay.integrations.small_files import Comparer
 from weightrelay.integrations.streams import aborting
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import base_hash, base_hash_of_data, base_of
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.passing import Call, Event
 
 _IDLE_WAIT_S = 30
 _BEFORE_HASH = "+folder-"  # in a label, after the token
@@ -82,10 +86,12 @@ class _Held:
 class SglangEngine:
     maps_buffer = False
     takes_adapters = True
+    other_routes = OTHER_ROUTES
 
     def __init__(self, setup: Setup) -> None:
         self._options = setup.options_as(Options)
         self._server = Server(self._options.url, self._options.api_key_file)
+        self._comparer = Comparer(self._options.python)
         self._held: _Held | None = None
         self._update: asyncio.Task[_Held] | None = None
         self._abort: asyncio.Task[None] | None = None
@@ -135,6 +141,33 @@ class SglangEngine:
         _check_label(await self._server.label(), held)
         return said
 
+    async def state(self, path: str) -> tuple[str, bytes]:
+        return await self._server.state(path)
+
+    async def pass_on(self, call: Call) -> AsyncGenerator[Json | Event, None]:
+        held = self._holding(call.token)
+        if OTHER_ROUTES[call.path] == "reading":
+            said = await self._server.post(call.path, call.body)
+            _check_label(await self._server.label(), held)
+            yield said
+            return
+        asked = Generate.of(call.body)
+        request = Request(call.token, "completions", asked.as_completion(), cut=call.cut)
+        check_request(request.body, held.settings, held.vocabulary_size, held.sees)
+        await decoding.check_prompts_end_whole(self._server, request)
+        async with aborting(request, self._abort_all):
+            said = await self._post(held, call.path, asked.for_server())
+        for reply in said if isinstance(said, list) else [said]:
+            _check_label(reply["meta_info"].pop("weight_version"), held)
+            reply["meta_info"].pop("weight_versions", None)
+            choice = choice_of(reply)
+            logprobs.check_draws(choice, len(choice["token_ids"]), held.vocabulary_size)
+            await heed_endings(self._server, [choice], request.body, held.ends)
+            asked.finish(reply, choice)
+            if asked.stream:
+                yield Event(None, reply | ({} if reply is said else {"index": said.index(reply)}))
+        yield Event(None, None) if asked.stream else said
+
     async def close(self) -> None:
         await cancel([task for task in (self._update, self._abort) if task])
         await self._server.close()
@@ -143,7 +176,13 @@ class SglangEngine:
 
     async def _plan(self, load: Load) -> _Plan:
         folder = await in_thread(None, Folder.read, Path(self._options.model_dir))
-        await in_thread(None, folder.check_has_files_of, load)
+        carried = await in_thread(None, load.read_files)
+        own = await in_thread(None, folder.counterparts, carried)
+        if name := await self._comparer.differing_file(own, carried):
+            raise BadConfig(
+                f"version {load.version} has another {name} than {folder.path}: stop SGLang,"
+                " replace that folder by `weightrelay export --folder`, and start it again"
+            )
         settings = await Settings.of(self._server)
         settings.check(is_quantized=bool(folder.quantized_by))
         await in_thread(None, folder.check_is_the_servers, settings.told)
@@ -247,16 +286,9 @@ class SglangEngine:
 
     async def _ask(self, held: _Held, request: Request) -> Json:
         route, body = request.route, request.body
-        asked = logprobs.with_likeliest(route, body) | _WHOLE | {"lora_path": held.adapter}
+        asked = logprobs.with_likeliest(route, body) | _WHOLE
         asked.pop("model", None)  # SGLang would take what follows a colon in it for an adapter.
-        try:
-            reply: Json = await self._server.post(f"/v1/{route}", asked)
-        except (Rejected, Unavailable) as error:
-            if "Grammar" in str(error):  # SGLang takes a dead end for a fault of its own.
-                raise Rejected(str(error)) from None
-            if held.adapter and held.adapter in str(error):
-                raise Unavailable("SGLang has lost that version's adapter") from None
-            raise
+        reply: Json = await self._post(held, f"/v1/{route}", asked)
         _check_label(reply.pop("metadata")["weight_version"], held)
         for choice in reply["choices"]:
             ids = choice.setdefault("token_ids", choice.get("response_token_ids"))
@@ -264,6 +296,16 @@ class SglangEngine:
             logprobs.drop_unasked(choice, len(ids), route, body)
         await heed_endings(self._server, reply["choices"], body, held.ends)
         return _with_ids_as_asked(reply | {"model": body.get("model")}, request)
+
+    async def _post(self, held: _Held, path: str, body: Json) -> Any:
+        try:
+            return await self._server.post(path, body | {"lora_path": held.adapter})
+        except (Rejected, Unavailable) as error:
+            if "Grammar" in str(error):  # SGLang takes a dead end for a fault of its own.
+                raise Rejected(str(error)) from None
+            if held.adapter and held.adapter in str(error):
+                raise Unavailable("SGLang has lost that version's adapter") from None
+            raise
 
     async def _abort_all(self) -> None:
         """A cut reaches every request at once, and they share one call."""

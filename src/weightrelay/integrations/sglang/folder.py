@@ -10,7 +10,6 @@ import json
 import math
 import os
 import re
-import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,13 +19,13 @@ import msgspec
 
 from weightrelay.errors import BadConfig
 from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.integrations.small_files import Files, have_changed, started_at_s
 from weightrelay.publisher.files import QUANTIZATION_FILES, read_files
 from weightrelay.weights.adapter import base_of
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Layout
-from weightrelay.worker.engine import Json, Load
+from weightrelay.worker.engine import Json
 
-_SLACK_S = 0.1  # The clocks of files and of processes tick 100 times a second.
 _MOST_WORDS_BEFORE = 8  # its arguments, such as `python -u -m sglang.launch_server`
 _LAUNCHER = re.compile(r"(sglang[._/]launch\w*(\.py)?|sglang serve)$")
 # It tells its arguments without these, or with what they stand for.
@@ -88,17 +87,12 @@ class Folder:
                     " that folder, or check model_dir"
                 )
 
-    def check_has_files_of(self, load: Load) -> None:
-        carried = load.read_files()
+    def counterparts(self, carried: Files) -> Files:
+        """Its own files that must say the same as those which a version carries."""
         # One that carries all that a server needs means, by leaving out a file, to have none.
         is_whole = {"config.json", "tokenizer_config.json"} <= carried.keys()
-        for name in sorted({*carried, *(self.files if is_whole else ())}):
-            own = self.path / name
-            if not (own.is_file() and own.read_bytes() == carried.get(name)):
-                raise BadConfig(
-                    f"version {load.version} has another {name} than {self.path}: stop SGLang,"
-                    " replace that folder by `weightrelay export --folder`, and start it again"
-                )
+        paths = {name: self.path / name for name in {*carried, *(self.files if is_whole else ())}}
+        return {name: it.read_bytes() for name, it in paths.items() if it.is_file()}
 
 
 def check_unchanged(path: Path, files: dict[str, bytes], last_hash: str, server: Json) -> str:
@@ -107,22 +101,15 @@ def check_unchanged(path: Path, files: dict[str, bytes], last_hash: str, server:
     if last_hash:
         has_changed = own_hash != last_hash
     else:
-        has_changed = _changed_at_s(path, list(files)) > _started_at_s(server) + _SLACK_S
+        has_changed = have_changed(path, files, _started_at_s(server))
     if has_changed:
         raise BadConfig(f"{path} has changed since SGLang read it: restart SGLang")
     return own_hash
 
 
-def _changed_at_s(folder: Path, names: list[str]) -> float:
-    """Not the time of modification, which a copy may keep. A link may have been turned, too."""
-    paths = [folder, *(folder / name for name in names)]
-    links = filter(Path.is_symlink, [*paths, *folder.absolute().parents])
-    return max([it.stat().st_ctime for it in paths] + [it.lstat().st_ctime for it in links])
-
-
 def _started_at_s(server: Json) -> float:
     """Several processes may have its arguments. Unless its port tells which, the oldest counts."""
-    starts = dict(_starts_in_ticks(server.get("launch_command") or ""))
+    starts = dict(_starts_s(server.get("launch_command") or ""))
     if not starts:
         raise BadConfig(
             "can't find SGLang's process, to tell which files it has read: start it from its"
@@ -130,18 +117,16 @@ def _started_at_s(server: Json) -> float:
             " under systemd, leave out ProtectProc)"
         )
     listeners = [process for process in starts if _listens(process, server["port"])]
-    ticks = min(starts[process] for process in listeners or starts)
-    booted_at_s = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
-    return booted_at_s + ticks / os.sysconf("SC_CLK_TCK")
+    return min(starts[process] for process in listeners or starts)
 
 
-def _starts_in_ticks(command: str) -> Iterator[tuple[Path, int]]:
+def _starts_s(command: str) -> Iterator[tuple[Path, float]]:
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             words = os.fsdecode((process / "cmdline").read_bytes()).removesuffix("\0").split("\0")
             firsts = range(1, min(len(words), _MOST_WORDS_BEFORE + 1))
             if command and any(_may_tell(command, words[:it], words[it:]) for it in firsts):
-                yield process, int((process / "stat").read_bytes().rpartition(b")")[2].split()[19])
+                yield process, started_at_s(process)
 
 
 def _may_tell(command: str, program: list[str], arguments: list[str]) -> bool:

@@ -9,25 +9,25 @@ import aiohttp
 import msgspec
 
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.streams import broken_as_unavailable, posting
+from weightrelay.integrations.streams import (
+    KEEP_ALIVE_S,
+    broken_as_unavailable,
+    getting,
+    key_in,
+    posting,
+)
 from weightrelay.worker.engine import Json
 
 _NAME = "SGLang"
 _ANSWER_S = 10.0
-_KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 
 
 class Server:
     def __init__(self, url: str, key_file: str) -> None:
-        try:
-            self._headers = {"Authorization": f"Bearer {Path(key_file).read_text().strip()}"}
-        except OSError as error:
-            raise BadConfig(
-                f"can't read {key_file}: {error.strerror}; check api_key_file"
-            ) from None
+        self._headers = {"Authorization": f"Bearer {key_in(key_file)}"}
         self._session = aiohttp.ClientSession(
             url,
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_KEEP_ALIVE_S),
+            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEP_ALIVE_S),
             timeout=aiohttp.ClientTimeout(),
         )
 
@@ -40,6 +40,9 @@ class Server:
                 reply.raise_for_status()
                 found: Json = await reply.json()
                 return found
+
+    async def state(self, path: str) -> tuple[str, bytes]:
+        return await getting(_NAME, self._session, path, self._headers)
 
     async def post(self, route: str, body: Json) -> Any:
         """Has no time limit: a server that hangs fails `holds`, and the worker then cuts this."""

@@ -19,6 +19,7 @@ from weightrelay.worker.engine import Json
 
 TARGETS = "weightrelay_targets"  # in the configuration: the weight that each layer's factors adapt
 NO_PLACE = "it takes no LoRA on"  # How a rank begins that refusal.
+EXPERTS_FLAG = "--enable-mixed-moe-lora-format"
 _RANKS = (8, 16, 32, 64, 128, 256, 320, 512)  # that vLLM can make room for
 # vLLM takes factors for these, but computes from the layers' weights and so leaves them out.
 _BYPASSED = re.compile(r"(^|\.)(kv_b_proj|conv1d|conv|dt_proj)$")
@@ -35,12 +36,14 @@ def model_for(adapter: Adapter, model: Model, obstacle: str | None) -> Model:
         obstacle = f"vLLM has room for a rank of {_RANKS[-1]}, and this adapter needs {rank}"
     if obstacle is None:
         room = min(it for it in _RANKS if it >= rank)
-        mixed = ["--enable-mixed-moe-lora-format"] * any(map(is_experts, adapter.layers))
-        return replace(model, arguments=("--enable-lora", "--max-lora-rank", str(room), *mixed))
+        mixed = [EXPERTS_FLAG] * any(map(is_experts, adapter.layers))
+        arguments = ("--enable-lora", "--max-lora-rank", str(room), *mixed)
+        return replace(model, arguments=arguments, lora_rank=room)
     if model.dtype != "float32" and model.is_dtype_given:
         raise BadConfig(
             f"{obstacle}, and adding the adapter to {model.dtype} weights would round small updates"
-            " away: leave out vLLM's --dtype, or use the transformers engine"
+            " away: leave out vLLM's --dtype (if you start vLLM, make it float32), or use the"
+            " transformers engine"
         )
     return replace(model, dtype="float32")
 

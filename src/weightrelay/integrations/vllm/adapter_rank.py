@@ -32,10 +32,13 @@ def replace_adapter(worker: Any, folder: str) -> set[str]:
     request = request_for("adapter", folder)
     worker.remove_lora(request.lora_int_id)
     try:
+        targets = _targets(folder)
         worker.add_lora(request)
     except (ValueError, RuntimeError, AssertionError) as error:
         why = str(error)[-250:]  # It begins with all the names that it knows.
         raise Unfit(f"{NO_PLACE} these ({why}): use the transformers engine") from error
+    except Exception as error:  # The folder may have gone with its worker.
+        raise Unfit(f"a rank can't read the adapter: {error}"[:300]) from error
     model = worker.get_model()
     manager, mapper = model.lora_manager, getattr(model, "hf_to_vllm_mapper", None)
     places = {*manager.modules, *(it for parts in manager.packed_modules.values() for it in parts)}
@@ -45,7 +48,7 @@ def replace_adapter(worker: Any, folder: str) -> set[str]:
         name, _ = parse_fine_tuned_lora_name(f"{PREFIX}{layer}.lora_A.weight", renamer)
         return name.removesuffix(".base_layer") in places
 
-    return {layer for layer in _targets(folder) if not has_place(layer)}
+    return {layer for layer in targets if not has_place(layer)}
 
 
 @contextlib.contextmanager

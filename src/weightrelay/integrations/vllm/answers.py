@@ -69,7 +69,7 @@ class Exchange:
             self._headers[ACROSS_HEADER] = "1"
 
     async def generate(self) -> AsyncGenerator[Json, None]:
-        await self._check_prompts()
+        await self.check_prompts()
         if self._body.get("use_beam_search"):
             search = self._call(self._route, self._body | {"stream": False, "stream_options": None})
             yield await first_of(search, self._fail_at_cut())
@@ -150,7 +150,7 @@ class Exchange:
                 if self._body.get("ignore_eos") or last_ids != [await self._call(END_TOKEN, {})]:
                     choice["finish_reason"] = UNFINISHED
 
-    async def _check_prompts(self) -> None:
+    async def check_prompts(self) -> None:
         """If the text of a prompt ends with U+FFFD, as it does inside a character, vLLM begins the
         reply's text with the whole prompt, and looks for stop strings in that."""
         body = self._body

@@ -1,29 +1,33 @@
 """The worker's side of vLLM.
 
-A server is only trusted while its state is known. One whose load broke off, for whatever reason,
-is killed at once: so no load finishes late, or reads a buffer that the worker has moved on from.
+`Vllm` loads a server and asks it, whoever has started that. `VllmEngine` starts its own, and
+`attached` uses the user's.
 """
 
 import asyncio
 import contextlib
-import secrets
-from collections.abc import AsyncGenerator
+from abc import ABC, abstractmethod
+from collections.abc import AsyncGenerator, Awaitable
 from dataclasses import replace
 from pathlib import Path
-from typing import NoReturn
+from typing import Generic, NoReturn, TypeVar
 
+import aiohttp
 import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable, WeightRelayError
 from weightrelay.integrations.fit import Fit
-from weightrelay.integrations.streams import broken_as_unavailable, complaint
+from weightrelay.integrations.small_files import Comparer
+from weightrelay.integrations.streams import broken_as_unavailable, complaint, getting
 from weightrelay.integrations.vllm.adapter import lacks_a_place, model_for, write
 from weightrelay.integrations.vllm.answers import Exchange, check_options
 from weightrelay.integrations.vllm.conditions import Conditions
+from weightrelay.integrations.vllm.connection import Connection
+from weightrelay.integrations.vllm.door import EPOCH_HEADER, PREPARE
 from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, UNFIT
+from weightrelay.integrations.vllm.passing import OTHER_ROUTES, pass_on
 from weightrelay.integrations.vllm.pipeline import (
-    LaterStage,
     OtherStages,
     check_can_span,
 )
@@ -31,6 +35,7 @@ from weightrelay.integrations.vllm.self_check import (
     USUAL_PROMPT,
     Answer,
     SelfCheck,
+    aside,
     decoy_for,
     probe,
 )
@@ -41,37 +46,29 @@ from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data
 from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.passing import Call, Event
+
+S = TypeVar("S", bound=Connection)
 
 _NAME = "vLLM"
+_PREPARE_S = 5.0  # of a version's 30 s, for the ranks to map a buffer that is new to them
 _LOOK_S = 1.0  # for a load's progress
 _LEAST_LOAD_STEP_S = 60.0  # Whoever lowers `step_timeout_s` has short steps of generation in mind.
 
 
-def make_engine(setup: Setup) -> "VllmEngine | LaterStage":
-    if setup.part.pattern is not None:
-        raise BadConfig("vLLM splits a model by layer: give this worker a `part`, not `tensors`")
-    return VllmEngine(setup) if setup.part.number == 1 else LaterStage(setup)
-
-
-class VllmEngine:
+class Vllm(ABC, Generic[S]):
     """On the first host of a replica, or the only one."""
 
     maps_buffer = False
     takes_adapters = True
+    other_routes = OTHER_ROUTES
 
     def __init__(self, setup: Setup) -> None:
         self._setup = setup
-        self._options = setup.options_as(Options)
-        self._server: Server | None = None
+        self._server: S | None = None
         self._loaded: Model | None = None  # the last that fitted
         self._conditions = "{}"  # of its load, in JSON
-        self._others = OtherStages(setup)
         self._fits: tuple[object, list[Fit]] = None, []  # the last: of what, and theirs
-        self._self_check = SelfCheck(
-            self._options, setup.data_dir / "vllm" / "checked", setup.part.count
-        )
-        self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
-        self._obstacle: tuple[object, str | None] = None, None  # to LoRA, likewise
         self._placeless: object = None  # the last configuration and layers that it refused
         self._folder = setup.data_dir / "vllm"
 
@@ -81,31 +78,20 @@ class VllmEngine:
             return
         if (outlines := [model.outline, loaded.outline])[0] != outlines[1]:
             if self._fits[0] != outlines:  # Later versions keep a bad one.
-                fits = await asyncio.gather(*(it.fit(self._options) for it in (model, loaded)))
+                fits = await asyncio.gather(*(self._fit(it) for it in (model, loaded)))
                 self._fits = outlines, fits
             fit, loaded_fit = self._fits[1]
             await in_thread(None, model.check_fit, fit, loaded, loaded_fit)
         if (model.config, model.dtype) == (loaded.config, loaded.dtype):
             conditions = msgspec.json.decode(self._conditions, type=Conditions)
             await in_thread(None, conditions.check, load, model.dtype, loaded.layout.starts_bytes)
-        new, old = ((it.files, it.dtype) for it in (model, loaded))
-        if new != old:  # The server would be stopped for it.
-            if self._trial[0] != (new, old):
-                folder = self._folder / "trial"
-                self._trial = (new, old), await start_failure(model, loaded, self._options, folder)
-            if why := self._trial[1]:
-                raise BadConfig(f"vLLM can't start on its files: {why}")
+        if self._server and self._server.running:
+            with contextlib.suppress(Unavailable):  # The load says what is wrong.
+                await self._prepare(self._server, load)
 
     async def load(self, load: Load) -> None:
         model, adapter = await self._model_of(load)
-        if self._setup.part.count > 1:
-            await in_thread(None, write_share, load, self._setup.data_dir)
-        if await self._self_check.is_due(model, load):
-            # It compares the base alone, so it must not go by a token that a request may name.
-            await self._compare_with_fresh(
-                model, replace(load, token=secrets.token_hex(16), follows=None)
-            )
-        server = await self._server_for(model, load)
+        server = await self._checked_server(model, load)
         if adapter is None:
             await self._fill(server, load)
         else:
@@ -119,7 +105,6 @@ class VllmEngine:
                 await self.load(load)
                 return
         self._loaded = model
-        await self._others.tell_conditions(server, load, self._conditions)
         if not server.is_warm:
             await self._warm_up(load.token)
             server.is_warm = True
@@ -130,19 +115,25 @@ class VllmEngine:
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         async with contextlib.aclosing(self._exchange(request).generate()) as answers:
             async for answer in answers:
-                yield answer
+                yield answer | {"model": self._setup.model}
 
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
         return await self._exchange(request).decode(prompt_ids, ids)
+
+    async def state(self, path: str) -> tuple[str, bytes]:
+        return await getting(_NAME, self._session(), path)
+
+    async def pass_on(self, call: Call) -> AsyncGenerator[Json | Event, None]:
+        names = self._served_name, self._setup.model
+        async with contextlib.aclosing(pass_on(self._session(), call, *names)) as answers:
+            async for answer in answers:
+                yield answer
 
     async def holds(self, token: str) -> bool:
         return self._server is not None and await self._server.held() == token
 
     async def answer(self, token: str, question: Json) -> Json:
         raise Unavailable("this host has the first stage")
-
-    def worked_s(self) -> float:
-        return self._server.worked_s() if self._server else 0.0
 
     def is_stalled(self) -> bool:
         return self._server is not None and self._server.is_stalled
@@ -152,23 +143,22 @@ class VllmEngine:
             await self._server.close()
 
     async def _model_of(self, load: Load) -> tuple[Model, Adapter | None]:
-        if self._setup.part.count > 1:
-            check_can_span(load)
-        model = await in_thread(None, Model.of, load, self._options)
+        model = await self._base_model(load)
         if (adapter := await in_thread(None, Adapter.of, load.layout, load.data)) is None:
             return model, None
-        if self._obstacle[0] != (asked := (model.config, model.dtype)):
-            why = await ask_vllm("adapter_trial", model, self._options, self._folder / "trial")
-            self._obstacle = asked, why
-            if why:
-                logger.warning("%s, so each adapter must be added to the base, in FP32", why)
-        why = self._obstacle[1]
-        if self._placeless == (model.config, adapter.layers):
-            why = "vLLM takes no LoRA on some of these layers"
-        return await in_thread(None, model_for, adapter, model, why), adapter
+        is_placeless = self._placeless == (model.config, adapter.layers)
+        why = "vLLM takes no LoRA on some of these layers" if is_placeless else None
+        return await self._model_with(adapter, model, why), adapter
 
-    async def _fill_with(self, adapter: Adapter, model: Model, server: Server, load: Load) -> None:
-        folder, is_apart = (self._folder / "adapter").absolute(), bool(model.arguments)
+    async def _prepare(self, server: S, load: Load) -> str | None:
+        """Has the ranks map its buffer while they generate. Says why they can't, if so."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_PREPARE_S):
+                return str(await server.call(PREPARE, str(load.path.absolute())))
+        return None
+
+    async def _fill_with(self, adapter: Adapter, model: Model, server: S, load: Load) -> None:
+        folder, is_apart = self._adapter_folder(load).absolute(), bool(model.arguments)
         await in_thread(None, write, adapter, model, folder)
         wanted = await in_thread(None, base_hash, load.layout, load.chunk_hashes)
         keeps_base = is_apart and server.base_hash == wanted
@@ -179,22 +169,147 @@ class VllmEngine:
             server.base_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
 
     async def _fill(
-        self, server: Server, load: Load, adapter: Json | None = None, keeps_base: bool = False
+        self, server: S, load: Load, adapter: Json | None = None, keeps_base: bool = False
     ) -> None:
         server.base_hash = None
         order: Json = {"token": load.token, "path": str(load.path.absolute())}
         order |= {"adapter": adapter, "keeps_base": keeps_base, "hash": load.hash}
         order["follows"] = load.follows
         try:
-            frozen = self._fail_if_frozen(load.path.parent)
-            loading = self._others.watching(server, load, _order(server, order, load.version))
-            self._conditions = await first_of(loading, frozen)
+            loading = _order(server, order, load.version)
+            self._conditions = await self._watching(server, load, loading)
         except BadWeights:
             raise
         except BaseException:
             server.kill()
             raise
         server.last_held = load.token
+
+    def _exchange(self, request: Request) -> Exchange:
+        check_options(request.body)
+        named = replace(request, body=request.body | {"model": self._served_name})
+        return Exchange(self._session(), named)
+
+    def _session(self) -> aiohttp.ClientSession:
+        if self._server is None or not self._server.running:
+            raise Unavailable("vLLM is not running")
+        return self._server.session
+
+    async def _warm_up(self, token: str) -> None:
+        """vLLM compiles its sampler on first use, for one sequence and again for several. A server
+        whose settings refuse these requests is sound all the same, and only slower at first."""
+        body: Json = {"prompt": USUAL_PROMPT, "max_tokens": 8, "ignore_eos": True, "logprobs": 1}
+        # Its defaults may be greedy, and it may have no tokenizer.
+        body |= {"temperature": 1, "return_tokens_as_token_ids": True}
+        for count in (1, 4):
+            with contextlib.suppress(Rejected):
+                async for _ in self.generate(Request(token, "completions", body | {"n": count})):
+                    pass
+
+    # What depends on who starts the server.
+
+    @property
+    @abstractmethod
+    def _served_name(self) -> str: ...
+
+    @abstractmethod
+    async def _base_model(self, load: Load) -> Model: ...
+
+    @abstractmethod
+    async def _model_with(self, adapter: Adapter, model: Model, obstacle: str | None) -> Model: ...
+
+    @abstractmethod
+    def _adapter_folder(self, load: Load) -> Path: ...
+
+    @abstractmethod
+    async def _fit(self, model: Model) -> Fit: ...
+
+    @abstractmethod
+    async def _checked_server(self, model: Model, load: Load) -> S:
+        """One for that model, whose reload has passed the self-check."""
+
+    async def _watching(self, server: S, load: Load, loading: Awaitable[str]) -> str:
+        """Giving up before `load_timeout_s` pays only if the server can then be replaced."""
+        return await loading
+
+
+class VllmEngine(Vllm[Server]):
+    """It starts its own server, which is only trusted while its state is known. One whose load
+    broke off, for whatever reason, is killed at once."""
+
+    def __init__(self, setup: Setup) -> None:
+        super().__init__(setup)
+        self._options = setup.options_as(Options)
+        self._comparer = Comparer(self._options.python, self._options.environment)
+        self._others = OtherStages(setup)
+        self._would_restart = False
+        self._self_check = SelfCheck(
+            self._options, setup.data_dir / "vllm" / "checked", setup.part.count
+        )
+        self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
+        self._obstacle: tuple[object, str | None] = None, None  # to LoRA, likewise
+
+    async def check(self, load: Load) -> None:
+        self._would_restart = False
+        await super().check(load)
+        if (loaded := self._loaded) is None:
+            return
+        model, _ = await self._model_of(load)
+        new, old = ((it.files, it.dtype) for it in (model, loaded))
+        if new != old:  # The server would be stopped for it.
+            if self._trial[0] != (new, old):
+                folder = self._folder / "trial"
+                self._trial = (new, old), await start_failure(model, loaded, self._options, folder)
+            if why := self._trial[1]:
+                raise BadConfig(f"vLLM can't start on its files: {why}")
+        self._would_restart = self._needs_of(model) != self._needs_of(loaded)
+
+    async def load(self, load: Load) -> None:
+        await super().load(load)
+        assert self._server is not None
+        await self._others.tell_conditions(self._server, load, self._conditions)
+
+    def would_restart(self) -> bool:
+        return self._would_restart
+
+    def worked_s(self) -> float:
+        return self._server.worked_s() if self._server else 0.0
+
+    @property
+    def _served_name(self) -> str:
+        return self._setup.model
+
+    async def _base_model(self, load: Load) -> Model:
+        if self._setup.part.count > 1:
+            check_can_span(load)
+        model, loaded = await in_thread(None, Model.of, load, self._options), self._loaded
+        if loaded is None or model.files == loaded.files:
+            return model
+        if name := await self._comparer.differing_file(loaded.files, model.files):
+            logger.info("version %d has another %s, so it needs a new vLLM", load.version, name)
+            return model
+        return replace(model, files=loaded.files, config=loaded.config)
+
+    async def _model_with(self, adapter: Adapter, model: Model, obstacle: str | None) -> Model:
+        if self._obstacle[0] != (asked := (model.config, model.dtype)):
+            why = await ask_vllm("adapter_trial", model, self._options, self._folder / "trial")
+            self._obstacle = asked, why
+            if why:
+                logger.warning("%s, so each adapter must be added to the base, in FP32", why)
+        return await in_thread(None, model_for, adapter, model, obstacle or self._obstacle[1])
+
+    def _adapter_folder(self, load: Load) -> Path:
+        return self._folder / "adapter"
+
+    async def _fit(self, model: Model) -> Fit:
+        return await model.fit(self._options)
+
+    async def _checked_server(self, model: Model, load: Load) -> Server:
+        if self._setup.part.count > 1:
+            await in_thread(None, write_share, load, self._setup.data_dir)
+        if await self._self_check.is_due(model, load):
+            await self._compare_with_fresh(model, aside(load, load.path))  # of the base alone
+        return await self._server_for(model, load)
 
     async def _compare_with_fresh(self, model: Model, load: Load) -> None:
         """A device has room for one server. The fresh one goes first where that saves a start, but
@@ -221,10 +336,15 @@ class VllmEngine:
         try:
             await self._others.start(server, load)
             await self._others.watching(server, load, server.started())
+            await server.describe()
             await self._fill(server, load)
             return await probe(server, load.token)
         finally:
             await server.close()
+
+    async def _watching(self, server: Server, load: Load, loading: Awaitable[str]) -> str:
+        frozen = self._fail_if_frozen(load.path.parent)
+        return await first_of(self._others.watching(server, load, loading), frozen)
 
     async def _fail_if_frozen(self, folder: Path) -> NoReturn:
         """A rank touches the folder for each tensor that it takes. Looks are counted, and not
@@ -240,23 +360,6 @@ class VllmEngine:
             " step_timeout_s"
         )
 
-    def _exchange(self, request: Request) -> Exchange:
-        check_options(request.body)
-        if self._server is None or not self._server.running:
-            raise Unavailable("vLLM is not running")
-        return Exchange(self._server.session, request)
-
-    async def _warm_up(self, token: str) -> None:
-        """vLLM compiles its sampler on first use, for one sequence and again for several. A server
-        whose settings refuse these requests is sound all the same, and only slower at first."""
-        body: Json = {"prompt": USUAL_PROMPT, "max_tokens": 8, "ignore_eos": True, "logprobs": 1}
-        # Its defaults may be greedy, and it may have no tokenizer.
-        body |= {"temperature": 1, "return_tokens_as_token_ids": True}
-        for count in (1, 4):
-            with contextlib.suppress(Rejected):
-                async for _ in self.generate(Request(token, "completions", body | {"n": count})):
-                    pass
-
     async def _server_for(self, model: Model, load: Load) -> Server:
         """vLLM takes its configuration, tokenizer and dtype once: new ones need a new server."""
         server, wanted = self._server, self._needs_of(model)
@@ -270,19 +373,23 @@ class VllmEngine:
             server = self._server = Server(self._setup, *wanted)
             await self._others.start(server, load)
         await self._others.watching(server, load, server.started())
+        await server.describe()
         return server
 
     def _needs_of(self, model: Model) -> tuple[Options, dict[str, bytes], str]:
         return model.server_options(self._options), model.files, model.dtype
 
 
-async def _order(server: Server, order: Json, version: int) -> str:
+async def _order(server: Connection, order: Json, version: int) -> str:
     """Returns the load's conditions. BadWeights leaves the server sound."""
     with broken_as_unavailable(_NAME):
-        async with server.session.post(LOAD, json=order) as reply:
+        headers = {EPOCH_HEADER: server.epoch}
+        async with server.session.post(LOAD, json=order, headers=headers) as reply:
+            if reply.status in (200, UNFIT):
+                server.epoch = order["token"]
             if reply.status == UNFIT:
-                why = await complaint(reply)
-                raise BadWeights(f"version {version} does not fit vLLM's model: {why}")
+                why = BadWeights(await complaint(reply))
+                raise BadWeights(f"version {version} does not fit vLLM's model: {why}") from why
             if reply.status != 200:
                 raise Unavailable(f"vLLM failed to load: {await complaint(reply)}")
             return await reply.text()

@@ -12,6 +12,7 @@ import msgspec
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.fit import Fit, ask_python, fit_in, refusal, shapes_in
 from weightrelay.integrations.precision import dtype_for
+from weightrelay.integrations.small_files import IRRELEVANT
 from weightrelay.integrations.tokenizer import check_has_tokenizer
 from weightrelay.integrations.vllm.server import Options, model_arguments
 from weightrelay.runtime.threads import in_thread
@@ -20,8 +21,6 @@ from weightrelay.weights.difference import Difference
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Load
 
-# These say who wrote the configuration, and don't change the model's tensors.
-_IRRELEVANT = ("transformers_version", "_name_or_path", "use_cache", "dtype", "torch_dtype")
 _NUMBER = re.compile(r"\d+")  # of a layer
 
 
@@ -35,13 +34,17 @@ class Model:
     dtype: str  # that vLLM is to compute in
     is_dtype_given: bool = False  # by the operator
     arguments: tuple[str, ...] = ()  # that its server needs beyond the operator's
+    lora_rank: int = 0  # that those make room for
 
     @classmethod
-    def of(cls, load: Load, options: Options) -> Self:
-        """Raises BadConfig if no server could start on it. It blocks."""
+    def of(cls, load: Load, options: Options, own_config: bytes | None = None) -> Self:
+        """Raises BadConfig if no server could start on it. `own_config` is that of a server which
+        is running. It blocks."""
         files = load.read_files()
         if "config.json" in files:
             text = files["config.json"]
+        elif own_config is not None:
+            text = own_config
         elif options.model_dir is None:
             raise BadConfig(
                 "vLLM needs the model's config.json and tokenizer: publish with files=,"
@@ -51,7 +54,7 @@ class Model:
             path = Path(options.model_dir, "config.json")
             text = path.read_bytes() if path.is_file() else b"{}"
         try:
-            config = {k: v for k, v in json.loads(text).items() if k not in _IRRELEVANT}
+            config = {k: v for k, v in json.loads(text).items() if k not in IRRELEVANT}
         except (ValueError, AttributeError, RecursionError):
             raise BadConfig("its config.json is not a JSON object: publish a whole one") from None
         own_tokenizer = ("--tokenizer", "--skip-tokenizer")

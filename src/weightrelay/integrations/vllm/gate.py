@@ -1,4 +1,4 @@
-"""Runs in vLLM's API server, as middleware before all its routes.
+"""Runs in vLLM's API server, between the `door` and vLLM's routes.
 
 It knows the token of the load that the server holds, and lets out no byte of a reply to a request
 that names another. A new server holds none. A load is one call, so it can't be left half done by a
@@ -18,6 +18,8 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
+from weightrelay.integrations.vllm.asgi import Message, Receive, Send, body_of, reply
+from weightrelay.integrations.vllm.routes import ROUTES
 from weightrelay.integrations.vllm.spans import has_spans, sending_spans
 
 LOAD = "/weightrelay/load"
@@ -28,24 +30,15 @@ IS_SPLIT = "/weightrelay/is-split"
 UNSKIPPED = "/weightrelay/unskipped"
 TOKEN_HEADER = "x-weightrelay-load"
 ACROSS_HEADER = "x-weightrelay-across-versions"
-STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 # The load ran to its end and the server is sound, but the weights were not the model's.
 UNFIT = 422
 # It has its load, but a step is taking long. That may be a hang, or a kernel being compiled.
 STALLED = 202
 _LEAST_STALL_S = 15.0
 
-_VLLM_ROUTES = frozenset(
-    f"/v1/{route}{step}"
-    for route in ("completions", "chat/completions")
-    for step in ("", "/render", "/derender")
-)
+_VLLM_ROUTES = frozenset(["/v1/completions", "/v1/chat/completions", *ROUTES])
 _POLL_S = 0.1
 _TURNS_FOR_A_REPLY = 10  # of the event loop: to make it and send it, and to notice a hang-up
-
-Message = dict[str, Any]
-Receive = Callable[[], Awaitable[Message]]
-Send = Callable[[Message], Awaitable[None]]
 
 log = logging.getLogger(__name__)
 
@@ -59,6 +52,7 @@ def stall_s(step_timeout_s: float) -> float:
 class Gate:
     def __init__(self, app: Callable[[Message, Receive, Send], Awaitable[None]]) -> None:
         self._app = app
+        self.step_timeout_s = 60.0  # Each call of the worker's tells its own.
         self._token = ""
         self._followed = ""  # the token before it, if that load's requests go on
         self._break_count = 0  # of the loads that have ended every request
@@ -71,28 +65,26 @@ class Gate:
         self._ranks: list[int] = []  # the processes of those on this host, from the first load on
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan" or scope["path"] == "/metrics":
-            await self._app(scope, receive, send)
-        elif scope["path"] in _VLLM_ROUTES:
+        if scope["path"] in _VLLM_ROUTES:
             await self._generate(scope, receive, send)
         elif scope["path"] == ABORT:
-            await self._abort(_engine(scope), **json.loads(await _body(receive)))
-            await _reply(send, 200, "null")
+            await self._abort(_engine(scope), **json.loads(await body_of(receive)))
+            await reply(send, 200, "null")
         elif call := _CALLS.get(scope["path"]):
-            result = await call(_engine(scope), **json.loads(await _body(receive)))
-            await _reply(send, 200, json.dumps(result))
+            result = await call(_engine(scope), **json.loads(await body_of(receive)))
+            await reply(send, 200, json.dumps(result))
         elif scope["path"] == HELD:
-            await _reply(send, self._health(_engine(scope)), self._token)
+            await reply(send, self.health(_engine(scope)), self._token)
         elif scope["path"] == LOAD:
-            order = json.loads(await _body(receive))
+            order = json.loads(await body_of(receive))
             async with self._loading:
                 _route_to(order.get("adapter"), scope["app"].state.openai_serving_models)
                 status, text = await self._load_unless_it_dies(_engine(scope), order)
-                await _reply(send, status, text)
+                await reply(send, status, text)
         else:
-            await _reply(send, 404, "weightrelay does not serve this route")
+            await reply(send, 404, "weightrelay does not serve this route")
 
-    def _health(self, engine: Any) -> int:
+    def health(self, engine: Any) -> int:
         """This process goes on answering while a device hangs. The core answers between steps."""
         if self._has_died(engine):
             return 503
@@ -100,9 +92,9 @@ class Gate:
             self._ping = asyncio.create_task(engine.is_paused())
             self._pinged_at_s = time.monotonic()
         silent_s = time.monotonic() - self._pinged_at_s
-        if silent_s >= (timeout_s := float(os.environ[STEP_TIMEOUT])):
+        if silent_s >= self.step_timeout_s:
             return 503
-        return STALLED if silent_s >= stall_s(timeout_s) else 200
+        return STALLED if silent_s >= stall_s(self.step_timeout_s) else 200
 
     def _has_died(self, engine: Any) -> bool:
         """vLLM tells of a rank's death only once it has stopped the others, some 10 s later."""
@@ -113,7 +105,7 @@ class Gate:
         token = headers.get(TOKEN_HEADER.encode(), b"").decode()
         goes_on, break_count = ACROSS_HEADER.encode() in headers, self._break_count
         if not token or not (token == self._token or (goes_on and token == self._followed)):
-            await _reply(send, 409, "it does not hold the weights that were asked for")
+            await reply(send, 409, "it does not hold the weights that were asked for")
             return
 
         async def send_while_held(message: Message) -> None:
@@ -130,7 +122,7 @@ class Gate:
                 await self._app(scope, receive, send_with_spans)
         else:
             why = "this release of vLLM can't tell which version made a token"
-            await _reply(send, 400, f"{why}: leave out across_versions")
+            await reply(send, 400, f"{why}: leave out across_versions")
 
     async def _give_way(self) -> None:
         """Lets one stream go on for each turn of the event loop. vLLM would make, in one turn,
@@ -159,7 +151,7 @@ class Gate:
             while not (await asyncio.wait([loading], timeout=_POLL_S))[0]:
                 if self._has_died(engine):
                     return 500, "one of its processes has died"
-                if self._is_pausing and self._health(engine) == 503:
+                if self._is_pausing and self.health(engine) == 503:
                     return 500, "its core has made no progress for step_timeout_s"
             return loading.result()
         finally:
@@ -270,16 +262,3 @@ _CALLS: dict[str, Callable[..., Awaitable[object]]] = {
     IS_SPLIT: _is_split,
     UNSKIPPED: _unskipped,
 }
-
-
-async def _body(receive: Receive) -> bytes:
-    body, more = b"", True
-    while more:
-        message = await receive()
-        body, more = body + message.get("body", b""), message.get("more_body", False)
-    return body
-
-
-async def _reply(send: Send, status: int, text: str) -> None:
-    await send({"type": "http.response.start", "status": status, "headers": []})
-    await send({"type": "http.response.body", "body": text.encode()})

@@ -3,9 +3,12 @@
 Layers keep copies of their weights in other forms, and vLLM's reload doesn't renew them all. Such a
 model answers without an error, and wrongly. A copy can be told from a constant, such as a table of
 positions, by its values: vLLM's dummy weights are spread evenly within a thousandth of zero.
+
+A server that started on real weights has no such mark. There a copy shows by staying as it was
+through a load of other weights.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
@@ -35,13 +38,35 @@ class Leftovers:
         return found
 
 
+class Unmoved:
+    def __init__(self, model: Any) -> None:
+        """Call it before the first load. A layer without weights has nothing to make a copy of."""
+        self._samples = {
+            name: it
+            for name, it in _samples(model, _may_copy)
+            if it.isfinite().all() and it.min() < it.max()
+        }
+
+    def find(self, model: Any) -> list[str]:
+        samples = self._samples
+        return [name for name, it in _samples(model) if name in samples and it.equal(samples[name])]
+
+
+def _may_copy(layer: Any) -> bool:
+    return hasattr(layer, "impl") or next(layer.parameters(), None) is not None
+
+
 def _looks_like_dummies(sample: Any) -> bool:
     largest, mean = float(sample.abs().max()), float(sample.abs().mean())
     return 0.7 < largest / _DUMMY_BOUND < 1.01 and 0.25 < mean / _DUMMY_BOUND < 0.75
 
 
-def _samples(model: Any) -> Iterator[tuple[str, Any]]:
+def _samples(
+    model: Any, is_wanted: Callable[[Any], bool] = lambda _: True
+) -> Iterator[tuple[str, Any]]:
     for path, layer in model.named_modules():
+        if not is_wanted(layer):
+            continue
         own = dict(layer.named_parameters(recurse=False)) | dict(layer.named_buffers(recurse=False))
         for part in ("impl", "quant_method"):  # which hold an attention's or a kernel's own copies
             held = getattr(getattr(layer, part, None), "__dict__", {})

@@ -14,9 +14,8 @@ from typing import Any
 
 import msgspec
 import torch
-from safetensors import safe_open
 from torch.overrides import TorchFunctionMode
-from vllm.config import set_current_vllm_config
+from vllm.config import LoadConfig, set_current_vllm_config
 from vllm.distributed import get_pp_group, get_world_group
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
 from vllm.model_executor.layers.fused_moe import UnquantizedFusedMoEMethod
@@ -50,12 +49,11 @@ from weightrelay.integrations.vllm.adapter_rank import (
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.defaults import Defaults
 from weightrelay.integrations.vllm.foreign import described, foreign_setting
-from weightrelay.integrations.vllm.leftovers import Leftovers
+from weightrelay.integrations.vllm.leftovers import Leftovers, Unmoved
+from weightrelay.integrations.vllm.mapped import mapped, tensors_in
 from weightrelay.integrations.vllm.reads import Reads, Watch
-from weightrelay.integrations.vllm.server import HALVED, START_ON
-from weightrelay.integrations.vllm.settings import unsound_setting
-from weightrelay.integrations.vllm.share import Share
-from weightrelay.weights.adapter import is_adapter
+from weightrelay.integrations.vllm.server import AS_STARTED, HALVED, OWN_FOLDER, START_ON
+from weightrelay.integrations.vllm.share import SHARE, Share
 from weightrelay.weights.difference import some_of
 from weightrelay.worker.engine import Json
 
@@ -68,6 +66,29 @@ class Rank:
     """Becomes a base of vLLM's Worker, whence the attributes and the long names."""
 
     weightrelay_reloader: "_Reloader | None" = None
+    weightrelay_start: Unmoved | None = None  # if that was on real weights
+    weightrelay_is_broken = False
+
+    def weightrelay_weights(self: Any) -> str:
+        """For `Description.weights`."""
+        if self.weightrelay_is_broken:
+            return "broken"
+        if self.weightrelay_reloader:
+            return "loaded"
+        return "dummy" if self.load_config.load_format == "dummy" else "own"
+
+    def weightrelay_prepare(self, path: str) -> str | None:
+        """Says why it can't read that buffer, if so. None until it has mapped it."""
+        if SHARE in os.environ and not get_pp_group().is_first_rank:  # It is another host's.
+            return ""
+        try:
+            return "" if mapped(path).is_ready else None
+        except OSError as error:
+            return str(error)
+
+    def weightrelay_unmoved(self: Any) -> list[str]:
+        with without_lora(model := self.get_model()):
+            return self.weightrelay_start.find(model) if self.weightrelay_start else []
 
     def weightrelay_begin(self: Any) -> int:
         """Before its first load. Returns its process's number."""
@@ -89,8 +110,8 @@ class Rank:
         self: Any, path: str, adapter: Json | None = None, keeps_base: bool = False, hash: str = ""
     ) -> str:
         """Says what is wrong with the weights, if anything. If it raises, the model is broken."""
-        if why := unsound_setting(self.vllm_config):
-            return why
+        if path == AS_STARTED:
+            return "" if self.weightrelay_weights() == "own" else "it has had another load"
         if self.load_config.load_format == START_ON:
             return "" if path == os.environ[START_ON] else "this server takes no other weights"
         apart = adapter["folder"] if adapter and adapter["is_apart"] else None
@@ -108,6 +129,9 @@ class Rank:
             faults = found
         except Unfit as error:
             faults = [str(error)]
+        except BaseException:
+            self.weightrelay_is_broken = True
+            raise
         finally:  # With data parallelism, only the first engine's answers reach the caller.
             every, unplaced_by_rank = zip(*_of_all_ranks((some_of(faults), unplaced)), strict=True)
         if nowhere := sorted(set.intersection(*unplaced_by_rank)):
@@ -118,20 +142,40 @@ class Rank:
         self: Any, path: str, added: str | None, share: Share | None
     ) -> list[str]:
         own_path = share.path if share else path.removesuffix(HALVED)
-        tensors = _with_twins(tensors_in(own_path), share)
-        if added:
-            tensors = with_adapter(tensors, added, described(self.model_config))
-        with without_lora(model := self.get_model()):
+        with without_lora(model := self.get_model()), contextlib.ExitStack() as reading:
+            if self.weightrelay_weights() == "own":
+                self.weightrelay_start = Unmoved(model)
             if self.weightrelay_reloader is None:
                 self.weightrelay_reloader = _Reloader(model, self.model_config)
             reloader: _Reloader = self.weightrelay_reloader
-            return reloader.load(tensors, Path(own_path).parent, path.endswith(HALVED), share)
+            with _on_all_ranks_or_none():
+                if own_path == OWN_FOLDER:
+                    loader = DefaultModelLoader(LoadConfig())
+                    tensors = dict(loader.get_all_weights(self.model_config, model))
+                else:
+                    reading.enter_context((buffer := mapped(own_path)).read())
+                    tensors = buffer.tensors
+                    if added or not reloader.only_reads(tensors, share):
+                        tensors = tensors_in(own_path)
+                tensors = _with_twins(tensors, share)
+                if added:
+                    tensors = with_adapter(tensors, added, described(self.model_config))
+            folder = None if own_path == OWN_FOLDER else Path(own_path).parent
+            return reloader.load(tensors, folder, path.endswith(HALVED), share)
 
 
-def tensors_in(path: str) -> dict[str, Any]:
-    """The base's. They are views of the file's mapping, which goes with the last of them."""
-    with safe_open(path, "pt") as file:
-        return {it: file.get_tensor(it) for it in file.keys() if not is_adapter(it)}  # noqa: SIM118
+@contextlib.contextmanager
+def _on_all_ranks_or_none() -> Iterator[None]:
+    """A buffer may go, with its worker, while the ranks open it. The model is then still whole."""
+    why = None
+    try:
+        yield
+    except Unfit as error:
+        why = str(error)
+    except Exception as error:  # safetensors and vLLM's loader may raise anything.
+        why = f"a rank can't read the weights: {error}"[:300]
+    if why := next(filter(None, _of_all_ranks(why)), None):
+        raise Unfit(why)
 
 
 def _with_twins(tensors: dict[str, Any], share: Share | None) -> dict[str, Any]:
@@ -187,14 +231,18 @@ class _Reloader:
         self._withheld: set[str] = set()  # spare tensors, if the model's loader fails on them
         self.conditions: Conditions | None = None
 
+    def only_reads(self, tensors: dict[str, Any], share: Share | None) -> bool:
+        """Whether the model's loader is known to leave such tensors as they are."""
+        is_known = self._reads is not None and not self._reads.writes
+        return is_known and _layout_of(tensors, share) == self._layout
+
     def load(
-        self, tensors: dict[str, Any], folder: Path, halves: bool, share: Share | None = None
+        self, tensors: dict[str, Any], folder: Path | None, halves: bool, share: Share | None = None
     ) -> list[str]:
         """Returns what is wrong, if anything."""
         if self._foreign:
             return [self._foreign]
-        # The whole model's, so that all ranks agree on when to watch.
-        layout = share.tensors if share else {n: (it.shape, it.dtype) for n, it in tensors.items()}
+        layout = _layout_of(tensors, share)
         self._stand_ins = _stand_ins(tensors, share)
         if layout != self._layout:
             shapes = {name: shape for name, (shape, _) in layout.items()}
@@ -254,7 +302,7 @@ class _Reloader:
             every = _of_all_ranks(own)
         self._reads = None if None in every else Reads.together(every)
 
-    def _give(self, tensors: dict[str, Any], folder: Path) -> set[str] | None:
+    def _give(self, tensors: dict[str, Any], folder: Path | None) -> set[str] | None:
         """Returns the parameters that the model says it has loaded. The core answers nothing during
         a load, so the worker watches the folder's time instead."""
         name = None
@@ -262,12 +310,13 @@ class _Reloader:
         def one_by_one() -> Iterator[tuple[str, Any]]:
             nonlocal name
             for name, tensor in (self._stand_ins | tensors).items():
-                with contextlib.suppress(OSError):
-                    os.utime(folder)
+                if folder:
+                    with contextlib.suppress(OSError):
+                        os.utime(folder)
                 if name in self._withheld:
                     continue
                 is_halved = self._halves and tensor.is_floating_point() and tensor.itemsize > 1
-                yield name, tensor / 2 if is_halved else tensor
+                yield name, tensor / 2 if is_halved else tensor.detach()
 
         try:
             loaded: set[str] | None = self._model.load_weights(one_by_one())
@@ -276,7 +325,9 @@ class _Reloader:
             return None
         return loaded
 
-    def _fill(self, tensors: dict[str, Any], ties: dict[str, str], folder: Path) -> list[str]:
+    def _fill(
+        self, tensors: dict[str, Any], ties: dict[str, str], folder: Path | None
+    ) -> list[str]:
         """Returns the parameters that it couldn't."""
         model = self._model
         _forget_expert_kernels(model)
@@ -310,6 +361,11 @@ class _Reloader:
         return [name for name in unfilled if name not in written]
 
 
+def _layout_of(tensors: dict[str, Any], share: Share | None) -> dict[str, Any]:
+    """The whole model's, so that all ranks agree on when to watch."""
+    return share.tensors if share else {n: (it.shape, it.dtype) for n, it in tensors.items()}
+
+
 def _never_needed(fit: Fit) -> set[str]:
     """Each loader skips only the spare tensors of its own releases. It is first given them all the
     same, since vLLM's model may have a parameter where transformers' has none."""
@@ -319,6 +375,8 @@ def _never_needed(fit: Fit) -> set[str]:
 def _of_all_ranks(own: object) -> list[Any]:
     """Each must call it, also as it fails, or the others would wait for ever."""
     group = get_world_group()
+    if group.world_size == 1:
+        return [own]
     every: list[Any] = [None] * group.world_size
     torch.distributed.all_gather_object(every, own, group.cpu_group)
     return every

@@ -37,11 +37,13 @@ class Reads:
     views: dict[str, set[View]] = field(default_factory=lambda: defaultdict(set))
     # From one dtype to another, or to the same.
     casts: dict[str, set[tuple[Any, Any]]] = field(default_factory=lambda: defaultdict(set))
+    writes: bool = False  # whether the load changes any of the tensors that it is given
 
     @classmethod
     def together(cls, ranks: Iterable[Self]) -> Self:
         whole = cls()
         for rank in ranks:
+            whole.writes |= rank.writes
             for name, views in rank.views.items():
                 whole.views[name] |= views
             for name, casts in rank.casts.items():
@@ -101,6 +103,7 @@ class Watch(TorchDispatchMode):  # type: ignore[misc]
 
     def __torch_dispatch__(self, op: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = op(*args, **(kwargs or {}))
+        self.reads.writes |= any(map(self._span_of, _written(op, args, kwargs or {})))
         # A reload first tries each loader on a parameter without memory.
         if op.is_view or getattr(result, "is_meta", False):
             return result
@@ -116,14 +119,30 @@ class Watch(TorchDispatchMode):  # type: ignore[misc]
 
     def _note(self, source: Any) -> set[str]:
         """Returns the tensors whose values it holds."""
-        address = source.data_ptr()
-        if at := bisect_right(self._spans, address, key=lambda it: it[0]):
-            start, size_bytes, name = self._spans[at - 1]
-            if source.is_cpu and address < start + size_bytes:
-                view = address - start, tuple(source.shape), source.stride(), source.itemsize
-                self.reads.views[name].add(view)
-                return {name}
+        if span := self._span_of(source):
+            start, _, name = span
+            view = source.data_ptr() - start, tuple(source.shape), source.stride(), source.itemsize
+            self.reads.views[name].add(view)
+            return {name}
         return set(self._copies.get(source.untyped_storage(), ()))
+
+    def _span_of(self, tensor: Any) -> tuple[int, int, str] | None:
+        """Of the version's tensor that it is a view of."""
+        address = tensor.data_ptr()
+        if tensor.is_cpu and (at := bisect_right(self._spans, address, key=lambda it: it[0])):
+            start, size_bytes, _ = span = self._spans[at - 1]
+            if address < start + size_bytes:
+                return span
+        return None
+
+
+def _written(op: Any, args: Any, kwargs: dict[str, Any]) -> list[Any]:
+    given = [
+        args[at] if at < len(args) else kwargs.get(it.name)
+        for at, it in enumerate(op._schema.arguments)
+        if it.alias_info and it.alias_info.is_write
+    ]
+    return list(filter(_has_memory, tree_leaves(given)))
 
 
 def _has_memory(value: object) -> bool:

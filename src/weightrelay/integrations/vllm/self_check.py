@@ -14,9 +14,10 @@ from statistics import fmean
 from weightrelay.errors import BadConfig, Rejected
 from weightrelay.integrations.fit import ask_python
 from weightrelay.integrations.streams import posting
+from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.gate import TOKEN_HEADER
-from weightrelay.integrations.vllm.server import HALVED, Options, Server
+from weightrelay.integrations.vllm.server import HALVED, Options
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Load
 
@@ -54,29 +55,39 @@ class SelfCheck:
         return not self._mark.exists()
 
     def judge(self, load: Load, reloaded: Answer, fresh: Answer) -> None:
-        gaps = [
-            fmean(abs(one - other) for one, other in zip(*parts, strict=True))
-            for parts in zip(reloaded, fresh, strict=True)
-        ]
-        if not all(gap <= _TOLERANCE for gap in gaps):
-            why = (
-                "vLLM's reload is wrong for this model with these arguments: its logprobs are off"
-                f" by {max(gaps):.2f} from those of a server that was started on the same weights."
-                " Try other arguments, such as --enforce-eager, or another engine"
-            )
+        if why := mismatch(reloaded, fresh):
             self._failure = (self._mark, load.hash), why
             raise BadConfig(why)
         self._folder.mkdir(exist_ok=True)
         self._mark.touch()
 
 
+def mismatch(reloaded: Answer, fresh: Answer) -> str | None:
+    gaps = [
+        fmean(abs(one - other) for one, other in zip(*parts, strict=True))
+        for parts in zip(reloaded, fresh, strict=True)
+    ]
+    if all(gap <= _TOLERANCE for gap in gaps):
+        return None
+    return (
+        "vLLM's reload is wrong for this model with these arguments: its logprobs are off"
+        f" by {max(gaps):.2f} from those of a server that was started on the same weights."
+        " Try other arguments, such as --enforce-eager, or another engine"
+    )
+
+
+def aside(load: Load, path: Path | str) -> Load:
+    """A load of the check's own. No request has its token, or goes on with it."""
+    return replace(load, token=secrets.token_hex(16), path=Path(path), follows=None)
+
+
 def decoy_for(load: Load) -> Load:
-    """Other weights, to come before it: a layer may keep what it derives at its first load or step.
-    No request has their token."""
-    return replace(load, token=secrets.token_hex(16), path=Path(f"{load.path}{HALVED}"))
+    """Other weights, to come before it: a layer may keep what it derives at its first load or
+    step."""
+    return aside(load, f"{load.path}{HALVED}")
 
 
-async def probe(server: Server, token: str) -> Answer:
+async def probe(server: Connection, token: str) -> Answer:
     """Other kernels read a prompt than go on from it. Only one token is allowed, so that two
     servers go the same way."""
     body = {

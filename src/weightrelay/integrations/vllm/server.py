@@ -29,21 +29,21 @@ import msgspec
 from weightrelay.config import Seconds
 from weightrelay.errors import Unavailable
 from weightrelay.integrations.vllm import heartbeat
-from weightrelay.integrations.vllm.gate import HELD, STALLED, STEP_TIMEOUT, stall_s
+from weightrelay.integrations.vllm.connection import Connection
+from weightrelay.integrations.vllm.description import FLAGS
 from weightrelay.integrations.vllm.share import SHARE, share_path
-from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.tasks import cancel
 from weightrelay.weights.folder import write_files
 from weightrelay.worker.engine import Setup
 
 _POLL_S = 0.1
-_ANSWER_S = 10.0
 _LOG_PREFIX = re.compile(r"^(\(.*? pid=\d+\) )*(\[rank\d+\]: )?(ERROR .*?\[\S+:\d+\] )?")
 _ASIDE = re.compile(r"(DEBUG|INFO|WARNING) |\S+ \w*Warning: ")
 _CAUSE = re.compile(r"[\w.]*\w(Error|Exception)(: |$)|\S+: error: |!+ Segfault")
 # The loader of a server that reads weights as it starts, and their path in its environment.
 START_ON = "weightrelay_start_on"
+# In place of a load's path: keep the weights of the start, or load those of the server's folder.
+AS_STARTED, OWN_FOLDER = "/?as-started", "/?own-folder"
 HALVED = "?halved"  # after a load's path: a rank then loads half of each value
 _ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
@@ -54,6 +54,8 @@ _ENVIRONMENT = {
 
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Without `url`. See `attached` for those with it."""
+
     # More for vLLM's command line, as `vllm serve` takes them.
     arguments: list[str] = []
     environment: dict[str, str] = {}
@@ -83,7 +85,7 @@ class Rendezvous(msgspec.Struct, frozen=True):
             return cls(host, unused.getsockname()[1], secrets.token_hex(8))
 
 
-class Server:
+class Server(Connection):
     def __init__(
         self,
         setup: Setup,
@@ -97,10 +99,8 @@ class Server:
         is given the first one's `rendezvous`."""
         self._files, self._dtype, self.start_on = files, dtype, start_on
         self.rendezvous = rendezvous or Rendezvous.on(setup.host)
-        self.is_warm = self.is_stalled = False
         self._setup = setup
         self._options = options
-        self.base_hash: str | None = None  # of its weights, if an adapter is computed beside them
         self._folder = setup.data_dir / "vllm"
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._log_path = self._folder / "server.log"
@@ -109,16 +109,10 @@ class Server:
         # A socket's name may have only 107 bytes. The server inherits this descriptor.
         self._folder_fd = os.open(self._folder, os.O_PATH)
         self._socket = f"/proc/self/fd/{self._folder_fd}/socket"
-        self.session = aiohttp.ClientSession(
-            "http://vllm",
-            connector=aiohttp.UnixConnector(self._socket, limit=0),
-            timeout=aiohttp.ClientTimeout(),
-        )
+        connector = aiohttp.UnixConnector(self._socket, limit=0)
+        super().__init__(setup, options.step_timeout_s, "http://vllm", connector)
         self._process: subprocess.Popen[bytes] | None = None
         self._killed = False
-        self._question: asyncio.Task[None] | None = None
-        self._asked_at_s = 0.0
-        self.last_held: str | None = None  # the token that it last said it holds
         self._starting = asyncio.create_task(self._start())
 
     @property
@@ -172,34 +166,6 @@ class Server:
                 break
         return False
 
-    async def held(self) -> str | None:
-        """The token of its load, or "" if it has none. None if it is dead, frozen or not up yet.
-
-        Large replies keep its event loop from answering. While that loop is at work, its last
-        answer stands for as long as a step may take. The gate checks each request's token anyway.
-        """
-        if not self.running:
-            return None
-        if self._question is None or self._question.done():
-            self._question, self._asked_at_s = asyncio.create_task(self._ask()), now_s()
-        ticks = self._loop_ticks()
-        if (await asyncio.wait([self._question], timeout=_ANSWER_S))[0]:
-            return self.last_held
-        silent_s = now_s() - self._asked_at_s
-        self.is_stalled = silent_s >= stall_s(self._options.step_timeout_s)
-        is_busy = self._loop_ticks() > ticks and silent_s < self._options.step_timeout_s
-        return self.last_held if is_busy else None
-
-    async def _ask(self) -> None:
-        answer = None
-        try:
-            with contextlib.suppress(aiohttp.ClientError, OSError):
-                async with self.session.get(HELD) as reply:
-                    self.is_stalled = reply.status == STALLED
-                    answer = await reply.text() if reply.status in (200, STALLED) else None
-        finally:
-            self.last_held = answer
-
     def worked_s(self) -> float:
         return self._loop_ticks() / os.sysconf("SC_CLK_TCK")
 
@@ -221,14 +187,13 @@ class Server:
         self.kill()
         self._starting.cancel()
         await asyncio.gather(self._starting, return_exceptions=True)
-        await cancel([self._question] if self._question else [])
         if self._process is not None:
             # Not `in_thread`: a process that hangs in a driver would hold up a cancellation.
             await asyncio.to_thread(self._process.communicate)
             self._process = None
         if not self.session.closed:
             os.close(self._folder_fd)
-            await self.session.close()
+        await super().close()
 
     async def _start(self) -> None:
         try:
@@ -253,14 +218,11 @@ class Server:
         command = [
             *(self._options.python, "-m", "weightrelay.integrations.vllm.launch"),
             "--disable-uvicorn-access-log",
-            "--enable-scale-out",  # for the routes that tokenize and decode: see `answers`
             *model_arguments(self._options, self._files, self._dtype, self._folder / "model"),
             *("--served-model-name", self._setup.model, "--uds", self._socket),
-            *("--middleware", "weightrelay.integrations.vllm.short_prompts.ShortPrompts"),
-            *("--middleware", "weightrelay.integrations.vllm.gate.Gate"),
-            *("--worker-extension-cls", "weightrelay.integrations.vllm.rank.Rank"),
+            *FLAGS,
         ]
-        ours = _ENVIRONMENT | {STEP_TIMEOUT: str(self._options.step_timeout_s)}
+        ours = dict(_ENVIRONMENT)
         shutil.rmtree(self._heartbeats, ignore_errors=True)
         if self._setup.part.count > 1:
             self._heartbeats.mkdir()

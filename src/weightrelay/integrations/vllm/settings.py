@@ -19,21 +19,24 @@ def unsound_setting(config: Any) -> str | None:
     if model.logprobs_mode.endswith("logits"):
         return "replies would have logits for logprobs: leave out --logprobs-mode"
     if (bias := _hidden_bias(config)) is not None:
-        return f"samples would not follow their logprobs: leave out {bias}"
+        return f"samples would not follow their logprobs: {bias}"
     return None
 
 
 def _hidden_bias(config: Any) -> str | None:
     model = config.model_config
     if config.watermark_config:
-        return "--watermark-config"
+        return "leave out --watermark-config"
     if getattr(config.speculative_config, "rejection_sample_method", None) == "synthetic":
-        return "the synthetic rejection_sample_method"
+        return "leave out the synthetic rejection_sample_method"
     if model.logprobs_mode == "processed_logprobs":  # These show all that the rest would do.
         return None
     if model.logits_processors:
-        return "--logits-processors"
+        return "leave out --logits-processors"
     for name, value in model.get_diff_sampling_param().items():
         if name != "max_tokens" and value not in _NEUTRAL.get(name, [0]):
-            return f"--generation-config and --override-generation-config, which set {name}"
+            return (
+                f"it has defaults which set {name}, so give it --generation-config vllm, and no"
+                " --override-generation-config"
+            )
     return None

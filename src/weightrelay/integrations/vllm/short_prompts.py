@@ -7,8 +7,8 @@ token of all prompts, and the server dies with every rollout in it.
 import json
 from typing import Any
 
-from starlette.requests import Request
-from starlette.responses import PlainTextResponse
+from weightrelay.integrations.vllm.asgi import again, body_of, reply
+from weightrelay.integrations.vllm.routes import TOKENS
 
 _REFUSAL = "on a CPU, vLLM dies of a prompt of one token with this model: give it two or more"
 _MOST_CHARACTERS = 1024  # in one token
@@ -19,20 +19,15 @@ class ShortPrompts:
         self._app = app
 
     async def __call__(self, scope: Any, receive: Any, send: Any) -> None:
-        is_rollout = scope["type"] == "http" and scope["path"].endswith("/completions")
+        is_rollout = scope["path"].endswith(("/completions", TOKENS))
         if not (is_rollout and _is_fragile(engine := scope["app"].state.engine_client)):
             await self._app(scope, receive, send)
             return
-        body = await Request(scope, receive).body()
+        body = await body_of(receive)
         if _has_one_token(json.loads(body), engine.renderer.tokenizer):
-            await PlainTextResponse(_REFUSAL, 400)(scope, receive, send)
+            await reply(send, 400, _REFUSAL)
             return
-        unread = [{"type": "http.request", "body": body}]
-
-        async def receive_again() -> Any:
-            return unread.pop() if unread else await receive()
-
-        await self._app(scope, receive_again, send)
+        await self._app(scope, again(body, receive), send)
 
 
 def _is_fragile(engine: Any) -> bool:
@@ -47,7 +42,7 @@ def _has_one_token(body: dict[str, Any], tokenizer: Any) -> bool:
             return tokenizer.encode(prompt, add_special_tokens=special)
         return prompt
 
-    given = body.get("prompt")
+    given = body.get("prompt", body.get("token_ids"))
     prompts = map(tokens_of, [given, *given] if isinstance(given, list) else [given])
     return str(body.get("truncate_prompt_tokens")) in ("1", "1.0", "True") or any(
         isinstance(it, list) and len(it) == 1 and not isinstance(it[0], list | str)

@@ -1,6 +1,6 @@
 """OpenAI's completions and chat, in front of the engine, with a tag on everything that comes back.
 
-It is no proxy. A request's body is parsed, and handed to the engine under one of two fixed names,
+It is no proxy. A request's body is parsed, and handed to the engine under a name that it lists,
 so no path or header of a client's can reach the engine's other routes. The reply is the engine's
 own, also when a swap cuts the request: the engine is then told to abort it.
 """
@@ -8,11 +8,12 @@ own, also when a swap cuts the request: the engine is then told to abort it.
 import asyncio
 import contextlib
 import math
+import re
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from dataclasses import replace
 from functools import partial
-from typing import Annotated, NoReturn, TypeVar, get_args
+from typing import Annotated, Any, NoReturn, TypeVar, get_args
 
 import msgspec
 from aiohttp import web
@@ -32,9 +33,10 @@ from weightrelay.worker.engine import (
     Route,
     describe,
 )
+from weightrelay.worker.passing import Call, Kind, PassingEngine
 from weightrelay.worker.serving.admission import counted
 from weightrelay.worker.serving.loader import Loader
-from weightrelay.worker.serving.replies import Stream, Whole, tag_of
+from weightrelay.worker.serving.replies import Passed, Stream, Whole, tag_of
 from weightrelay.worker.serving.rollouts import min_version_in_header
 from weightrelay.worker.serving.turns import LEAST_CUT_S, Demand, Turn
 
@@ -50,6 +52,8 @@ _COMPLETION_TOKENS = 16  # OpenAI's default
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
 # After a cut, for the engine to give its next answer to any request. It may give them one by one.
 _SILENCE_S = LEAST_CUT_S
+_METRICS = "/metrics"
+_STATE_S = 2.0  # A scrape of the worker must succeed while its engine hangs.
 _BUSY_SHARE = 0.1  # of a processor. An engine that uses less is not at work on any answer.
 
 _Ids = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], msgspec.Meta(min_length=1)]
@@ -80,6 +84,7 @@ class _Decoding(msgspec.Struct):
 class Gateway:
     def __init__(self, engine: Engine, loader: Loader, settings: EngineSettings) -> None:
         self._engine = engine
+        self._passing = engine if isinstance(engine, PassingEngine) else None
         self._loader = loader
         self._settings = settings
         self._created = int(time.time())
@@ -96,10 +101,37 @@ class Gateway:
                 for route in get_args(Route)
                 for decodes in (False, True)
             ),
+            *(
+                web.get(path, partial(self._tell_state, path))
+                if kind == "state"
+                else web.post(path, open_requests.counted(partial(self._call, path, kind)))
+                for path, kind in (self._passing.other_routes if self._passing else {}).items()
+                if path != _METRICS  # The worker's own page has those too.
+            ),
             web.get("/v1/models", self._list_models),
             web.get("/v1/models/{model:.+}", self._show_model),
             web.route("*", "/v1/{rest:.*}", _no_such_route),
         ]
+
+    async def engine_metrics(self) -> bytes:
+        """Its own series, whose names have a colon. The rest would clash with the worker's."""
+        with contextlib.suppress(WeightRelayError):
+            if self._passing and _METRICS in self._passing.other_routes:
+                _, page = await self._state(_METRICS)
+                return b"".join(re.findall(rb"(?m)^(?:# \w+ )?\w+:.*\n", page))
+        return b""
+
+    async def _tell_state(self, path: str, _: web.Request) -> web.Response:
+        content_type, body = await self._state(path)
+        return web.Response(body=body, headers={"Content-Type": content_type})
+
+    async def _state(self, path: str) -> tuple[str, bytes]:
+        assert self._passing is not None
+        try:
+            async with asyncio.timeout(_STATE_S):
+                return await self._passing.state(path)
+        except TimeoutError:
+            raise Unavailable("the engine does not answer") from None
 
     async def _list_models(self, _: web.Request) -> web.Response:
         return web.json_response({"object": "list", "data": [self._model()]})
@@ -119,22 +151,42 @@ class Gateway:
 
     async def _complete(self, route: Route, decodes: bool, http: web.Request) -> web.StreamResponse:
         with self._room() as take_room:
-            sent = await _read(http, take_room)
-            take_room(_parsing_bytes(sent))
-            body, asked = _parse(sent)
-            self._check_model(asked.model)
+            body, asked = await self._take_body(http, take_room)
             decoding = _take_decoding(route, body) if decodes else None
             reply, failure = await self._answer(http, route, body, asked, decoding)
-            # The turn is over, so a client that is slow to read holds up no swap.
-            if failure and not reply.response.prepared:
-                raise failure
-            try:
-                async with asyncio.timeout(_LAST_WRITE_S):
-                    await reply.end(failure)
-            except OSError:
-                if http.transport:
-                    http.transport.abort()
-            return reply.response
+            return await _end(http, reply, failure)
+
+    async def _call(self, path: str, kind: Kind, http: web.Request) -> web.StreamResponse:
+        assert self._passing is not None
+        with self._room() as take_room:
+            body, asked = await self._take_body(http, take_room)
+            if asked.across_versions:
+                raise Rejected("across_versions is for /v1/completions and /v1/chat/completions")
+            _count_own_choices(body, asked)
+            with contextlib.nullcontext() if kind == "reading" else counted():
+                demand = Demand(max_tokens=0) if kind == "reading" else Demand()
+                turn = await self._admit(http, asked, demand)
+            with turn:
+                _check_files(turn.load, asked)
+                call = Call(turn.load.token, path, body, asyncio.Event())
+                reply, can_end_early = Passed(http, turn.load, call), kind != "uncuttable"
+                answers = self._passing.pass_on(call)
+                failure = await self._pass_on(turn, call, answers, reply, can_end_early)
+            if isinstance(failure, Unavailable) and turn.is_cut and not can_end_early:
+                failure = Unavailable(f"a swap has cut this reply, and {path} has no partial ones")
+            return await _end(http, reply, failure)
+
+    async def _admit(self, http: web.Request, asked: _Asked, demand: Demand) -> Turn:
+        return await self._loader.admit(_min_version(http, asked), demand)
+
+    async def _take_body(
+        self, http: web.Request, take_room: Callable[[int], None]
+    ) -> tuple[Json, _Asked]:
+        sent = await _read(http, take_room)
+        take_room(_parsing_bytes(sent))
+        body, asked = _parse(sent)
+        self._check_model(asked.model)
+        return body, asked
 
     async def _answer(
         self, http: web.Request, route: Route, body: Json, asked: _Asked, decoding: _Decoding | None
@@ -145,7 +197,7 @@ class Gateway:
         demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
         while True:
             with counted():
-                turn = await self._loader.admit(_min_version(http, asked), demand)
+                turn = await self._admit(http, asked, demand)
             with turn:
                 _check_files(turn.load, asked)
                 body["model"] = self._settings.model
@@ -200,16 +252,20 @@ class Gateway:
     async def _pass_on(
         self,
         turn: Turn,
-        request: Request,
-        answers: AsyncGenerator[Json, None],
-        reply: Whole | Stream,
+        request: Request | Call,
+        answers: AsyncGenerator[Any, None],
+        reply: Whole | Stream | Passed,
+        can_end_early: bool = True,
     ) -> WeightRelayError | None:
         """Until the engine ends, fails or is given up. A client that hangs up cancels it."""
         failure: WeightRelayError | None = None
-        if request.across_versions:
+        if turn.across_versions:
             answers = turn.tag_spans(answers)
         try:
-            async with contextlib.aclosing(answers), self._cuttable(turn, request, reply):
+            async with (
+                contextlib.aclosing(answers),
+                self._cuttable(turn, request, reply, can_end_early),
+            ):
                 async for answer in answers:
                     if turn.unsound:
                         break
@@ -229,15 +285,20 @@ class Gateway:
 
     @contextlib.asynccontextmanager
     async def _cuttable(
-        self, turn: Turn, request: Request, reply: Whole | Stream
+        self,
+        turn: Turn,
+        request: Request | Call,
+        reply: Whole | Stream | Passed,
+        can_end_early: bool,
     ) -> AsyncIterator[None]:
         """Tells the engine of a cut, and raises TimeoutError in the block if it falls silent, or
         the swap can wait no longer."""
         loop, timer = asyncio.get_running_loop(), None
 
         def cut() -> None:
-            request.cut.set()
-            reply.stop_waiting()
+            if can_end_early:
+                request.cut.set()
+                reply.stop_waiting()
             give_up_if_silent(loop.time(), loop.time(), self._worked_s())
 
         def give_up_if_silent(cut_at_s: float, heard_at_s: float, worked_s: float) -> None:
@@ -246,7 +307,7 @@ class Gateway:
                 heard_at_s = loop.time()
             heard_at_s = max(heard_at_s, self._answered_at_s)
             due_s = min(heard_at_s + _SILENCE_S, cut_at_s + turn.patience_s)
-            if turn.unsound or loop.time() >= due_s:
+            if turn.unsound or not can_end_early or loop.time() >= due_s:
                 deadline.reschedule(0)
             else:
                 timer = loop.call_at(
@@ -264,6 +325,21 @@ class Gateway:
 
     def _worked_s(self) -> float:
         return self._engine.worked_s() if isinstance(self._engine, MeteredEngine) else 0.0
+
+
+async def _end(
+    http: web.Request, reply: Whole | Stream | Passed, failure: WeightRelayError | None
+) -> web.StreamResponse:
+    """After the turn, so that a client that is slow to read holds up no swap."""
+    if failure and not reply.response.prepared:
+        raise failure
+    try:
+        async with asyncio.timeout(_LAST_WRITE_S):
+            await reply.end(failure)
+    except OSError:
+        if http.transport:
+            http.transport.abort()
+    return reply.response
 
 
 async def _read(http: web.Request, take_room: Callable[[int], None]) -> bytes:
@@ -351,6 +427,16 @@ def _count_choices(route: Route, body: Json, asked: _Asked) -> int:
     if count > _MOST_CHOICES:
         raise Rejected(f"ask for at most {_MOST_CHOICES} choices at once")
     return count
+
+
+def _count_own_choices(body: Json, asked: _Asked) -> int:
+    """An engine's own routes have other places for `n` and for a batch's prompts."""
+    if isinstance(sampling := body.get("sampling_params"), dict):
+        asked = _convert({"n": sampling.get("n")}, _Asked)
+    chats = body.get("messages")
+    chats = [it for it in chats if isinstance(it, list)] if isinstance(chats, list) else None
+    prompt = chats or body.get("input_ids") or body.get("text")
+    return _count_choices("completions", {"prompt": prompt}, asked)
 
 
 async def _no_such_route(_: web.Request) -> NoReturn:

@@ -3,16 +3,21 @@
 A load destroys what the engine holds, and every worker gets the same version. So a version that
 can't load would stop every engine at once. One that the engine refuses is skipped instead. The
 engine serves on, and admission refuses its rollouts as usual once it is too far behind.
+
+A version that needs a new server is skipped in the same way until it is this worker's turn.
 """
 
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.worker.buffers import Buffers, Pin
-from weightrelay.worker.engine import Engine
+from weightrelay.worker.engine import Engine, RestartingEngine
 from weightrelay.worker.replica import Replica
 from weightrelay.worker.serving.loads import objection_of
 from weightrelay.worker.serving.stages import objection_of_others
+
+_ASK_FOR_TURN_S = 2.0
 
 
 class Preflight:
@@ -26,6 +31,8 @@ class Preflight:
         # The newest version that passed. It stays pinned, since the next one may not pass.
         self.approved: Pin | None = None
         self.refusal: str | None = None  # why the newest version is skipped
+        # While it waits for its turn: the first version that needed a restart, and when that came.
+        self._waiting: tuple[int, float] | None = None
 
     @property
     def is_pending(self) -> bool:
@@ -34,6 +41,7 @@ class Preflight:
     def begin(self, serving: Pin) -> None:
         """The engine has loaded this version."""
         self._serving, self._checked_version = serving, serving.version
+        self._waiting = None
 
     def end(self) -> Pin:
         """The version to load next. Call it when no check is pending."""
@@ -46,7 +54,12 @@ class Preflight:
     async def check_next(self) -> None:
         """Waits for a new version, and approves or refuses it."""
         buffers = self._buffers
-        await buffers.changes.until(lambda: self.approved if buffers.damaged else self.is_pending)
+        while not await buffers.changes.until(
+            lambda: self.approved if buffers.damaged else self.is_pending,
+            _ASK_FOR_TURN_S if self._waiting else None,
+        ):
+            if self._waiting and await self._has_turn(*self._waiting) and self._serving:
+                self._checked_version = self._serving.version
         assert self._serving is not None
         if buffers.damaged and self.approved:  # The repair may need its buffer.
             self.approved.release()
@@ -62,21 +75,37 @@ class Preflight:
 
     async def _check(self, pin: Pin, serving: Pin) -> None:
         # An engine that is too far behind to serve has nothing to lose, and its check may be wrong.
-        why = await self._ask(pin) if pin.version - serving.version <= MAX_BEHIND else None
+        can_serve = pin.version - serving.version <= MAX_BEHIND
+        why = await self._ask(pin) if can_serve else None
+        must_wait = can_serve and why is None and await self._must_wait(pin)
         if pin.unsound or not pin.buffer.look_for_files():
             self._buffers.notice_deletion()
             return  # It is checked again once it has been repaired.
         self._checked_version = pin.version
         # An engine that goes on mapping its buffer would leave no room to build a better version.
-        if why is None or self._engine.maps_buffer:
+        if (why is None and not must_wait) or self._engine.maps_buffer:
             if self.approved:
                 self.approved.release()
-            self.approved, self.refusal = pin, None
+            self.approved, self.refusal, self._waiting = pin, None, None
             return
         serving.release()
+        if must_wait:
+            self.refusal = f"version {pin.version} restarts the engine, and other workers go first"
+            logger.warning("%s", self.refusal, extra={"version": pin.version})
+            return
+        self._waiting = None
         self.refusal = f"skipping version {pin.version}, which the engine can't load: {why}"
         logger.error("%s", self.refusal, extra={"version": pin.version})
         metrics.ENGINE_FAILURES.inc()
+
+    async def _must_wait(self, pin: Pin) -> bool:
+        if not (isinstance(self._engine, RestartingEngine) and self._engine.would_restart()):
+            return False
+        self._waiting = self._waiting or (pin.version, now_s())
+        return not await self._has_turn(*self._waiting)
+
+    async def _has_turn(self, version: int, since_s: float) -> bool:
+        return now_s() - since_s > self._timeout_s or await self._replica.may_restart(version)
 
     async def _ask(self, pin: Pin) -> str | None:
         """Why the version won't load, if the engine can tell on any host."""

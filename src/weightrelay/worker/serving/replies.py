@@ -8,8 +8,10 @@ from aiohttp import web
 from weightrelay.errors import WeightRelayError
 from weightrelay.net.refusals import STATUS_OF, openai_error
 from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Load, Request
+from weightrelay.worker.passing import Call, Event
 from weightrelay.worker.serving.rollouts import tag_headers
 
+_DONE = b"data: [DONE]\n\n"
 _ENVELOPE = ("id", "object", "created", "model")
 _UNREAD_S = 60.0  # No swap cuts a stream that goes on across versions, if its client stops reading.
 # JSON may hold these as they are, but some clients, such as httpx, would end an event's line there.
@@ -42,7 +44,35 @@ class Whole:
         await self.response.write_eof()
 
 
-class Stream:
+class _Events:
+    def __init__(self, http: web.Request, load: Load) -> None:
+        self._http, self._tag = http, tag_of(load)
+        self._unsent = bytearray()
+        self._writing: asyncio.Timeout | None = None
+        self.response = web.StreamResponse(headers=_headers(load, "text/event-stream"))
+
+    def stop_waiting(self) -> None:
+        """A write that is interrupted loses nothing: its bytes are with the transport."""
+        if self._writing:
+            self._writing.reschedule(0)
+
+    async def _flush_until(self, cut: asyncio.Event, limit_s: float | None = None) -> None:
+        try:
+            async with asyncio.timeout(limit_s) as self._writing:
+                await self._flush()
+        except TimeoutError:
+            cut.set()
+        finally:
+            self._writing = None
+
+    async def _flush(self) -> None:
+        if not self.response.prepared:
+            await self.response.prepare(self._http)
+        data, self._unsent = self._unsent, bytearray()
+        await self.response.write(data)
+
+
+class Stream(_Events):
     """Server-sent events. The headers wait for the first chunk, so that an error before it has a
     status of its own. With `holds_back` nothing is sent before `end`, so it can be discarded."""
 
@@ -55,15 +85,12 @@ class Stream:
         wants_usage: bool,
         holds_back: bool = False,
     ) -> None:
+        super().__init__(http, load)
         self._holds_back = holds_back
         self.token_count = 0  # of all choices. Until the usage comes, a chunk counts for one.
-        self._http, self._request, self._wants_usage = http, request, wants_usage
-        self._tag = tag_of(load)
+        self._request, self._wants_usage = request, wants_usage
         self._envelope = request.new_envelope()
         self._open = set(range(choice_count))
-        self._unsent = bytearray()
-        self._writing: asyncio.Timeout | None = None
-        self.response = web.StreamResponse(headers=_headers(load, "text/event-stream"))
 
     @property
     def is_complete(self) -> bool:
@@ -80,19 +107,9 @@ class Stream:
         if answer["choices"] or not answer.get("usage") or self._wants_usage:
             self._unsent += _event(_as_chunk(_as_asked(self._request, answer)) | self._tag)
         if self._unsent and not (self._holds_back or self._request.cut.is_set()):
-            limit_s = _UNREAD_S if self._request.across_versions else None
-            try:
-                async with asyncio.timeout(limit_s) as self._writing:
-                    await self._flush()
-            except TimeoutError:
-                self._request.cut.set()
-            finally:
-                self._writing = None
-
-    def stop_waiting(self) -> None:
-        """A write that is interrupted loses nothing: its bytes are with the transport."""
-        if self._writing:
-            self._writing.reschedule(0)
+            await self._flush_until(
+                self._request.cut, _UNREAD_S if self._request.across_versions else None
+            )
 
     async def end(self, failure: WeightRelayError | None) -> None:
         if failure:
@@ -103,15 +120,38 @@ class Stream:
                 ending |= {SPANS: []} if self._request.across_versions else {}
                 choices = [{"index": index} | ending for index in sorted(self._open)]
                 self._unsent += _event(self._envelope | {"choices": choices} | self._tag)
-            self._unsent += b"data: [DONE]\n\n"
+            self._unsent += _DONE
         await self._flush()
         await self.response.write_eof()
 
-    async def _flush(self) -> None:
-        if not self.response.prepared:
-            await self.response.prepare(self._http)
-        data, self._unsent = self._unsent, bytearray()
-        await self.response.write(data)
+
+class Passed(_Events):
+    """From one of the engine's own routes, whose first answer shows whether it is a stream."""
+
+    def __init__(self, http: web.Request, load: Load, call: Call) -> None:
+        super().__init__(http, load)
+        self._load, self._cut = load, call.cut
+        self.is_complete = False
+
+    async def add(self, answer: Json | Event) -> None:
+        if isinstance(answer, Event):
+            self._unsent += b"event: %b\n" % answer.name.encode() if answer.name else b""
+            self._unsent += _DONE if answer.data is None else _event(answer.data | self._tag)
+            if not self._cut.is_set():
+                await self._flush_until(self._cut)
+            return
+        tag = self._tag | {"weights_files_hash": self._load.files_hash}
+        tagged = [it | tag for it in answer] if isinstance(answer, list) else answer | tag
+        self._unsent += msgspec.json.encode(tagged)
+        self.response.content_type = "application/json"
+        self.response.content_length, self.is_complete = len(self._unsent), True
+
+    async def end(self, failure: WeightRelayError | None) -> None:
+        if failure:  # Anthropic's clients go by the event's name, and OpenAI's by its `error`.
+            error = openai_error(STATUS_OF.get(type(failure), 503), failure)
+            self._unsent += b"event: error\n" + _event({"type": "error"} | error)
+        await self._flush()
+        await self.response.write_eof()
 
 
 def _count_tokens(answer: Json) -> int:

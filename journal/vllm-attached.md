@@ -1,0 +1,77 @@
+# A vLLM that the user starts
+
+## The problem
+
+A trial as a new user ended with "it owns my vLLM, and hides its routes". Labs start `vllm serve` from their own images and launchers. Ours was the
+worker's child, pinned to one release, and `url` was an unknown field. `/tokenize`, `/health`, `/generate` and vLLM's metrics were all 404.
+
+The child had made three things easy. Nobody else could reach it. A server in an unknown state was killed. And it started on random weights, so
+whatever a reload forgot was easy to see. Each needed a replacement.
+
+## The way in
+
+| Option | Verdict |
+|---|---|
+| vLLM's development routes (`/pause`, `/collective_rpc`, `/resume`) | Not built. A load would be several calls, anyone could make the same calls, and nothing would tie a reply to a load. |
+| A backend for its weight transfer | Not built. It is driven through those same routes. |
+| A plugin by entry point, with no flag | Not built. A general plugin would run in every vLLM that has our package installed. An endpoint plugin is for adding routes, and we must shut some. |
+| **`--middleware` and `--worker-extension-cls`** | Chosen. The child used them already, so it is now the same server with the same flags, and one class loads and asks both. |
+
+The third flag, `--enable-scale-out`, is vLLM's own switch for the routes that decode a cut rollout. We could have added those routes to its
+application behind its back, and chose the flag. `--served-model-name` would have been a fourth, so the worker changes the name in both directions.
+
+## In place of killing it
+
+- **Each load names an epoch.** Tokens already kept replies right, but not loads. A load of an adapter alone assumes the base. If the server were replaced
+  between the worker's look and its order, the adapter would be served on the start's weights, under a good tag. So a load is a compare-and-swap.
+- **A load runs to its end** when its worker has gone. Its token is then known to nobody, so it may read rubbish. It holds the buffer's reader lock, so the
+  next worker frees no memory under it. The ranks agree that all have opened the buffer before any touches the model.
+- **A second load is refused, and not queued.** Queued loads would read buffers that their workers had long unpinned.
+- **A rank that raises in a load marks itself broken**, and `/health` fails. We don't end the process, since whoever started it decides that.
+- **One worker at a time**, by name and folder, so a restarted one needn't wait. Two would be safe anyway, but would undo each other's loads for ever.
+- **The key is vLLM's own.** vLLM checks it only under some prefixes, and inside our middleware, so the door checks it too. Proof by a file in shared memory
+  would have needed no key, but every local user can write there.
+
+On the way we found that the `repr` of an aiohttp error may hold the request's headers. It went into `/status`, so it now leaves those out.
+
+## The self-check
+
+The plan was: a server that started on some weights must give the same logprobs after we load them. **That passes the very bug that the check is for.**
+A copy that a layer derives at the start, and that no reload renews, is of those same weights. The child's check works only because its reference comes
+from another process than the one that is checked. No single start can give that.
+
+| Option | Verdict |
+|---|---|
+| Demand two starts, the second on dummy weights | Complete, but a fleet's launcher can't do it unasked. It is built, as a step to take once for a new architecture. |
+| Change one kind of tensor at a time, and see the logprobs move | Not built. It takes 10 to 20 loads, and misses a copy that only decoding uses, as in MLA. |
+| **Load halved weights, and name each tensor that has not moved** | Chosen. Layers without weights, and tensors of one value, are left out. It found a planted copy in Qwen2 and in DeepSeek-V3, and no constant in either. |
+
+It can't see a number in a Python attribute, or a copy inside a kernel. The documents say so.
+
+The check uses the server's own folder, and not a version. A server that starts in the middle of a run has weights that no worker holds any more.
+
+## Routes
+
+Each engine lists its routes, and all others are shut, so a new release can't open one. Bodies are still parsed, and get the same refusals.
+SGLang's `/server_info` only reads, but tells its key. `/v1/messages` has no word for an unfinished reply, so a cut is an error there.
+At first the engine was told of such a cut too, and a test caught its partial reply overtaking the error.
+
+## New files
+
+A published folder and then TRL's callback restarted every vLLM at once, and that version took 62 s.
+
+Our first guess was to compare the files as JSON. For SmolLM2 that fails: `rope_theta` becomes `rope_parameters`, `head_dim` appears, the chat template moves
+to its own file, and three files go. But transformers' own writing is a fixed point, so we compare what it writes for each set. A real `GRPOTrainer` then
+still differed in how it pads and truncates, and gave the base model a pad token. Without those, both SmolLM2-135M and its Instruct model compare equal
+after a training step. Any other setting counts, known or not.
+
+For files that really differ we weighed three orders.
+
+| Option | Verdict |
+|---|---|
+| A delay by a hash of the name | Nobody knows how long a start takes, and two workers would land in one wave half of the time. |
+| Leases from a relay | A region has two relays, and each would grant its own half. |
+| **Two waves by sorted name, judged by a relay from its registry** | Chosen. It has no state, and both relays give the same answer. |
+
+More waves don't fit. A worker may serve for three more steps, or about 270 s, which we expect to be about one start on GPUs. The price is that the second
+wave misses the 30 s. If a start takes longer than three steps, the second wave goes anyway and the region has a gap.

@@ -1,0 +1,170 @@
+"""Runs in vLLM's API server, as the middleware that its command line names.
+
+A server may outlive its worker, and others may reach its port. So this decides who gets as far as
+the `gate`: one worker at a time, with the server's key. Anyone else gets only the routes that read.
+
+The server's *epoch* is random at its start, and then the token of the last load that began. Each
+load must name it. So no load reaches another server than the worker has examined, or comes late, or
+follows one that the worker doesn't know of.
+"""
+
+import asyncio
+import json
+import math
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+
+from weightrelay.integrations.vllm.asgi import Message, Receive, Send, again, body_of, reply
+from weightrelay.integrations.vllm.description import RANK, Description, Start, keys_of
+from weightrelay.integrations.vllm.gate import LOAD, Gate
+from weightrelay.integrations.vllm.routes import READS
+from weightrelay.integrations.vllm.short_prompts import ShortPrompts
+
+DESCRIBE = "/weightrelay/describe"
+PREPARE = "/weightrelay/prepare"
+COMPARE_FILES = "/weightrelay/compare-files"
+FIT = "/weightrelay/fit"
+UNMOVED = "/weightrelay/unmoved"
+CHECKED = "/weightrelay/checked"
+WORKER_HEADER = "x-weightrelay-worker"
+EPOCH_HEADER = "x-weightrelay-epoch"
+STEP_TIMEOUT_HEADER = "x-weightrelay-step-timeout-s"
+TAKEN = 423  # by another worker
+
+_CLAIM_S = 15.0  # A worker asks every second, and at least every 10 s while its loads fail.
+_POLL_S = 0.02
+_OPEN = frozenset([*READS, "/health", "/ping", "/v1/models"])
+
+
+class Door:
+    def __init__(self, app: Callable[[Message, Receive, Send], Awaitable[None]]) -> None:
+        self._app, self._gate = app, Gate(ShortPrompts(app))
+        self._epoch = secrets.token_hex(16)
+        self._start: Start | None = None
+        self._worker, self._heard_at_s = "", -math.inf
+        self._is_loading = self._is_checked = False
+        self._abandoned_at_s = math.inf  # since when a worker has waited for an earlier load to end
+        # What the ranks hold. They are asked again only after a load that may have changed it.
+        self._weights: str | None = None
+
+    async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
+        if scope["type"] == "lifespan":
+            self._start = await asyncio.to_thread(Start, scope["app"].state)
+            await self._app(scope, receive, send)
+        elif scope["type"] != "http":
+            await send({"type": "websocket.close"})
+        elif scope["path"] in ("/health", "/ping") and self._needs_restart(_engine(scope)):
+            await reply(send, 503, "it hangs, or a load has broken its model: restart it")
+        elif scope["path"] in _OPEN:
+            await self._app(scope, receive, send)
+        elif refusal := self._refusal(scope):
+            await reply(send, *refusal)
+        elif scope["path"] == LOAD:
+            await self._load(scope, receive, send)
+        elif call := _CALLS.get(scope["path"]):
+            result = await call(self, _engine(scope), await body_of(receive))
+            await reply(send, 200, msgspec.json.encode(result).decode())
+        else:
+            await self._gate(scope, receive, send)
+
+    def _needs_restart(self, engine: Any) -> bool:
+        """Whoever started the server watches its /health."""
+        if self._is_loading:
+            return time.monotonic() - self._abandoned_at_s > self._gate.step_timeout_s
+        return self._weights == "broken" or self._gate.health(engine) == 503
+
+    def _refusal(self, scope: Message) -> tuple[int, str] | None:
+        arguments, given = scope["app"].state.args, _header(scope, "authorization").encode()
+        keys = [f"Bearer {key}".encode() for key in keys_of(arguments)]
+        if not (worker := _header(scope, WORKER_HEADER)):
+            return 403, "this server's weights change, so ask its weightrelay worker instead"
+        if not (keys or arguments.uds):
+            return 401, "anyone could change its weights: start it with VLLM_API_KEY, or --uds"
+        if keys and not any(secrets.compare_digest(given, key) for key in keys):
+            return 401, "it has another API key: check api_key_file in [engine.options]"
+        if worker != self._worker and time.monotonic() - self._heard_at_s < _CLAIM_S:
+            return TAKEN, f"it is in use by {self._worker}: give each worker a server of its own"
+        self._worker, self._heard_at_s = worker, max(self._heard_at_s, time.monotonic())
+        self._gate.step_timeout_s = float(_header(scope, STEP_TIMEOUT_HEADER))
+        return None
+
+    async def _load(self, scope: Message, receive: Receive, send: Send) -> None:
+        """It runs to its end even if the worker has gone, so the model is whole for the next."""
+        body = await body_of(receive)
+        token = json.loads(body)["token"]
+        if self._is_loading or _header(scope, EPOCH_HEADER) != self._epoch:
+            await reply(send, 409, "it has been restarted, or has been given another load")
+            return
+
+        async def send_and_note(message: Message) -> None:
+            if message.get("status", 200) != 200 or self._weights != "loaded":
+                self._weights = None
+            await send(message)
+
+        self._epoch, self._is_loading, self._heard_at_s = token, True, math.inf
+        try:
+            await self._gate(scope, again(body, receive), send_and_note)
+        finally:
+            self._is_loading, self._abandoned_at_s = False, math.inf
+            self._heard_at_s = time.monotonic()
+
+    async def _describe(self, engine: Any, _: bytes) -> Description:
+        assert self._start is not None
+        told = self._start.description
+        if self._is_loading:
+            self._abandoned_at_s = min(self._abandoned_at_s, time.monotonic())
+        elif self._weights is None and not told.fault:
+            try:
+                held = await engine.collective_rpc("weightrelay_weights")
+            except Exception as error:  # vLLM passes on only the text of a rank's error.
+                why = f"its ranks don't answer as {RANK} or a subclass of it would: {error}"
+                return msgspec.structs.replace(told, fault=why)
+            self._weights = "broken" if "broken" in held else held[0]
+        weights = "loading" if self._is_loading else self._weights or ""
+        return msgspec.structs.replace(
+            told, epoch=self._epoch, weights=weights, is_checked=self._is_checked
+        )
+
+    async def _prepare(self, engine: Any, body: bytes) -> str:
+        """Says why a rank can't read the buffer, if so. Each maps it on a thread, and steps on."""
+        given = (json.loads(body),)
+        while None in (said := await engine.collective_rpc("weightrelay_prepare", args=given)):
+            await asyncio.sleep(_POLL_S)
+        return str(max(said))
+
+    async def _compare_files(self, _: Any, body: bytes) -> str | None:
+        assert self._start is not None
+        return await self._start.differing_file(msgspec.json.decode(body, type=dict[str, bytes]))
+
+    async def _fit(self, _: Any, body: bytes) -> object:
+        return await Start.fit(**json.loads(body))
+
+    async def _unmoved(self, engine: Any, _: bytes) -> list[str]:
+        return sorted(set().union(*await engine.collective_rpc("weightrelay_unmoved")))
+
+    async def _note_checked(self, _: Any, body: bytes) -> None:
+        """Only a start gives the self-check its reference, so a later worker couldn't repeat it."""
+        assert self._start is not None
+        self._is_checked |= json.loads(body) == self._start.description.server_id
+
+
+_CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
+    DESCRIBE: Door._describe,
+    PREPARE: Door._prepare,
+    COMPARE_FILES: Door._compare_files,
+    FIT: Door._fit,
+    UNMOVED: Door._unmoved,
+    CHECKED: Door._note_checked,
+}
+
+
+def _engine(scope: Message) -> Any:
+    return scope["app"].state.engine_client
+
+
+def _header(scope: Message, name: str) -> str:
+    return str(dict(scope["headers"]).get(name.encode(), b"").decode(errors="replace"))

@@ -1,0 +1,68 @@
+"""Passes on a call to one of vLLM's other `routes`, with the refusals of `answers`."""
+
+import secrets
+from collections.abc import AsyncGenerator
+
+import aiohttp
+import msgspec
+
+from weightrelay.errors import Rejected, Unavailable
+from weightrelay.integrations.streams import aborting, posting, read_events
+from weightrelay.integrations.vllm.answers import Exchange, check_options
+from weightrelay.integrations.vllm.gate import ABORT, TOKEN_HEADER
+from weightrelay.integrations.vllm.routes import ROUTES, TOKENS
+from weightrelay.worker.engine import Json, Request
+from weightrelay.worker.passing import Call, Event, Kind
+
+OTHER_ROUTES: dict[str, Kind] = ROUTES | {"/generate": ROUTES[TOKENS]}
+
+# Each would let a reply, or a part of it, outlast the call that was tagged.
+_LASTING = ("background", "previous_response_id")
+
+
+async def pass_on(
+    session: aiohttp.ClientSession, call: Call, served_name: str, name: str
+) -> AsyncGenerator[Json | Event, None]:
+    """`name` is what clients call the model."""
+    path, call_id = TOKENS if call.path == "/generate" else call.path, secrets.token_hex(16)
+    headers = {TOKEN_HEADER: call.token, "X-Request-Id": call_id}
+    body = call.body | {"model": served_name}
+    if ROUTES[path] != "reading":
+        await _check(session, call, path)
+    if path == "/v1/responses":
+        body |= {"store": False, "request_id": f"resp_{call_id}"}
+
+    async def abort() -> None:
+        async with posting("vLLM", session, ABORT, {"names": [f"generate-tokens-{call_id}"]}):
+            pass
+
+    async with aborting(call, abort), posting("vLLM", session, path, body, headers) as reply:
+        if reply.content_type != "text/event-stream":
+            yield _renamed(msgspec.json.decode(await reply.read()), name)
+            return
+        last = None
+        async for last in read_events("vLLM", reply):
+            yield Event(last.name, last.data and _renamed(last.data, name))
+        if last is None:
+            raise Unavailable("vLLM's reply broke off")
+
+
+async def _check(session: aiohttp.ClientSession, call: Call, path: str) -> None:
+    check_options(body := call.body)
+    if used := next(filter(body.get, _LASTING), None):
+        raise Rejected(f"with {used} a reply could not be tagged: leave it out")
+    if path == TOKENS and isinstance(sampling := body.get("sampling_params"), dict):
+        check_options(sampling | {"vllm_xargs": sampling.get("extra_args")})
+        like = {it: sampling.get(it) for it in ("stop", "skip_special_tokens")}
+        like["prompt"] = body.get("token_ids")
+        request = Request(call.token, "completions", like, body.get("output_mode") == "text")
+        await Exchange(session, request).check_prompts()
+
+
+def _renamed(said: Json, name: str) -> Json:
+    """An event may have the reply so far inside it."""
+    parts = (said, said.get("response"), said.get("message")) if isinstance(said, dict) else said
+    for part in parts:
+        if isinstance(part, dict) and part.get("model"):
+            part["model"] = name
+    return said
