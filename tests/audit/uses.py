@@ -165,9 +165,10 @@ async def long_rollouts(r):
         host, port = r.c.address(next(turns)).split(":")
         request.url = request.url.copy_with(host=host, port=int(port))
 
-    async def roll_out(is_chat):
+    async def roll_out(is_chat, pauses):
         prompt, t0 = os.urandom(6).hex(), now()
         options = {"model": "policy", "max_tokens": 80, "token_interval_s": 0.5}
+        options["across_versions"] = pauses
         try:
             if is_chat:
                 messages, prompt = (
@@ -198,7 +199,7 @@ async def long_rollouts(r):
         others = [name for name in r.c.hosts if name != lagging]
         running = []
         for turn in range(12):
-            running.append(r.spawn(roll_out(turn % 2)))
+            running += [r.spawn(roll_out(turn % 2, pauses)) for pauses in (False, True)]
             if turn == 4:
                 running.append(r.spawn(r.hold(r.block([lagging], others), 20, 25)))
             await r.rest(2, 4)
