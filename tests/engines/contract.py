@@ -332,8 +332,8 @@ class Contract:
             assert [it["token"] for it in spans] == [it.token for it in loads]
             assert [*(it["start"] for it in spans), len(made)] == [0, *(it["end"] for it in spans)]
             for span, version in zip(spans, versions, strict=True):
-                for at in span["start"], span["end"] - 1:
-                    assert [made[at]] == subject.expected(version, prompt_ids(reply) + made[:at], 1)
+                before, own = made[: span["start"]], made[span["start"] : span["end"]]
+                assert own == subject.expected(version, prompt_ids(reply) + before, len(own))
 
     def test_a_cut_ends_each_of_several_choices(self, driver: Driver) -> None:
         [reply] = driver.cut_midway(driver.subject.versions[0], "completions", n=3, temperature=1)
