@@ -5,16 +5,20 @@ model. Here each step draws afresh the 16 bits of the master that rounding left 
 stochastic rounding. The scales of tensors, rows and columns are those of `synth`, so small weights
 still change often and large ones seldom. But a step is independent of the one before, and the
 masters lie evenly in their intervals, as they do late in a long run.
+
+Such a model's keyframe is 94 GB, and a store needs room for two. For machines with small disks
+there are *flat* weights, whose keyframe is no larger than a delta: nearly all have one value. As
+many change in a step, and the delta has the same size and coding. See journal/full-size.md.
 """
 
 import ctypes
-import functools
 import subprocess
 import tempfile
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from ctypes import c_float, c_uint32, c_uint64
+from ctypes import c_float, c_uint16, c_uint32, c_uint64
+from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,6 +35,9 @@ LAYERS = 80
 _HIDDEN, _KEYS, _MLP, _VOCABULARY = 8192, 1024, 28672, 128256
 _BAND_ELEMENTS = 1 << 22  # With smaller bands, threads spend their time waiting for the GIL.
 _PROBE_ELEMENTS = 1 << 21
+# 1/64. Its lower neighbour has another exponent, which tells the codec about as much as real
+# exponents do.
+_FLAT_LEVEL = 0x3C80
 
 Shapes = dict[str, tuple[int, ...]]
 
@@ -52,11 +59,19 @@ class Shard:
     """`tensors` is this rank's part of the current version, and `step` overwrites it."""
 
     def __init__(
-        self, shapes: Shapes, changed: float, seed: int, rank: int, ranks: int, threads: int
+        self,
+        shapes: Shapes,
+        changed: float,
+        seed: int,
+        rank: int,
+        ranks: int,
+        threads: int,
+        *,
+        flat: bool = False,
     ) -> None:
         # Every rank draws the same scales and finds the same rate, but has its own streams.
         profiles = {name: _profile(name, shape, seed) for name, shape in shapes.items()}
-        self._rate = _find_rate(list(profiles.values()), changed, _stream(seed))
+        rate = _find_rate(list(profiles.values()), changed, _stream(seed))
         self._pool = ThreadPoolExecutor(threads)
         self.tensors: dict[str, Rows] = {}
         self._bands: list[_Band] = []
@@ -68,11 +83,14 @@ class Shard:
             )
             rng = _stream(seed, zlib.crc32(name.encode()), rank + 1)
             self._bands += _cut(bits, slice(rows.start, rows.stop), profiles[name], rng)
-        list(self._pool.map(_Band.start, self._bands))
+        # A weight changes as it leaves the flat level, and again as it returns.
+        flicker = partial(_Band.flicker, chance=changed / 2)
+        self._step = flicker if flat else partial(_Band.step, rate=rate)
+        list(self._pool.map(flicker if flat else _Band.start, self._bands))
 
     def step(self) -> int:
         """Returns how many elements changed."""
-        return sum(self._pool.map(lambda band: band.step(self._rate), self._bands))
+        return sum(self._pool.map(self._step, self._bands))
 
 
 class _Band(NamedTuple):
@@ -91,19 +109,24 @@ class _Band(NamedTuple):
     def step(self, rate: float) -> int:
         (height, width), scale = self.bits.shape, self.profile.updates
         key = self.rng.bit_generator.random_raw()
-        return _compiled_step()(self.bits, scale.rows, height, scale.columns, width, rate, key)
+        return int(_compiled().step(self.bits, scale.rows, height, scale.columns, width, rate, key))
+
+    def flicker(self, chance: float) -> int:
+        key = self.rng.bit_generator.random_raw()
+        return int(_compiled().flicker(self.bits, self.bits.size, _FLAT_LEVEL, chance, key))
 
 
-@functools.cache
-def _compiled_step() -> Callable[..., int]:
+@cache
+def _compiled() -> ctypes.CDLL:
     """In numpy, a step of 12 GB took 15 s, most of it in handing over the GIL."""
     with tempfile.NamedTemporaryFile(suffix=".so") as library:
         flags = ("-O3", "-march=native", "-shared", "-fPIC", "-o", library.name)
         subprocess.check_call(["cc", *flags, Path(__file__).with_name("step.c")])
-        step = ctypes.CDLL(library.name).step
+        loaded = ctypes.CDLL(library.name)
     bits, scales = (np.ctypeslib.ndpointer(it, flags="C") for it in (np.uint16, np.float32))
-    step.argtypes = [bits, scales, c_uint32, scales, c_uint32, c_float, c_uint64]
-    return step
+    loaded.step.argtypes = [bits, scales, c_uint32, scales, c_uint32, c_float, c_uint64]
+    loaded.flicker.argtypes = [bits, c_uint32, c_uint16, c_float, c_uint64]
+    return loaded
 
 
 def _stream(*key: int) -> np.random.Generator:

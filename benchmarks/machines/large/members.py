@@ -9,17 +9,17 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import asdict, dataclass
 from itertools import count
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import weightrelay
 from benchmarks.machines.clock import read_offset, tell_time
 from benchmarks.machines.gauges import Connections, resolved
-from benchmarks.machines.large import bare_link, digests, disks
+from benchmarks.machines.large import bare_link, digests, disks, flat_store
 from benchmarks.machines.large.barrier import Barrier, connect_when_up, serve_barrier
 from benchmarks.machines.large.llama import Shard
 from benchmarks.machines.large.plan import Member, Plan, read_plan
@@ -36,9 +36,12 @@ from weightrelay.runtime.logging import start_logging
 from weightrelay.runtime.threads import core_count
 from weightrelay.storage.stores import Stores
 
+T = TypeVar("T")
+
 _NOTICE_S = 0.5  # from a barrier to the start, so that the far side has heard and read its gauges
 _SERVED_WITHIN_S = 900.0
 _MOST_DELTAS_FOR_COMPACTION = 30
+_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 _BARE_CONNECTIONS = 16  # of each relay
 
 
@@ -149,12 +152,13 @@ class Node:
         append(self.record, Marked(self.name, step, mark, {"at": self.now(), **facts}))
 
     def gauges(self) -> dict[str, float]:
-        user, nice, system, _, _, *interrupts = Path("/proc/stat").read_text().split()[1:8]
-        ticks = sum(map(int, (user, nice, system, *interrupts)))
+        ticks = Path("/proc/stat").read_text().split()[1:9]
+        user, nice, system, _, _, hard, soft, stolen = (int(it) / _TICKS_PER_S for it in ticks)
         return {
             "cpu_s": process_cpu_s(self.pid),
             "first_thread_cpu_s": loop_cpu_s(self.pid),
-            "machine_cpu_s": ticks / os.sysconf("SC_CLK_TCK"),
+            "machine_cpu_s": user + nice + system + hard + soft,
+            "stolen_s": stolen,
             "memory_bytes": memory_status(self.pid)["VmHWM"],
         }
 
@@ -166,6 +170,27 @@ class Node:
         command = ["du", "-sB1", str(self.folders.data / self.name)]
         said = subprocess.run(command, capture_output=True, text=True).stdout  # Files come and go.
         return int(said.split()[0]) if said else 0
+
+    def _wait_for_room(
+        self, step: int, spare_versions: int, make_room: Callable[[], object] = lambda: None
+    ) -> None:
+        """With `one_chain`, only so many versions are published beyond one that is compacted."""
+        attempts, began_at = self.folders.data / self.name / "attempts", self.now()
+        most = self.cluster.settings.keyframe_every + spare_versions
+        while self.plan.one_chain and len(list(attempts.glob("*"))) > most:
+            if self.now() - began_at > _SERVED_WITHIN_S:
+                raise TimeoutError(f"no compaction has made room for step {step}")
+            make_room()
+            time.sleep(1)
+
+    def _ask_stores(self, ask: Callable[[Stores], Awaitable[T]]) -> T:
+        async def connect_and_ask() -> T:
+            async with Client(self.cluster, Keyring(self.cluster, Role.TRAINER)) as client:
+                answer = await ask(stores := Stores(self.cluster, client))
+                await stores.close()
+            return answer
+
+        return asyncio.run(connect_and_ask())
 
     def _sleep_until(self, at: float) -> None:
         time.sleep(max(0.0, at - self.now()))
@@ -208,6 +233,14 @@ class Store(Node):
         _in_background(bare_link.send_on_request, self.member.listen(1))
         super().run()
 
+    def command(self) -> list[str]:
+        python, flag, module, *arguments = super().command()
+        return [python, flag, flat_store.__name__ if self.plan.flat else module, *arguments]
+
+    def prepare(self, step: int) -> None:
+        """One version meets the stores' compaction, as it would if they were 90 s apart."""
+        self._wait_for_room(step, 1, lambda: self._ask_stores(lambda stores: stores.prune(1)))
+
 
 class InRegion(Node):
     """The kernel counts what passes between its process and the trainer's region."""
@@ -243,6 +276,10 @@ class InRegion(Node):
 
 
 class Relay(InRegion):
+    def prepare(self, step: int) -> None:
+        """Relays compact after the stores, and one more version meets that."""
+        self._wait_for_room(step, 2)
+
     def cross(self, turn: int, start_at: float, size_bytes: int) -> None:
         """The first turn has to open its connections, and is not to be counted."""
         if not turn:
@@ -306,7 +343,9 @@ class Trainer(Node):
         self.pid = os.getpid()
         start_logging(self.name)
         threads = max(1, core_count() // sum(it.host == self.member.host for it in ranks))
-        self._shard = Shard(plan.shapes, plan.changed, plan.seed, rank, len(ranks), threads)
+        self._shard = Shard(
+            plan.shapes, plan.changed, plan.seed, rank, len(ranks), threads, flat=plan.flat
+        )
         place = weightrelay.Ranks(rank, len(ranks), ranks[0].address())
         with weightrelay.Publisher(self.config, ranks=place, threads=threads) as self._publisher:
             time.sleep(self.cluster.settings.min_publish_interval_s)  # since it took the fence
@@ -333,7 +372,9 @@ class Trainer(Node):
         """It goes on publishing until the log has recorded a compacted keyframe."""
         if self.member.number:
             return {}
-        keyframes = asyncio.run(self._keyframes())
+        timeout_s = self.cluster.settings.publish_timeout_s
+        state = self._ask_stores(lambda stores: stores.quorum_read(timeout_s))
+        keyframes = [keyframe.version for keyframe in state.keyframes]
         self.mark(step, "log", keyframes=keyframes)
         is_waiting = self.plan.until_compacted and keyframes in ([], [1])
         return {"is_over": step > self.plan.deltas + is_waiting * _MOST_DELTAS_FOR_COMPACTION}
@@ -342,13 +383,6 @@ class Trainer(Node):
         if not self.member.number:
             for record in asyncio.run(history(self.cluster, 1000)):
                 self.mark(record.version - 1, "history", stages=record.stages)
-
-    async def _keyframes(self) -> list[int]:
-        async with Client(self.cluster, Keyring(self.cluster, Role.TRAINER)) as client:
-            stores = Stores(self.cluster, client)
-            state = await stores.quorum_read(self.cluster.settings.publish_timeout_s)
-            await stores.close()
-        return [keyframe.version for keyframe in state.keyframes]
 
 
 KINDS = {

@@ -52,9 +52,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     layers: int
     narrowed: int
     changed: float
+    flat: bool
     seed: int
     deltas: int  # at least
     until_compacted: bool
+    one_chain: bool
     every_s: float  # at least, from one call of `publish` to the next
     bare_rounds: int
     replicas: int

@@ -188,7 +188,7 @@ class Run:
                 for node, spent in self._spent(key, step, "after", step).items()
                 if node in names
             )
-            for key in ("cpu_s", "first_thread_cpu_s", "machine_cpu_s")
+            for key in ("cpu_s", "first_thread_cpu_s", "machine_cpu_s", "stolen_s")
         }
         after = [self._marks["after", step] for step in self._steps]
         return figures | {

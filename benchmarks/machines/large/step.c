@@ -30,3 +30,16 @@ uint32_t step(uint16_t *restrict bits, const float *rows, uint32_t height, const
     }
     return changes;
 }
+
+// Draws every weight afresh: it is `level`, or with this chance one of that value's two neighbours.
+uint32_t flicker(uint16_t *restrict bits, uint32_t count, uint16_t level, float chance,
+                 uint64_t key) {
+    uint32_t changes = 0, below = chance * 0x1p32f;
+    for (uint32_t i = 0; i < count; i++) {
+        uint32_t random = noise(i, key);
+        uint16_t word = level + (random < below ? (random & 2) - 1 : 0);
+        changes += word != bits[i];
+        bits[i] = word;
+    }
+    return changes;
+}
