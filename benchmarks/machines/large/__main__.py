@@ -12,6 +12,7 @@ import typer
 from typer import Argument, Option
 
 from benchmarks.machines import large
+from benchmarks.machines.large import noise
 from benchmarks.machines.large.members import KINDS, Folders
 from benchmarks.machines.large.plan import PROFILES, Plan, read_machines, read_plan, write_plan
 from benchmarks.machines.large.report import Run, read_events
@@ -82,8 +83,9 @@ def run(
         made.mkdir(parents=True, exist_ok=True)
     folders, cluster = Folders(folder, records, data), load_cluster(folder / "cluster.toml")
     members = [member for member in read_plan(folder).members if member.host in host]
+    kinds = KINDS if cluster.workers else noise.KINDS
     fork = multiprocessing.get_context("fork")
-    processes = [fork.Process(target=KINDS[it.role](folders, it).run) for it in members]
+    processes = [fork.Process(target=kinds[it.role](folders, it).run) for it in members]
     for process in processes:
         process.start()
     try:
@@ -104,7 +106,10 @@ def run(
 def report(folder: Folder, records: RecordsFolder) -> None:
     """Prints the figures as JSON. Fails for a wrong byte or tag, or a rollout that was refused."""
     made = read_plan(folder)
-    figures = Run(made, read_all(records), read_events(made, records)).figures()
+    if made.having("worker"):
+        figures = Run(made, read_all(records), read_events(made, records)).figures()
+    else:
+        figures = noise.figures(read_all(records), made.narrowed)
     print(json.dumps(figures, indent=2))
     raise typer.Exit(any(figures["wrongs"].values()))
 

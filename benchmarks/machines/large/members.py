@@ -26,7 +26,7 @@ from benchmarks.machines.large.plan import Member, Plan, read_plan
 from benchmarks.machines.records import Digested, Marked, append
 from benchmarks.machines.watcher import SPELL_S, Load
 from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
-from weightrelay.config import load_cluster
+from weightrelay.config import load_cluster, split_address
 from weightrelay.errors import Stale
 from weightrelay.local import etcd
 from weightrelay.monitor.collector import history
@@ -228,27 +228,15 @@ class Disk(Node):
             yield
 
 
-class Store(Node):
-    def run(self) -> None:
-        _in_background(bare_link.send_on_request, self.member.listen(1))
-        super().run()
-
-    def command(self) -> list[str]:
-        python, flag, module, *arguments = super().command()
-        return [python, flag, flat_store.__name__ if self.plan.flat else module, *arguments]
-
-    def prepare(self, step: int) -> None:
-        """One version meets the stores' compaction, as it would if they were 90 s apart."""
-        self._wait_for_room(step, 1, lambda: self._ask_stores(lambda stores: stores.prune(1)))
-
-
-class InRegion(Node):
-    """The kernel counts what passes between its process and the trainer's region."""
+class Counted(Node):
+    """The kernel counts its traffic: `link_bytes` with the stores, and `sent_bytes` with the
+    relays' machines. Only at a store does that include what the link has dropped."""
 
     def __init__(self, folders: Folders, member: Member) -> None:
         super().__init__(folders, member)
         self._stores = [resolved(store.address) for store in self.cluster.stores]
-        self._counts = {"link_bytes": 0, "received_bytes": 0}
+        self._relays = {split_address(resolved(it.address))[0] for it in self.cluster.relays}
+        self._counts = {"link_bytes": 0, "sent_bytes": 0, "received_bytes": 0}
         self._counting = threading.Lock()
 
     @contextmanager
@@ -271,14 +259,34 @@ class InRegion(Node):
         with self._counting:
             traffic = self._connections.since_last_look()
             self._counts["link_bytes"] += sum(traffic.wire_bytes[it] for it in self._stores)
+            self._counts["sent_bytes"] += sum(
+                size
+                for peer, size in traffic.wire_bytes.items()
+                if split_address(peer)[0] in self._relays
+            )
             self._counts["received_bytes"] += traffic.received_bytes.total()
             return dict(self._counts)
 
 
-class Relay(InRegion):
+class Store(Counted):
+    def run(self) -> None:
+        _in_background(bare_link.send_on_request, self.member.listen(1))
+        super().run()
+
+    def command(self) -> list[str]:
+        python, flag, module, *arguments = super().command()
+        return [python, flag, flat_store.__name__ if self.plan.flat else module, *arguments]
+
+    def prepare(self, step: int) -> None:
+        """One version meets the stores' compaction, as it would if they were 90 s apart."""
+        self._wait_for_room(step, 1, lambda: self._ask_stores(lambda stores: stores.prune(1)))
+
+
+class Relay(Counted):
     def prepare(self, step: int) -> None:
         """Relays compact after the stores, and one more version meets that."""
-        self._wait_for_room(step, 2)
+        if step <= self.plan.deltas:
+            self._wait_for_room(step, 2)
 
     def cross(self, turn: int, start_at: float, size_bytes: int) -> None:
         """The first turn has to open its connections, and is not to be counted."""
@@ -290,7 +298,7 @@ class Relay(InRegion):
         self.mark(turn, "bare", took_s=self.now() - start_at)
 
 
-class Worker(InRegion):
+class Worker(Counted):
     """A replica's first host takes its rollouts."""
 
     def __init__(self, folders: Folders, member: Member) -> None:

@@ -105,7 +105,7 @@ def read_machines(text: str, first_port: int) -> list[Member]:
                 "port": next(ports),
             }
             members.append(msgspec.convert(fields, Member))
-    if lacking := set(get_args(Role)) - {"disk", *numbers}:
+    if lacking := set(get_args(Role)) - {"disk", "worker", *numbers}:
         raise BadConfig(f"give some machine each of these roles: {', '.join(sorted(lacking))}")
     return members
 

@@ -62,7 +62,15 @@ class Run:
             for turn in range(1, self._plan.bare_rounds)
             if self._marks["bare", turn]
         ]
-        keys = ("time_to_fleet_s", "publish_s", "size_bytes", "changed", "link_copies", "made_in_s")
+        keys = (
+            "time_to_fleet_s",
+            "publish_s",
+            "size_bytes",
+            "changed",
+            "link_copies",
+            "sent_copies",
+            "made_in_s",
+        )
         names = dict.fromkeys(name for delta in deltas for name in delta["ended_s"])
         ended_s = {
             name: statistics.median(it["ended_s"][name] for it in deltas if name in it["ended_s"])
@@ -153,8 +161,12 @@ class Run:
                 times = sorted(at + self._offset_s(node, step) for node, at in events)
                 picks = {"first": 0, "middle": len(times) // 2, "last": -1}
                 ends |= {f"{word} {kind}": times[index] for word, index in picks.items()}
-        link_bytes = sum(self._spent("link_bytes", step, "before", step + 1).values())
-        received = self._spent("received_bytes", step, "before", step + 1)
+
+        def copies(key: str, *roles: Role) -> list[float]:
+            """With idle traffic, until the next version."""
+            spent = self._spent(key, step, "before", step + 1)
+            return [size / size_bytes for node, size in spent.items() if node.startswith(roles)]
+
         return {
             "version": version,
             "size_bytes": size_bytes,
@@ -162,11 +174,9 @@ class Run:
             "made_in_s": max(rank["took_s"] for rank in made),
             "publish_s": ends["publish returns"] - called_at,
             "time_to_fleet_s": ends["rollouts get it"] - called_at,
-            "link_copies": link_bytes / size_bytes,  # with idle traffic, until the next version
-            "busiest_host_copies": max(
-                (size / size_bytes for node, size in received.items() if "worker" in node),
-                default=0,
-            ),
+            "link_copies": sum(copies("link_bytes", "relay", "worker")),
+            "sent_copies": sum(copies("sent_bytes", "store")),
+            "busiest_host_copies": max(copies("received_bytes", "worker"), default=0),
             "ended_s": {name: at - called_at for name, at in ends.items()},
         }
 
