@@ -9,7 +9,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import Attempt, Item, is_compacted
 from weightrelay.config import Cluster, RegionNode, addresses_of, find_node
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.net.access import Routes
@@ -24,7 +24,6 @@ from weightrelay.protocol.retention import is_sent
 from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.protocol.timing import TIMING, worker_timing
 from weightrelay.protocol.tracker import spreading_s
-from weightrelay.relay.fresh import Fresh
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.relay.prefetch import Prefetcher
@@ -41,6 +40,7 @@ from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS
 from weightrelay.transfer.assembler import Assembler, is_for_workers
+from weightrelay.transfer.fresh import Fresh
 from weightrelay.transfer.uploader import Uploader
 
 # Only a keyframe that the link needs over 30 s for has 30 s more in which to spread. This is by the
@@ -71,8 +71,8 @@ class Relay:
             ),
             repair_upstream=lambda item, _: self._link.fetch_unshared(item),
         )
-        held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
-        self._fresh = Fresh(self._cache.blocks)
+        self._fresh, self._seeds = Fresh(self._cache.blocks), Fresh(self._cache.blocks)
+        held, read = self._cache.held, self._open_requests.counted_blocks(self._seeds.read)
         self._for_siblings = Uploader(held, self._open_requests.counted_blocks(self._fresh.read))
         self._for_siblings.check_is_of_use = _check_disk
         self._stall_s = stall_s = worker_timing(settings.min_publish_interval_s).stall_s
@@ -186,6 +186,8 @@ class Relay:
         if is_for_joiners:
             self._seeder.seed_among_waiting(item)
         elif self._prefetcher.is_for_workers(item):
+            if self._seeder.hears_anyone() and not is_compacted(item):
+                self._seeds.put(item, data)
             self._seeder.seed(item, has_crossed=has_crossed)
 
     def _keyframe_of(self, series: Series) -> Keyframe | None:

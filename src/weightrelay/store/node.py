@@ -57,6 +57,7 @@ from weightrelay.store.replicator import Replicator
 from weightrelay.store.uploads import Uploads
 from weightrelay.store.witness import Witness
 from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.transfer.fresh import Fresh
 from weightrelay.transfer.uploader import LinkUploader, Uploader
 
 _LOOK_AGAIN_S = 5.0
@@ -130,8 +131,9 @@ class Store:
         self._recount_at_s = -math.inf
         self._recounting = asyncio.Lock()
         self._open_requests = OpenRequests()
-        read = self._open_requests.counted_blocks(cache.blocks)
-        self._for_stores = Uploader(cache.held, read)
+        self._for_stores = Uploader(cache.held, self._open_requests.counted_blocks(cache.blocks))
+        self._fresh = Fresh(cache.blocks)
+        read = self._open_requests.counted_blocks(self._fresh.read)
         self._for_relays = LinkUploader(
             cache.held, read, lambda: {it.address: it.region for it in client.cluster.relays}
         )
@@ -371,7 +373,9 @@ class Store:
             await self._replicator.check_key(manifest, self._high_water.seen.head)
         else:
             await in_thread(None, open_signed_piece, self._keys, item, data)
+        readers = self._for_relays.count_standing(item)
         await self._keep(item, data)
+        self._fresh.put(item, data, readers)
         if isinstance(item, PieceName):
             self._for_relays.note_upload(item, len(data))
         else:

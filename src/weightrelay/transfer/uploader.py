@@ -370,6 +370,10 @@ class LinkUploader(Uploader):
         frozen starts that store's deadline only when it hears this."""
         self._send_batch()
 
+    def count_standing(self, item: Item) -> int:
+        """The relays that will be sent it as soon as it is held."""
+        return sum(item in subscriber.standing for subscriber in self._subscribers)
+
     def note_upload(self, piece: PieceName, size_bytes: int) -> None:
         pending = self._pending_version
         is_standing = pending and pending.ranges and piece.index % PIECES_PER_RANGE == 0
