@@ -196,3 +196,6 @@ So 16 machines publish 16 times the weights in **2.8 times** the time of one, wh
 **The question.** The runs above spread a delta over 42 stores and 16 relays. Now each of three stores takes in all 1.6 GB, and so does each of two relays.
 One machine can't hold 141 GB four times, and on it five nodes share one disk and one memory bus. So only separate machines can tell
 **whether those five keep up with a link of 10 Gbit/s, and where each second goes.** The weights need 16 trainers and 12 hosts of 32 GiB, so 33 machines of 8 cores are the fewest, with three of one core for etcd.
+
+**The next question**, after a first run of 11.6 s: was it the stores' and relays' code, their machines' fresh memory, or the way that we shaped the link?
+On one machine those five nodes are simply short of cores. So they get five machines, and eight small ones upload noise (`noise.py`).

@@ -59,10 +59,9 @@ def write_at(fd: int, data: bytes | memoryview, start_bytes: int) -> None:
 
 
 def write_file(path: Path, data: bytes | bytearray | memoryview, *, durable: bool) -> None:
-    with WRITES.watched(), path.open("wb") as file:
-        file.write(data)
+    with WRITES.watched(), path.open("wb", buffering=0) as file:
+        write_at(file.fileno(), memoryview(data), 0)
         if durable:
-            file.flush()
             os.fsync(file.fileno())
 
 

@@ -2,12 +2,13 @@
 
 import contextlib
 import errno
+import itertools
 import os
 import secrets
 import shutil
 import threading
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from rich.filesize import decimal
@@ -21,6 +22,7 @@ from weightrelay.storage.blobs import key_of
 
 # No piece may take the last of a file system, where the node must still save the log's state.
 _SMALL_FILES_BYTES = 256 << 10
+_NAME_LOCKS = 64
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 
 
@@ -32,6 +34,10 @@ class DiskFiles:
         self._limit_bytes = limit_bytes
         self.durable = durable
         self._lock = threading.Lock()  # for the counts of bytes, and held only for a moment
+        # One is held while a file gets its name and is counted. Under a single lock, every writer
+        # would queue while one waits for the GIL after each of its system calls.
+        self._name_locks = [threading.Lock() for _ in range(_NAME_LOCKS)]
+        self._numbers = itertools.count(secrets.randbits(60))  # of partial files
         # Held for each optional write and each deletion, so that none is half done when a required
         # write looks for room. A required write that fits never waits for it.
         self.rearranging = threading.RLock()
@@ -81,7 +87,7 @@ class DiskFiles:
         named_bytes = self._named_bytes
         with contextlib.suppress(OSError):
             size_bytes = _size_of(self.root)
-            with self.rearranging, self._lock:
+            with self.rearranging, self._alone():
                 size_bytes += self._named_bytes - named_bytes
                 self.used_bytes = min(size_bytes, self.used_bytes)
 
@@ -129,7 +135,7 @@ class DiskFiles:
             if len(data) + reserved_bytes > free_bytes:
                 raise self._full(f"let the compaction that has the rest finish, or {self.advice()}")
             self._writing_bytes += len(data)
-        partial = self._partial / secrets.token_hex(8)
+        partial = self._new_partial()
         try:
             try:
                 self._place(item, data, partial)
@@ -161,7 +167,7 @@ class DiskFiles:
 
         Each sync flushes the disk while a commit waits, so an unchanged folder gets no second.
         """
-        with self._lock:  # The caller may have listed a name that its writer has yet to count.
+        with self._alone():  # The caller may have listed a name that its writer has yet to count.
             namings = {folder: self._namings[folder] for folder in map(str, attempts)}
         if changed := [
             it for it, count in namings.items() if self._synced_namings.get(it) != count
@@ -173,9 +179,9 @@ class DiskFiles:
             self._synced_namings |= namings
 
     def remove(self, attempt: Attempt) -> None:
-        doomed = self._partial / secrets.token_hex(8)
+        doomed = self._new_partial()
         with self.rearranging:
-            with self._lock:
+            with self._alone():
                 try:
                     self._partial.mkdir(exist_ok=True)
                     (self.root / str(attempt)).rename(doomed)
@@ -191,7 +197,7 @@ class DiskFiles:
 
     def unlink(self, path: Path) -> bool:
         """Returns whether there was such a file."""
-        with self._lock, contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        with self._alone(), contextlib.suppress(FileNotFoundError, NotADirectoryError):
             size_bytes = path.stat().st_size
             path.unlink()
             self.used_bytes -= size_bytes
@@ -201,7 +207,7 @@ class DiskFiles:
     def move(self, source: Path, target: Path) -> None:
         """Another thread may have moved it first."""
         with contextlib.suppress(FileNotFoundError):
-            with self._lock:
+            with self._alone():
                 replaced_bytes = target.stat().st_size if target.exists() else 0
                 self._named_bytes += source.stat().st_size
                 source.rename(target)
@@ -211,13 +217,26 @@ class DiskFiles:
 
     def _place(self, item: Item, data: bytes | bytearray | memoryview, partial: Path) -> None:
         write_file(partial, data, durable=self.durable)
-        with self._lock:
+        name = self.name(item)
+        with self._name_locks[hash(name) % _NAME_LOCKS]:
             added_bytes = 0 if self.holds(item) else len(data)
-            partial.replace(self.name(item))
-            self.used_bytes += added_bytes
-            self._named_bytes += len(data)
-            self._writing_bytes -= len(data)
-            self._namings[str(attempt_of(item))] = self._named_bytes
+            partial.replace(name)
+            with self._lock:
+                self.used_bytes += added_bytes
+                self._named_bytes += len(data)
+                self._writing_bytes -= len(data)
+                self._namings[str(attempt_of(item))] = self._named_bytes
+
+    @contextlib.contextmanager
+    def _alone(self) -> Iterator[None]:
+        """Meanwhile no file gets a name, and each one that has a name has been counted."""
+        with contextlib.ExitStack() as locks:
+            for lock in (*self._name_locks, self._lock):
+                locks.enter_context(lock)
+            yield
+
+    def _new_partial(self) -> Path:
+        return self._partial / f"{next(self._numbers):016x}"
 
     def _full(self, advice: str) -> NoSpace:
         return NoSpace(
