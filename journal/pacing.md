@@ -40,7 +40,7 @@ A busy machine that drops packets sets the cap too low, and it takes up to nine 
 
 **At full size it is not shown.** 1.6 GB over 10 Gbit/s reached both relays in 3.2 to 3.6 s, with 1.14 copies, where the last release took 6.3 and 8.5 s. The aim is 1.8 s.
 Three stores, two relays and the delay lines shared 8 cores of a busy machine. In a trace the link had finished after about 2 s, and the rest went on the copies between the relays.
-Sending those from memory (`relay/fresh.py`) gave the figures above, against 2.9 to 4.4 s without, which is within the noise. It needs a run on an idle machine.
+Sending those from memory (`transfer/fresh.py`) gave the figures above, against 2.9 to 4.4 s without, which is within the noise. It needs a run on an idle machine.
 
 ## What an independent try found
 

@@ -1,14 +1,34 @@
-"""Random bytes from the stores' machines to the relays', in plain TCP on kept connections."""
+"""What the machines can carry: a delta's worth of random bytes, in plain TCP on kept connections.
+
+Each hop of a delta's way is timed alone, and then all of them at once.
+"""
 
 import os
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 from benchmarks.machines.large.barrier import connect_when_up
+from benchmarks.machines.large.plan import Role
 from weightrelay.config import split_address
 
 _BLOCK_BYTES = 1 << 20
+
+
+class Hop(NamedTuple):
+    senders: Role
+    receivers: Role
+    is_divided: bool  # among the receivers. Otherwise each takes all of it.
+
+
+HOPS = {
+    "link": Hop("store", "relay", is_divided=True),
+    "upload": Hop("trainer", "store", is_divided=False),
+    "exchange": Hop("relay", "relay", is_divided=True),
+    "spread": Hop("relay", "worker", is_divided=True),
+}
+TRIALS = {name: [name] for name in HOPS} | {"all": list(HOPS)}
 
 
 def send_on_request(address: str) -> None:

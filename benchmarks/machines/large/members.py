@@ -10,9 +10,12 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import asdict, dataclass
-from itertools import count
+from functools import partial
+from itertools import count, product
+from operator import call
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -42,7 +45,7 @@ _NOTICE_S = 0.5  # from a barrier to the start, so that the far side has heard a
 _SERVED_WITHIN_S = 900.0
 _MOST_DELTAS_FOR_COMPACTION = 30
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
-_BARE_CONNECTIONS = 16  # of each relay
+_BARE_CONNECTIONS = 6  # of each receiver, at least
 
 
 @dataclass(frozen=True)
@@ -68,6 +71,7 @@ class Node:
         if self.member == conductor:
             _in_background(serve_barrier, conductor.listen(1), len(plan.members))
             _in_background(tell_time, conductor.listen(1))
+        _in_background(bare_link.send_on_request, self.member.listen(2))
         barrier = Barrier(conductor.address(1))
         barrier.meet()
         with self.lending():
@@ -95,11 +99,25 @@ class Node:
             self.check(step, facts["version"])
             sizes_bytes.append(facts["size_bytes"])
         self.mark(step, "before", offset=offset, **self.gauges())
-        for turn in range(plan.bare_rounds):
-            self._sleep_until(start_at := barrier.meet()["now"] + plan.every_s / 3)
-            self.cross(turn, start_at, sizes_bytes[-1])
+        self._time_bare_hops(barrier, sizes_bytes[-1])
         self.finish()
         barrier.meet()
+
+    def _time_bare_hops(self, barrier: Barrier, size_bytes: int) -> None:
+        """The first turn of each is on new connections, and is not to be counted."""
+        takes, role = {}, self.member.role
+        for name, hop in bare_link.HOPS.items():
+            senders = [it.address(2) for it in self.plan.having(hop.senders) if it != self.member]
+            if hop.receivers == role and senders:
+                receiver = bare_link.Receiver(senders * -(-_BARE_CONNECTIONS // len(senders)))
+                sharers = len(self.plan.having(role)) if hop.is_divided else 1
+                takes[name] = partial(receiver.take, size_bytes // sharers)
+        for (trial, hops), turn in product(bare_link.TRIALS.items(), range(self.plan.bare_rounds)):
+            self._sleep_until(start_at := barrier.meet()["now"] + self.plan.every_s / 10)
+            if own := [takes[name] for name in hops if name in takes]:
+                with ThreadPoolExecutor() as pool:
+                    list(pool.map(call, own))
+                self.mark(turn, f"bare {trial}", took_s=self.now() - start_at)
 
     def lending(self) -> AbstractContextManager[None]:
         return nullcontext()
@@ -138,9 +156,6 @@ class Node:
     def judge(self, step: int) -> dict[str, Any]:
         """Says whether the run is over before this step."""
         return {}
-
-    def cross(self, turn: int, start_at: float, size_bytes: int) -> None:
-        pass
 
     def finish(self) -> None:
         pass
@@ -269,10 +284,6 @@ class Counted(Node):
 
 
 class Store(Counted):
-    def run(self) -> None:
-        _in_background(bare_link.send_on_request, self.member.listen(1))
-        super().run()
-
     def command(self) -> list[str]:
         python, flag, module, *arguments = super().command()
         return [python, flag, flat_store.__name__ if self.plan.flat else module, *arguments]
@@ -287,15 +298,6 @@ class Relay(Counted):
         """Relays compact after the stores, and one more version meets that."""
         if step <= self.plan.deltas:
             self._wait_for_room(step, 2)
-
-    def cross(self, turn: int, start_at: float, size_bytes: int) -> None:
-        """The first turn has to open its connections, and is not to be counted."""
-        if not turn:
-            stores, first = self.plan.having("store"), self.member.number * _BARE_CONNECTIONS
-            senders = (stores[n % len(stores)] for n in range(first, first + _BARE_CONNECTIONS))
-            self._receiver = bare_link.Receiver([store.address(1) for store in senders])
-        self._receiver.take(size_bytes // len(self.cluster.relays))
-        self.mark(turn, "bare", took_s=self.now() - start_at)
 
 
 class Worker(Counted):

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.machines.large import members
+from benchmarks.machines.large.report import bare_times
 from benchmarks.machines.records import Marked, Record
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.codec.placement import PIECES_PER_RANGE
@@ -109,7 +110,7 @@ KINDS = members.KINDS | {"trainer": Trainer, "store": Store, "relay": Relay}
 
 
 def figures(records: Iterable[Record], narrowed: int) -> dict[str, Any]:
-    """The first version, and the first turn of the bare link, are on new connections."""
+    """The first version is on new connections."""
     marks = defaultdict[tuple[str, int], dict[str, dict[str, Any]]](dict)
     for record in records:
         if isinstance(record, Marked):
@@ -135,7 +136,7 @@ def figures(records: Iterable[Record], narrowed: int) -> dict[str, Any]:
             for key in ("cpu_s", "first_thread_cpu_s", "machine_cpu_s", "stolen_s")
         }
 
-    steps, turns = (sorted(step for it, step in marks if it == of) for of in ("crossed", "bare"))
+    steps = sorted(step for mark, step in marks if mark == "crossed")
     wrong = (
         digest != sum(said("sent", step, "digest"))
         for step in steps
@@ -143,6 +144,6 @@ def figures(records: Iterable[Record], narrowed: int) -> dict[str, Any]:
     )
     return {
         "wrongs": {"wrong_copies": sum(wrong)},
-        "bare_link_s": [max(said("bare", turn, "took_s")) for turn in turns],
+        **bare_times(marks),
         "versions": list(map(version, steps)),
     }

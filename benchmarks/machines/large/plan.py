@@ -18,7 +18,7 @@ from weightrelay.net.authority import Authority
 Role = Literal["trainer", "etcd", "store", "relay", "worker", "disk"]
 
 REGION = "far"
-_PORTS_EACH = 2
+_PORTS_EACH = 3
 
 
 @dataclass(frozen=True)
@@ -35,7 +35,7 @@ class Member(msgspec.Struct, frozen=True):
     role: Role
     number: int  # within its role, from 0
     host: str
-    port: int  # The next is its own too: for etcd's peers, a store's bare link, or the barrier.
+    port: int  # The next is for etcd's peers or the barrier, and the one after for plain TCP.
 
     @property
     def name(self) -> str:

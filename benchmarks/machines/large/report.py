@@ -57,11 +57,6 @@ class Run:
     def figures(self) -> Figures:
         keyframe, *deltas = map(self._version, self._steps)
         keyframes = [(s, it) for s in self._steps for it in self._marks["log", s + 1].values()]
-        bare_s = [
-            max(relay["took_s"] for relay in self._marks["bare", turn].values())
-            for turn in range(1, self._plan.bare_rounds)
-            if self._marks["bare", turn]
-        ]
         keys = (
             "time_to_fleet_s",
             "publish_s",
@@ -85,7 +80,7 @@ class Run:
             "rollouts": self._outcomes(),
             "keyframe": keyframe,
             "deltas": {key: _spread(delta[key] for delta in deltas) for key in keys},
-            "bare_link_s": bare_s,
+            **bare_times(self._marks),
             "compacted_by_version": next(
                 (step + 1 for step, log in keyframes if log["keyframes"] != [1]), None
             ),
@@ -207,6 +202,16 @@ class Run:
             )
             for key in ("memory_bytes", "disk_bytes")
         }
+
+
+def bare_times(marks: dict[tuple[str, int], dict[str, Figures]]) -> dict[str, list[float]]:
+    """Of each trial's last receiver, in every turn but the first."""
+    times = defaultdict(list)
+    for mark, turn in sorted(marks):
+        if mark.startswith("bare ") and turn:
+            took_s = max(it["took_s"] for it in marks[mark, turn].values())
+            times[f"{mark.replace(' ', '_')}_s"].append(took_s)
+    return times
 
 
 def _spread(values: Iterable[float]) -> Figures:
