@@ -3,7 +3,7 @@
     make engines && .venv-engines/bin/python -m benchmarks.vllm_loads [small|large|experts]
 
 vLLM's reload gets tensors that are already in the process, as after a transfer that took no time.
-After each of our loads, the logprobs must equal those of the first load of that version.
+After each load, the logprobs must equal those of the first load of that version.
 """
 
 import argparse
@@ -52,6 +52,7 @@ def measure(root: Path, name: str, rounds: int) -> None:
             load(at)
 
     def reload(at: int) -> None:
+        engine.apply_model(rank._forget_expert_kernels)  # or on a CPU it would not pack them
         engine.collective_rpc("reload_weights", args=(iter(in_memory[at].items()),))
 
     ways = {"ours": load, "ours, mapping anew": load_through_new_mapping, "vLLM's": reload}
@@ -62,8 +63,7 @@ def measure(root: Path, name: str, rounds: int) -> None:
             ways[whose](at)
             times_s[whose].append(time.perf_counter() - began_s)
             answer = vllm_reloads.answer(engine)
-            if whose != "vLLM's":  # On a CPU that leaves experts unpacked, and so does less.
-                assert answers.setdefault(at, answer) == answer != answers.get(1 - at)
+            assert answers.setdefault(at, answer) == answer != answers.get(1 - at)
     print(f"{name}: {paths[0].stat().st_size / 1e6:.0f} MB in {len(in_memory[0])} tensors")
     for whose, all_s in times_s.items():
         first, later = " ".join(f"{1000 * it:.0f}" for it in all_s[:3]), all_s[3:]

@@ -134,6 +134,7 @@ class TestTheUsersServer:
         asked: Json = {"token_ids": PROMPT, "sampling_params": GREEDY}
         [choice] = lab.post("/generate", **asked)["choices"]
         assert choice["token_ids"] == models.greedy(lab.folders[version], PROMPT, 4)
+        assert "weight_versions" not in choice
         bodies: dict[str, Json] = {
             "/inference/v1/generate": asked,
             "/v1/responses": {"input": "hi", "max_output_tokens": 4},

@@ -60,14 +60,8 @@ def fresh_server(folder: Path, arguments: Sequence[str]) -> Iterator[httpx.Clien
         transport = httpx.HTTPTransport(uds=socket)
         client = httpx.Client(transport=transport, base_url="http://vllm", timeout=300)
 
-        def is_up() -> bool:
-            assert server.poll() is None, f"it died: see {log.name}"
-            with contextlib.suppress(httpx.TransportError):
-                return bool(client.get("/health").is_success)
-            return False
-
         try:
-            wait_until(is_up, "a fresh server", START_TIMEOUT_S)
+            wait_until(lambda: _is_up(server, client), "a fresh server", START_TIMEOUT_S)
             yield client
         finally:
             client.close()
@@ -106,8 +100,21 @@ class UsersServer:
     def __exit__(self, *_: object) -> None:
         _end(self._process)
 
+    def restart(self, *more: str) -> None:
+        _end(self._process)
+        self._command += more
+        self.__enter__()
+        wait_until(lambda: _is_up(self._process, self.http), "the server", START_TIMEOUT_S)
+
     def processes(self) -> dict[str, Any]:
         return _processes_of(psutil.Process(self._process.pid))
+
+
+def _is_up(server: subprocess.Popen[bytes], client: httpx.Client) -> bool:
+    assert server.poll() is None, "it died: see its log, beside the model's folder"
+    with contextlib.suppress(httpx.TransportError):
+        return bool(client.get("/health").is_success)
+    return False
 
 
 def _end(server: subprocess.Popen[bytes]) -> None:

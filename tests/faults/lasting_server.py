@@ -15,10 +15,12 @@ from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
+from unittest.mock import patch
 
 from aiohttp import web
 
 from weightrelay.errors import Rejected
+from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm.asgi import Message, Receive, Send, body_of, reply
 from weightrelay.integrations.vllm.attached import AttachedVllm
 from weightrelay.integrations.vllm.description import PROTOCOL, Description
@@ -34,6 +36,10 @@ SOCKET, PID = "server.socket", "server.pid"  # in the worker's folder
 
 _NAME = "as the user has named it"
 _NO_LOAD = Load("", 0, "", Path(), Layout([]), memoryview(b""), Path(), ())
+
+
+class _Planted(Exception):
+    """Any other traceback of the server's goes to its worker's log, and fails a campaign."""
 
 
 class LastingEngine(AttachedVllm):
@@ -68,7 +74,7 @@ class LastingEngine(AttachedVllm):
 
 
 class FakeVllm:
-    """Its engine's client and its ranks. It knows no token, so only the gate keeps tags right."""
+    """Its engine's client and its ranks. It checks no token, so only the gate keeps tags right."""
 
     errored = False
     renderer = SimpleNamespace(tokenizer=None)
@@ -80,7 +86,7 @@ class FakeVllm:
 
     def __init__(self, folder: Path, key: str | None = None, uds: str | None = SOCKET) -> None:
         self._folder = folder
-        self._weights = bytearray()
+        self._weights, self._label = bytearray(), ""
         self._model = StandinEngine(Setup("", "", {}, folder))
         self._requests: dict[str, Request] = {}
         self.door = Door(self._route)
@@ -95,14 +101,15 @@ class FakeVllm:
     async def is_paused(self) -> None:
         await self._while("freeze")
 
-    async def pause_generation(self, **_: object) -> None:
-        await self.abort(list(self._requests))
+    async def pause_generation(self, mode: str, **_: object) -> None:
+        await self.abort(list(self._requests) if mode == "abort" else [])
+        await self._model.pause()
 
-    async def update_weight_version(self, _: str) -> None:
-        pass
+    async def update_weight_version(self, label: str) -> None:
+        self._label = label
 
     async def resume_generation(self) -> None:
-        pass
+        await self._model.load(replace(_NO_LOAD, token=self._label, data=memoryview(self._weights)))
 
     async def abort(self, names: list[str]) -> None:
         for name in self._requests.keys() & names:
@@ -152,12 +159,11 @@ class FakeVllm:
                 self._weights = bytearray(size_bytes)
             file.readinto((view := memoryview(self._weights))[: size_bytes // 2])
             if (self._folder / "fail-load").exists():
-                raise RuntimeError("out of memory")
+                raise _Planted("out of memory")
             if (self._folder / "hang-load").exists():
                 (self._folder / "half-loaded").touch()
                 await self._while("hang-load")
             file.readinto(view[size_bytes // 2 :])
-        await self._model.load(replace(_NO_LOAD, data=view))
 
     async def _route(self, scope: Message, receive: Receive, send: Send) -> None:
         if not scope["path"].endswith("/completions"):
@@ -165,8 +171,10 @@ class FakeVllm:
             return
         body = json.loads(await body_of(receive))
         assert body["model"] == _NAME
-        request = Request("", scope["path"].removeprefix("/v1/"), body)
-        given = dict(scope["headers"])[b"x-request-id"].decode()
+        route, headers = scope["path"].removeprefix("/v1/"), dict(scope["headers"])
+        goes_on = gate.ACROSS_HEADER.encode() in headers
+        request = Request(self._label, route, body, across_versions=goes_on)
+        given = headers[b"x-request-id"].decode()
         name = f"chatcmpl-{given}" if request.is_chat else f"cmpl-{given}-0"
         self._requests[name] = request
         try:
@@ -207,4 +215,9 @@ async def _serve(folder: Path, launcher: Path) -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(_serve(Path(sys.argv[1]), Path("/proc", sys.argv[2])))
+    gate.log.addFilter(lambda record: not (record.exc_info and record.exc_info[0] is _Planted))
+    # The stand-in puts the spans into its replies itself.
+    with patch.multiple(
+        gate, has_spans=lambda: True, sending_spans=lambda _, it: contextlib.nullcontext(it)
+    ):
+        asyncio.run(_serve(Path(sys.argv[1]), Path("/proc", sys.argv[2])))

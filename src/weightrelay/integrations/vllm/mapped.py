@@ -72,7 +72,9 @@ class Mapped:
 
     def _is_named(self) -> bool:
         with contextlib.suppress(OSError):
-            return not self._is_released and os.path.samestat(self._path.stat(), self._status)
+            now, then = self._path.stat(), self._status  # A read beyond its end would be fatal.
+            is_same = os.path.samestat(now, then) and now.st_size == then.st_size
+            return is_same and not self._is_released
         return False
 
     def _keep(self) -> None:

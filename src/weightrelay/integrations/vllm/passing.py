@@ -27,7 +27,7 @@ async def pass_on(
     path, call_id = TOKENS if call.path == "/generate" else call.path, secrets.token_hex(16)
     headers = {TOKEN_HEADER: call.token, "X-Request-Id": call_id}
     body = call.body | {"model": served_name}
-    if ROUTES[path] != "reading":
+    if ROUTES[path] != "reading" or path.endswith("/render"):
         await _check(session, call, path)
     if path == "/v1/responses":
         body |= {"store": False, "request_id": f"resp_{call_id}"}
@@ -38,11 +38,11 @@ async def pass_on(
 
     async with aborting(call, abort), posting("vLLM", session, path, body, headers) as reply:
         if reply.content_type != "text/event-stream":
-            yield _renamed(msgspec.json.decode(await reply.read()), name)
+            yield _for_client(msgspec.json.decode(await reply.read()), name)
             return
         last = None
         async for last in read_events("vLLM", reply):
-            yield Event(last.name, last.data and _renamed(last.data, name))
+            yield Event(last.name, last.data and _for_client(last.data, name))
         if last is None:
             raise Unavailable("vLLM's reply broke off")
 
@@ -59,10 +59,12 @@ async def _check(session: aiohttp.ClientSession, call: Call, path: str) -> None:
         await Exchange(session, request).check_prompts()
 
 
-def _renamed(said: Json, name: str) -> Json:
+def _for_client(said: Json, name: str) -> Json:
     """An event may have the reply so far inside it."""
     parts = (said, said.get("response"), said.get("message")) if isinstance(said, dict) else said
     for part in parts:
         if isinstance(part, dict) and part.get("model"):
             part["model"] = name
+        for choice in (part.get("choices") if isinstance(part, dict) else None) or ():
+            choice.pop("weight_versions", None)  # They are loads' tokens, and no versions' names.
     return said

@@ -8,6 +8,7 @@ watches what is read (`reads`).
 import contextlib
 import math
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -56,6 +57,8 @@ from weightrelay.integrations.vllm.server import AS_STARTED, HALVED, OWN_FOLDER,
 from weightrelay.integrations.vllm.share import SHARE, Share
 from weightrelay.weights.difference import some_of
 from weightrelay.worker.engine import Json
+
+_TOUCH_EVERY_S = 0.1
 
 # The CPU build uses AMX without first asking Linux for it, and dies of an illegal instruction.
 if torch.cpu._is_amx_tile_supported():
@@ -309,8 +312,10 @@ class _Reloader:
 
         def one_by_one() -> Iterator[tuple[str, Any]]:
             nonlocal name
+            touched_at_s = -math.inf
             for name, tensor in (self._stand_ins | tensors).items():
-                if folder:
+                if folder and time.monotonic() - touched_at_s > _TOUCH_EVERY_S:
+                    touched_at_s = time.monotonic()
                     with contextlib.suppress(OSError):
                         os.utime(folder)
                 if name in self._withheld:

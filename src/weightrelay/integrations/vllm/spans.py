@@ -7,17 +7,16 @@ an engine that notes them, and the gate sends them with the reply.
 
 import contextlib
 import json
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
+from collections.abc import AsyncGenerator, Iterator
 from contextvars import ContextVar
 from typing import Any
+
+from weightrelay.integrations.vllm.asgi import Message, Send
 
 # Each choice's spans, by its index. It is a field of a whole reply. In a stream it is an event of
 # its own, which comes before the last chunk of those choices.
 NOTED = "weightrelay_spans"
 _HANDLERS = ("openai_serving_completion", "openai_serving_chat")  # in the application's state
-
-Message = dict[str, Any]
-Send = Callable[[Message], Awaitable[None]]
 
 _reply: ContextVar["_Reply | None"] = ContextVar("reply", default=None)
 
