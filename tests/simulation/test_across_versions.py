@@ -22,6 +22,7 @@ from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.engine import Json, Load
 from weightrelay.worker.serving import gateway
+from weightrelay.worker.serving.asked import parse
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.standin import generate
 from weightrelay.worker.standin_engine import StandinEngine
@@ -106,7 +107,7 @@ class Worker:
         sent = json.dumps({"prompt": "hi", "return_token_ids": True} | options).encode()
         reply: Any
         reply, failure = await self.gateway._answer(
-            Mock(headers={}), "completions", *gateway._parse(sent), None
+            Mock(headers={}), "completions", *parse(sent), None
         )
         if failure:
             raise failure

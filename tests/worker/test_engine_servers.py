@@ -20,7 +20,7 @@ from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm import server as vllm_server
 from weightrelay.integrations.vllm.answers import Exchange
 from weightrelay.worker.engine import Json, Request, Setup
-from weightrelay.worker.serving import gateway
+from weightrelay.worker.serving.asked import count_choices
 
 
 def vllm(**connectors: object) -> Any:
@@ -228,7 +228,7 @@ def test_each_prompt_of_embeddings_has_its_own_choices(
     prompt: object, embeds: object, count: int
 ) -> None:
     body = {"prompt": prompt, "prompt_embeds": embeds}
-    assert gateway._count_choices("completions", body, Mock(n=2)) == count
+    assert count_choices("completions", body, Mock(n=2)) == count
 
 
 def test_a_warm_up_that_vllm_refuses_fails_no_load(

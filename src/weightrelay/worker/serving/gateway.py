@@ -13,20 +13,17 @@ import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from dataclasses import replace
 from functools import partial
-from typing import Annotated, Any, NoReturn, TypeVar, get_args
+from typing import Any, NoReturn, get_args
 
-import msgspec
 from aiohttp import web
 
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
-from weightrelay.net.bodies import read_body
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.worker.engine import (
     Engine,
     Json,
-    Load,
     MeteredEngine,
     PausingEngine,
     Request,
@@ -35,50 +32,30 @@ from weightrelay.worker.engine import (
 )
 from weightrelay.worker.passing import Call, Kind, PassingEngine
 from weightrelay.worker.serving.admission import counted
+from weightrelay.worker.serving.asked import (
+    Asked,
+    Decoding,
+    check_files,
+    count_choices,
+    count_own_choices,
+    max_tokens_of,
+    min_version_of,
+    parse,
+    parsing_bytes,
+    read,
+    take_decoding,
+)
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.replies import Passed, Stream, Whole, tag_of
-from weightrelay.worker.serving.rollouts import min_version_in_header
 from weightrelay.worker.serving.turns import LEAST_CUT_S, Demand, Turn
 
-T = TypeVar("T")
-
-_BODY_BYTES = 32 << 20
 _ALL_BODIES_BYTES = 1 << 30
-# Parsing stops the event loop, and a few bytes of JSON can make a value that takes a hundred.
-_MOST_VALUES, _VALUE_BYTES = 4 << 20, 40  # enough for 1,024 prompts of 4,096 token ids
-_MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # lists, objects and strings
-_MOST_CHOICES = 1024
-_COMPLETION_TOKENS = 16  # OpenAI's default
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
 # After a cut, for the engine to give its next answer to any request. It may give them one by one.
 _SILENCE_S = LEAST_CUT_S
 _METRICS = "/metrics"
 _STATE_S = 2.0  # A scrape of the worker must succeed while its engine hangs.
 _BUSY_SHARE = 0.1  # of a processor. An engine that uses less is not at work on any answer.
-
-_Ids = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], msgspec.Meta(min_length=1)]
-
-
-class _StreamOptions(msgspec.Struct):
-    include_usage: bool | None = None
-
-
-class _Asked(msgspec.Struct):
-    """What the gateway itself reads of a request."""
-
-    model: str | None = None
-    stream: bool | None = None
-    stream_options: _StreamOptions | None = None
-    n: Annotated[int, msgspec.Meta(ge=1)] | None = None
-    min_weights_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
-    weights_files_hash: str | None = None
-    return_text: bool | None = None
-    across_versions: bool | None = None
-
-
-class _Decoding(msgspec.Struct):
-    prompt_token_ids: _Ids
-    token_ids: _Ids
 
 
 class Gateway:
@@ -152,7 +129,7 @@ class Gateway:
     async def _complete(self, route: Route, decodes: bool, http: web.Request) -> web.StreamResponse:
         with self._room() as take_room:
             body, asked = await self._take_body(http, take_room)
-            decoding = _take_decoding(route, body) if decodes else None
+            decoding = take_decoding(route, body) if decodes else None
             reply, failure = await self._answer(http, route, body, asked, decoding)
             return await _end(http, reply, failure)
 
@@ -162,12 +139,12 @@ class Gateway:
             body, asked = await self._take_body(http, take_room)
             if asked.across_versions:
                 raise Rejected("across_versions is for /v1/completions and /v1/chat/completions")
-            _count_own_choices(body, asked)
+            count_own_choices(body, asked)
             with contextlib.nullcontext() if kind == "reading" else counted():
                 demand = Demand(max_tokens=0) if kind == "reading" else Demand()
                 turn = await self._admit(http, asked, demand)
             with turn:
-                _check_files(turn.load, asked)
+                check_files(turn.load, asked)
                 call = Call(turn.load.token, path, body, asyncio.Event())
                 reply, can_end_early = Passed(http, turn.load, call), kind != "uncuttable"
                 answers = self._passing.pass_on(call)
@@ -176,30 +153,30 @@ class Gateway:
                 failure = Unavailable(f"a swap has cut this reply, and {path} has no partial ones")
             return await _end(http, reply, failure)
 
-    async def _admit(self, http: web.Request, asked: _Asked, demand: Demand) -> Turn:
-        return await self._loader.admit(_min_version(http, asked), demand)
+    async def _admit(self, http: web.Request, asked: Asked, demand: Demand) -> Turn:
+        return await self._loader.admit(min_version_of(http, asked), demand)
 
     async def _take_body(
         self, http: web.Request, take_room: Callable[[int], None]
-    ) -> tuple[Json, _Asked]:
-        sent = await _read(http, take_room)
-        take_room(_parsing_bytes(sent))
-        body, asked = _parse(sent)
+    ) -> tuple[Json, Asked]:
+        sent = await read(http, take_room)
+        take_room(parsing_bytes(sent))
+        body, asked = parse(sent)
         self._check_model(asked.model)
         return body, asked
 
     async def _answer(
-        self, http: web.Request, route: Route, body: Json, asked: _Asked, decoding: _Decoding | None
+        self, http: web.Request, route: Route, body: Json, asked: Asked, decoding: Decoding | None
     ) -> tuple[Whole | Stream, WeightRelayError | None]:
         """A request that a drain has let in must not fare worse than if it had waited. So if the
         swap cuts it, it runs again after the load."""
-        choice_count = _count_choices(route, body, asked)
+        choice_count = count_choices(route, body, asked)
         demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
         while True:
             with counted():
                 turn = await self._admit(http, asked, demand)
             with turn:
-                _check_files(turn.load, asked)
+                check_files(turn.load, asked)
                 body["model"] = self._settings.model
                 request = Request(
                     *(turn.load.token, route, body, asked.return_text is not False),
@@ -216,13 +193,13 @@ class Gateway:
                 return reply, failure
             demand = replace(demand, max_tokens=math.inf)  # It was not so short after all.
 
-    def _demand(self, route: Route, body: Json, asked: _Asked) -> Demand:
+    def _demand(self, route: Route, body: Json, asked: Asked) -> Demand:
         if asked.across_versions and not isinstance(self._engine, PausingEngine):
             raise Rejected(
                 f"the engine {self._settings.kind!r} can't pause a request: leave out"
                 " across_versions, and let weightrelay.segments continue what a swap cuts"
             )
-        return Demand(_max_tokens(route, body), bool(asked.across_versions))
+        return Demand(max_tokens_of(route, body), bool(asked.across_versions))
 
     @contextlib.contextmanager
     def _room(self) -> Iterator[Callable[[int], None]]:
@@ -245,7 +222,7 @@ class Gateway:
             self._request_count -= 1
             self._bodies_bytes -= taken_bytes
 
-    async def _decode(self, request: Request, given: _Decoding) -> AsyncGenerator[Json, None]:
+    async def _decode(self, request: Request, given: Decoding) -> AsyncGenerator[Json, None]:
         choice = await self._engine.decode(request, given.prompt_token_ids, given.token_ids)
         yield request.new_envelope() | {"choices": [{"index": 0} | choice]}
 
@@ -342,101 +319,13 @@ async def _end(
     return reply.response
 
 
-async def _read(http: web.Request, take_room: Callable[[int], None]) -> bytes:
-    try:
-        return await read_body(http, _BODY_BYTES, take_room=take_room)
-    except web.HTTPRequestEntityTooLarge:
-        raise Rejected(f"send at most {_BODY_BYTES >> 20} MiB") from None
-
-
-def _parsing_bytes(sent: bytes) -> int:
-    """About how much more it takes once parsed. Raises Rejected if that would cost too much."""
-    unescaped = sent.replace(b"\\\\", b"").replace(b'\\"', b"")
-    objects, values = unescaped.count(b'"') // 2, 0
-    if objects <= _MOST_OBJECTS:
-        outside_strings = b"".join(unescaped.split(b'"')[::2])
-        objects += outside_strings.count(b"[") + outside_strings.count(b"{")
-        values = outside_strings.count(b",")
-    if objects > _MOST_OBJECTS or values > _MOST_VALUES:
-        raise Rejected(
-            f"send at most {_MOST_VALUES:,} values, of which {_MOST_OBJECTS:,} may be lists,"
-            " objects or strings"
-        )
-    return values * _VALUE_BYTES + objects * _OBJECT_BYTES
-
-
-def _parse(sent: bytes) -> tuple[Json, _Asked]:
-    try:
-        body = msgspec.json.decode(sent, type=Json)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise Rejected(f"send a JSON object, as OpenAI's API has it: {error}") from None
-    asked = _convert(body, _Asked)
-    for ours in ("min_weights_version", "weights_files_hash", "return_text", "across_versions"):
-        body.pop(ours, None)
-    return body, asked
-
-
-def _convert(body: Json, kind: type[T]) -> T:
-    try:
-        return msgspec.convert(body, kind)
-    except msgspec.ValidationError as error:
-        raise Rejected(f"fix the request: {error}") from None
-
-
-def _take_decoding(route: Route, body: Json) -> _Decoding:
-    """Leaves in the body the request that those tokens answer."""
-    decoding = _convert(body, _Decoding)
-    for name in ("prompt_token_ids", "token_ids", "stream", "stream_options"):
-        body.pop(name, None)
-    if route == "completions":
-        body["prompt"] = decoding.prompt_token_ids
-    return decoding
-
-
 def _reply_to(
-    http: web.Request, turn: Turn, request: Request, asked: _Asked, choice_count: int
+    http: web.Request, turn: Turn, request: Request, asked: Asked, choice_count: int
 ) -> Whole | Stream:
     if not request.is_streamed:
         return Whole(http, turn.load, request)
     wants_usage = bool(asked.stream_options and asked.stream_options.include_usage)
     return Stream(http, turn.load, request, choice_count, wants_usage, turn.began_in_drain)
-
-
-def _max_tokens(route: Route, body: Json) -> float:
-    """The engine judges a limit that makes no sense."""
-    limit = body.get("max_tokens", _COMPLETION_TOKENS)
-    if route != "completions":
-        limit = body.get("max_completion_tokens") or body.get("max_tokens")
-    return limit if isinstance(limit, int) and 0 <= limit < 1 << 32 else math.inf
-
-
-def _check_files(load: Load, asked: _Asked) -> None:
-    if asked.weights_files_hash not in (None, load.files_hash):
-        raise Rejected(
-            f"version {load.version} has other files than weights_files_hash names, so token ids"
-            " may now mean something else: start the rollout again"
-        )
-
-
-def _min_version(http: web.Request, asked: _Asked) -> int:
-    return max(min_version_in_header(http), asked.min_weights_version or 0)
-
-
-def _count_choices(route: Route, body: Json, asked: _Asked) -> int:
-    count = (asked.n or 1) * Request("", route, body).prompt_count
-    if count > _MOST_CHOICES:
-        raise Rejected(f"ask for at most {_MOST_CHOICES} choices at once")
-    return count
-
-
-def _count_own_choices(body: Json, asked: _Asked) -> int:
-    """An engine's own routes have other places for `n` and for a batch's prompts."""
-    if isinstance(sampling := body.get("sampling_params"), dict):
-        asked = _convert({"n": sampling.get("n")}, _Asked)
-    chats = body.get("messages")
-    chats = [it for it in chats if isinstance(it, list)] if isinstance(chats, list) else None
-    prompt = chats or body.get("input_ids") or body.get("text")
-    return _count_choices("completions", {"prompt": prompt}, asked)
 
 
 async def _no_such_route(_: web.Request) -> NoReturn:

@@ -1,0 +1,139 @@
+"""What the gateway reads of a request's body, and the limits that keep that cheap."""
+
+import math
+from collections.abc import Callable
+from typing import Annotated, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from weightrelay.errors import Rejected
+from weightrelay.net.bodies import read_body
+from weightrelay.worker.engine import (
+    Json,
+    Load,
+    Request,
+    Route,
+)
+from weightrelay.worker.serving.rollouts import min_version_in_header
+
+T = TypeVar("T")
+
+_BODY_BYTES = 32 << 20
+# Parsing stops the event loop, and a few bytes of JSON can make a value that takes a hundred.
+_MOST_VALUES, _VALUE_BYTES = 4 << 20, 40  # enough for 1,024 prompts of 4,096 token ids
+_MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # lists, objects and strings
+_MOST_CHOICES = 1024
+_COMPLETION_TOKENS = 16  # OpenAI's default
+
+_Ids = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], msgspec.Meta(min_length=1)]
+
+
+class _StreamOptions(msgspec.Struct):
+    include_usage: bool | None = None
+
+
+class Asked(msgspec.Struct):
+    """What the gateway itself reads of a request."""
+
+    model: str | None = None
+    stream: bool | None = None
+    stream_options: _StreamOptions | None = None
+    n: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    min_weights_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    weights_files_hash: str | None = None
+    return_text: bool | None = None
+    across_versions: bool | None = None
+
+
+class Decoding(msgspec.Struct):
+    prompt_token_ids: _Ids
+    token_ids: _Ids
+
+
+async def read(http: web.Request, take_room: Callable[[int], None]) -> bytes:
+    try:
+        return await read_body(http, _BODY_BYTES, take_room=take_room)
+    except web.HTTPRequestEntityTooLarge:
+        raise Rejected(f"send at most {_BODY_BYTES >> 20} MiB") from None
+
+
+def parsing_bytes(sent: bytes) -> int:
+    """About how much more it takes once parsed. Raises Rejected if that would cost too much."""
+    unescaped = sent.replace(b"\\\\", b"").replace(b'\\"', b"")
+    objects, values = unescaped.count(b'"') // 2, 0
+    if objects <= _MOST_OBJECTS:
+        outside_strings = b"".join(unescaped.split(b'"')[::2])
+        objects += outside_strings.count(b"[") + outside_strings.count(b"{")
+        values = outside_strings.count(b",")
+    if objects > _MOST_OBJECTS or values > _MOST_VALUES:
+        raise Rejected(
+            f"send at most {_MOST_VALUES:,} values, of which {_MOST_OBJECTS:,} may be lists,"
+            " objects or strings"
+        )
+    return values * _VALUE_BYTES + objects * _OBJECT_BYTES
+
+
+def parse(sent: bytes) -> tuple[Json, Asked]:
+    try:
+        body = msgspec.json.decode(sent, type=Json)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Rejected(f"send a JSON object, as OpenAI's API has it: {error}") from None
+    asked = _convert(body, Asked)
+    for ours in ("min_weights_version", "weights_files_hash", "return_text", "across_versions"):
+        body.pop(ours, None)
+    return body, asked
+
+
+def _convert(body: Json, kind: type[T]) -> T:
+    try:
+        return msgspec.convert(body, kind)
+    except msgspec.ValidationError as error:
+        raise Rejected(f"fix the request: {error}") from None
+
+
+def take_decoding(route: Route, body: Json) -> Decoding:
+    """Leaves in the body the request that those tokens answer."""
+    decoding = _convert(body, Decoding)
+    for name in ("prompt_token_ids", "token_ids", "stream", "stream_options"):
+        body.pop(name, None)
+    if route == "completions":
+        body["prompt"] = decoding.prompt_token_ids
+    return decoding
+
+
+def max_tokens_of(route: Route, body: Json) -> float:
+    """The engine judges a limit that makes no sense."""
+    limit = body.get("max_tokens", _COMPLETION_TOKENS)
+    if route != "completions":
+        limit = body.get("max_completion_tokens") or body.get("max_tokens")
+    return limit if isinstance(limit, int) and 0 <= limit < 1 << 32 else math.inf
+
+
+def check_files(load: Load, asked: Asked) -> None:
+    if asked.weights_files_hash not in (None, load.files_hash):
+        raise Rejected(
+            f"version {load.version} has other files than weights_files_hash names, so token ids"
+            " may now mean something else: start the rollout again"
+        )
+
+
+def min_version_of(http: web.Request, asked: Asked) -> int:
+    return max(min_version_in_header(http), asked.min_weights_version or 0)
+
+
+def count_choices(route: Route, body: Json, asked: Asked) -> int:
+    count = (asked.n or 1) * Request("", route, body).prompt_count
+    if count > _MOST_CHOICES:
+        raise Rejected(f"ask for at most {_MOST_CHOICES} choices at once")
+    return count
+
+
+def count_own_choices(body: Json, asked: Asked) -> int:
+    """An engine's own routes have other places for `n` and for a batch's prompts."""
+    if isinstance(sampling := body.get("sampling_params"), dict):
+        asked = _convert({"n": sampling.get("n")}, Asked)
+    chats = body.get("messages")
+    chats = [it for it in chats if isinstance(it, list)] if isinstance(chats, list) else None
+    prompt = chats or body.get("input_ids") or body.get("text")
+    return count_choices("completions", {"prompt": prompt}, asked)
