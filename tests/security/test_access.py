@@ -172,7 +172,7 @@ def test_only_an_api_key_reaches_an_engine(launch: Launch) -> None:
     rollouts += ["POST /v1/completions/decode", "POST /v1/chat/completions/decode"]
     address, routes = local.address("us-worker-1"), [*rollouts, *READS, *WRITES]
     admitted = {(it, route) for it in CALLERS for route in reached(local, address, it, routes)}
-    assert admitted == grant(rollouts, "api key")
+    assert admitted == grant(rollouts, "api key") | grant([CHUNK], "worker")
 
 
 @pytest.mark.parametrize(("port", "route"), [(0, "POST /v3/kv/txn"), (1, "GET /members")])
