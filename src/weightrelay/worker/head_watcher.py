@@ -37,10 +37,18 @@ _TWO_READS_S = 0.6
 _LATE_ANSWER_S = 0.5  # A relay's read seldom takes longer, even behind pieces on the link.
 
 
+class _Question(NamedTuple):
+    nonce: bytes
+    before: LogState  # what had been seen when it was first asked
+    accept: Callable[[LogState], LogState]
+    asked_at_s: float
+
+
 class _Reply(NamedTuple):
     state: LogState  # checked
     asked_at_s: float
     is_confirmed: bool  # If not, it only shows how far behind this worker is.
+    unanswered: _Question | None = None  # if it is only a notification
 
 
 class HeadWatcher:
@@ -58,6 +66,7 @@ class HeadWatcher:
         self._high_water = high_water
         self._own_lease_s = cluster.settings.lease_s
         self._wanted = False  # A rollout is waiting for a newer read.
+        self._unanswered: _Question | None = None
         # Both stay None until a read issued by this process returns, whatever is on its disk.
         self.read: Read | None = None
         self.state: LogState | None = None
@@ -92,6 +101,15 @@ class HeadWatcher:
             # This question takes no notification, so it is asked anew if a hurried read overtakes
             # it.
             await first_of(self._read(urgent=False), self.changes.until(lambda: self.read))
+
+    async def renew_the_lease(self) -> None:
+        """An answer that was held up is as old as its question, so the next can't wait its turn."""
+        await self.changes.until(lambda: self.read and not self.is_cut_off)
+        read = self.read
+        assert read
+        left_s = read.asked_at_s + read.lease_s / 2 - now_s()
+        if not await self.changes.until(lambda: self.read != read, left_s):
+            await self.refresh(read.asked_at_s, read.lease_s / 2)
 
     async def read_when_wanted(self) -> None:
         await self.changes.until(lambda: self._wanted, None if self.read else _FIRST_READ_S)
@@ -135,7 +153,11 @@ class HeadWatcher:
         first = self._relays.addresses[0]
 
         async def ask(relay: str) -> _Reply:
-            return await self._read_from(relay, urgent=urgent or relay != first)
+            if urgent or relay != first:
+                return await self._read_from(relay, urgent=True)
+            # A question that a notification overtook keeps its place in the read that is under way.
+            question, self._unanswered = self._unanswered, None
+            return await self._read_from(relay, question, urgent=False)
 
         period_s = read_period_s(self._lease_s)
         # A question that is not urgent waits for the relay's next read.
@@ -149,10 +171,11 @@ class HeadWatcher:
             raise
         if not reply.is_confirmed:
             self._relays.pass_over(every_s=self._timeout_s)
+        self._unanswered = reply.unanswered
         self._take(reply)
 
     def _take(self, reply: _Reply) -> None:
-        state, asked_at_s, is_confirmed = reply
+        state, asked_at_s, is_confirmed, _ = reply
         read = Read.of(state, asked_at_s, self._own_lease_s)
         if self.is_cut_off:
             self.timeline.mark_connected()
@@ -164,11 +187,18 @@ class HeadWatcher:
         self.trouble = "no relay is answering"
         self.changes.announce()
 
-    async def _read_from(self, relay: str, *, urgent: bool) -> _Reply:
-        before, accept, asked_at_s = self._high_water.seen, self._high_water.expect(), now_s()
+    def _new_question(self) -> _Question:
+        nonce = secrets.token_bytes(NONCE_BYTES)
+        return _Question(nonce, self._high_water.seen, self._high_water.expect(), now_s())
+
+    async def _read_from(
+        self, relay: str, question: _Question | None = None, *, urgent: bool
+    ) -> _Reply:
+        question = question or self._new_question()
+        _, before, accept, asked_at_s = question
         with self.timeline.reporting(self._condition()) as report:
             query = HeadQuery(
-                secrets.token_bytes(NONCE_BYTES),
+                question.nonce,
                 known_version=self.version,
                 urgent=urgent,
                 address=self._address,
@@ -183,7 +213,8 @@ class HeadWatcher:
             # It may be of any age, so an older one is no sign that the log went back.
             state, asked_at_s = self._high_water.seen.or_later(state), -math.inf
         if answer.head.is_confirmed:
-            return _Reply(accept(state), asked_at_s, is_confirmed=True)
+            unanswered = question if is_notification else None
+            return _Reply(accept(state), asked_at_s, is_confirmed=True, unanswered=unanswered)
         check_follows(state, before)
         if self.state is None:  # It may have served that version before, so no older one will do.
             raise Unavailable(f"version {state.version} waits for a second store to confirm it")
