@@ -140,7 +140,7 @@ The two changes were not timed apart. etcd's election delays the commit by 1.2 t
 as soon as the manifest is in, and the simulation's worst case is 1.8 s. With that, the same command on a new seed gave 2.08 s with no fault, 3.58 and 3.14 with a frozen store, 3.41 with a frozen relay,
 2.83 and 2.78 with etcd's leader and a follower frozen, and at most 2.52 with any of them killed.
 
-## An election and two dead stores: still open
+## An election and two dead stores
 
 At 87270d0, cluster 6 of `make faults` with seed 1 broke `available` 13 times. It had passed twice on slightly earlier commits. The lease is 4 s there.
 
@@ -153,5 +153,28 @@ At 87270d0, cluster 6 of `make faults` with seed 1 broke `available` 13 times. I
 | 2.9 | etcd had a new leader, with no split vote. |
 | 4.0 to 5.1 | Those two workers refused. |
 
-We suspect that the commit's notification took the place of a read that was on its way, which would explain the first 1.6 s. It doesn't explain why the next read came about 2 s after the election.
-In two trials with the same kills and no load, the last store answered 1.1 to 1.4 s after the leader's death, and then each read in 0.2 s. The test is unchanged.
+It failed again at d2aefb6, and a second cluster, with no fault in force, refused within 1.5 s of it. So there were two causes.
+
+**The clusters were starved.** That was CI's doing, and [its page](ci.md#the-campaign-had-too-few-cores) has it.
+
+**A notification cost the worker its place in a read.** A store holds a read until the commit is confirmed, and sends the notification at that very moment. So the notification often
+answered a question whose read was a few milliseconds behind it. The worker asked anew, and waited for the relay's next read. If an election held that one up, the lease had already run for a whole round more.
+
+`tests/simulation/test_held_up_reads.py` holds up every read for 2 s, at 24 points between two reads, under a lease of 4 s. With a period of 0.33 s and a round trip of 0.11, no design that waits its turn can
+do better than the election and two rounds. These are the oldest that any worker's read became, in seconds:
+
+| A store needs, for a read | 0 s | 0.2 s | 0.35 s |
+|---|---|---|---|
+| The floor | 2.89 | 3.29 | 3.59 |
+| Before | 3.40 | 4.12 | 4.38 |
+| A relay begins a second read beside a slow one | 3.34 | 4.03 | |
+| A timer makes a worker ask in a hurry at half its lease | 3.30 | 4.27 | |
+| Both | 3.18 | 4.01 | |
+| The worker asks again with the same nonce, and the relay answers by nonce | 2.88 | 3.77 | 3.72 |
+| That, and both of the others | 2.88 | 3.69 | 3.70 |
+| That, and a hurried question after an old answer | 2.95 | 4.01 | 4.06 |
+| **The same, but a kept place comes before hurrying, and the relay keeps the nonce until the worker has asked again** | **2.92** | **3.29** | **3.58** |
+
+Our first guess was that reads had to overlap. They gained a tenth of a second, and add load just when nodes are slow, so they were taken out again with the timer. A trace of the worst case showed the lost place at once.
+
+A last store also gave the dead ones a head start of 0.15 s at every read. It now goes on as soon as they have refused. That was not timed by itself.

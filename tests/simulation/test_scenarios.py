@@ -422,6 +422,7 @@ def _rot_just_before_the_swap(fleet: RealFleet, in_header: bool) -> list[bool]:
         if world.current.name == name and (standby := buffers._standby):
             headers.append(buffers.active is not None and buffers.active.header_is_intact())
             (standby._file if in_header else standby.data)[20] ^= 1
+            fleet._rotten.add(standby)  # A rollout may still be reading it. A swap is checked anew.
 
     with patch.object(HighWaterMark, "save", rot_meanwhile):
         version = buffers.version

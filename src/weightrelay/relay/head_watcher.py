@@ -36,10 +36,7 @@ from weightrelay.storage.stores import ask_head
 _MIN_GAP_S = 0.02
 # Bounds the requests over the link, however many workers are in a hurry.
 _HURRIED_GAP_S = 0.3
-_USUAL_READ_S = 0.3
 _NOTIFICATION_TIMEOUT_S = 25.0
-
-_Answer = asyncio.Future[HeadAnswer]
 
 
 class HeadWatcher:
@@ -50,10 +47,11 @@ class HeadWatcher:
         )
         self._own_lease_s = cluster.settings.lease_s
         self.state = LogState(cluster.cluster)
-        self._waiting: dict[_Answer, HeadQuery] = {}
-        self._came_at_s: dict[_Answer, float] = {}  # of those that no read under way will answer
-        self._overtaken: dict[bytes, HeadAnswer] = {}  # the last read's answers that nobody took
-        self._hurried = self._is_reading = False
+        self._waiting: dict[asyncio.Future[HeadAnswer], HeadQuery] = {}
+        # A worker that has had a notification asks the same again, and keeps its place meanwhile.
+        self._notified: list[HeadQuery] = []
+        self._untaken: dict[bytes, HeadAnswer] = {}  # of the last read's answers, by nonce
+        self._hurried = False
         self._all_due_at_s = math.inf
         self._read_at_s = self._may_hurry_at_s = -math.inf
         self._trouble = "the log has not been read yet"
@@ -91,17 +89,16 @@ class HeadWatcher:
             and self._notification
         ):
             return self._notification
-        if query.nonce in self._overtaken:
-            return self._overtaken.pop(query.nonce)
-        answer: _Answer = asyncio.get_running_loop().create_future()
-        self._waiting[answer], self._came_at_s[answer] = query, now_s()
+        if query.nonce in self._untaken:
+            return self._untaken.pop(query.nonce)
+        answer: asyncio.Future[HeadAnswer] = asyncio.get_running_loop().create_future()
+        self._waiting[answer] = query
         if query.urgent:
             self._hurry()
         try:
             return await answer
         finally:
             self._waiting.pop(answer, None)
-            self._came_at_s.pop(answer, None)
 
     def check_ready(self) -> None:
         if not self.is_current:
@@ -109,29 +106,10 @@ class HeadWatcher:
 
     async def read_once(self) -> None:
         for_all = await self._until_read_is_due()
-        self._is_reading = True
-        try:
-            await self._read(dict(self._waiting), for_all=for_all)
-        finally:
-            self._is_reading = False
-
-    async def read_beside_a_slow_one(self) -> None:
-        """Whoever has just missed a read that is held up, as by an election, would otherwise wait
-        for that, then for its turn, and then for another."""
-        came_at_s = next(iter(self._came_at_s.values()), now_s())
-        left_s = came_at_s + self._period_s + _USUAL_READ_S - now_s()
-        if left_s <= 0 and self._is_reading:
-            await self._read({it: self._waiting[it] for it in self._came_at_s}, for_all=True)
-        else:
-            await asyncio.sleep(max(left_s, _MIN_GAP_S))
-
-    async def _read(self, waiting: dict[_Answer, HeadQuery], *, for_all: bool) -> None:
-        self._hurried = False
-        for answer, query in waiting.items():
-            if for_all or query.urgent:
-                self._came_at_s.pop(answer, None)
+        waiting, self._hurried = dict(self._waiting), False
         own = secrets.token_bytes(NONCE_BYTES)  # so that no store can answer with an old read
-        batch = Batch([PUBLIC_NONCE, own, *(query.nonce for query in waiting.values())])
+        queries = {query.nonce: query for query in (*self._notified, *waiting.values())}
+        batch, self._notified = Batch([PUBLIC_NONCE, own, *queries]), []
         try:
             head, state = await self._stores.hedged(
                 lambda store: self._ask(store, batch.root), hedge_s=max(0.3, self._period_s / 2)
@@ -154,20 +132,12 @@ class HeadWatcher:
         self._give(
             {
                 query.nonce: batch.answer(head, index)
-                for index, query in enumerate(waiting.values(), 2)
+                for index, query in enumerate(queries.values(), 2)
                 if for_all or query.urgent or query.known_version < state.version
             }
         )
         self._learn(state, batch.notification(head))
         self._all_due_at_s = min(self._all_due_at_s, now_s() + self._period_s)  # It may be shorter.
-
-    def _give(self, answers: dict[bytes, HeadAnswer]) -> None:
-        """By nonce, since a worker that has had a notification meanwhile asks the same again."""
-        self._overtaken = dict(answers)
-        for answer, query in self._waiting.items():
-            if query.nonce in answers and not answer.done():
-                answer.set_result(answers[query.nonce])
-                self._overtaken.pop(query.nonce, None)
 
     async def await_notification(self) -> None:
         await self.changes.until(lambda: self._notification)
@@ -178,7 +148,15 @@ class HeadWatcher:
             check_follows(state, before)
             self._learn(state, batch.notification(head))
 
+    def _give(self, answers: dict[bytes, HeadAnswer]) -> None:
+        self._untaken = dict(answers)
+        for answer, query in self._waiting.items():
+            if query.nonce in answers and not answer.done():
+                answer.set_result(answers[query.nonce])
+                self._untaken.pop(query.nonce, None)
+
     def _spread_notification(self) -> None:
+        self._notified = list(self._waiting.values())
         for answer, query in self._waiting.items():
             if query.takes_notification and self._notification and not answer.done():
                 answer.set_result(self._notification)

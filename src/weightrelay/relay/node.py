@@ -32,7 +32,7 @@ from weightrelay.relay.seeder import Seeder
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.disk_calls import check_disk_moves
-from weightrelay.runtime.retries import Trouble, forever
+from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.writing import replace_file
@@ -103,8 +103,7 @@ class Relay:
 
     async def run(self) -> None:
         await gather_or_cancel(
-            forever("read the head", self._watcher.read_once, reads := Trouble("read the head")),
-            forever("read the head", self._watcher.read_beside_a_slow_one, reads),
+            forever("read the head", self._watcher.read_once),
             forever("wait for a commit notification", self._watcher.await_notification),
             self._link.run(),
             forever("announce to relays", self._for_siblings.send_announcements),

@@ -105,7 +105,8 @@ class Reader:
         await self._compare_first()
         state = await self._read()
         await self.catch_up()
-        marks = await first_of(self._ask_a_second(), self._ask_etcd())
+        is_alone = asyncio.Event()
+        marks = await first_of(self._ask_a_second(is_alone), self._ask_etcd(is_alone))
         if any(mark.is_after(state) for mark in marks):  # The log may just have moved on.
             state = await self._read()
         for mark in marks:
@@ -205,13 +206,20 @@ class Reader:
                 f" them, with an empty disk if one is lost for good; {error}"
             ) from None
 
-    async def _ask_a_second(self) -> list[LogState]:
-        mark = await retry(lambda: self._stores.second_mark(but=self._name), _SECOND_TIMEOUT_S)
+    async def _ask_a_second(self, is_alone: asyncio.Event) -> list[LogState]:
+        async def ask() -> Mark:
+            try:
+                return await self._stores.second_mark(but=self._name)
+            except Unavailable:
+                is_alone.set()
+                raise
+
+        mark = await retry(ask, _SECOND_TIMEOUT_S)
         if mark.is_confirmed and mark.seen.head:
             self.note_confirmed(mark.seen.version, mark.seen.head.hash)
         return [mark.seen]
 
-    async def _ask_etcd(self) -> list[LogState]:
+    async def _ask_etcd(self, is_alone: asyncio.Event) -> list[LogState]:
         """All who come while one round of questions is out share the next."""
 
         async def ask() -> list[LogState]:
@@ -223,7 +231,7 @@ class Reader:
                 except TimeoutError:
                     raise Unavailable("too few of etcd's members answer") from None
 
-        await asyncio.sleep(_SECOND_HEAD_START_S)
+        await first_of(asyncio.sleep(_SECOND_HEAD_START_S), is_alone.wait())
         # A failure here would end the wait for a second store too, so this gives up later.
         return await retry(
             lambda: self._asking_etcd.join(self._etcd_round, ask), 2 * _SECOND_TIMEOUT_S

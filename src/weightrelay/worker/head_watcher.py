@@ -95,21 +95,16 @@ class HeadWatcher:
         """The relay answers with its next read, or sooner with a notification. Even a worker that
         has just started waits its turn, or the link's requests would grow with the fleet's
         churn."""
-        if self.read:
+        age_s = now_s() - self.read.asked_at_s if self.read else math.inf
+        if self._lease_s / 2 < age_s < self._lease_s and not self._unanswered:
+            # An answer that was held up is as old as its question, so the next can't wait.
+            await self._read(urgent=True)
+        elif self.read:
             await first_of(self._read(urgent=False), self._listen_at_a_second_relay())
         else:
             # This question takes no notification, so it is asked anew if a hurried read overtakes
             # it.
             await first_of(self._read(urgent=False), self.changes.until(lambda: self.read))
-
-    async def renew_the_lease(self) -> None:
-        """An answer that was held up is as old as its question, so the next can't wait its turn."""
-        await self.changes.until(lambda: self.read and not self.is_cut_off)
-        read = self.read
-        assert read
-        left_s = read.asked_at_s + read.lease_s / 2 - now_s()
-        if not await self.changes.until(lambda: self.read != read, left_s):
-            await self.refresh(read.asked_at_s, read.lease_s / 2)
 
     async def read_when_wanted(self) -> None:
         await self.changes.until(lambda: self._wanted, None if self.read else _FIRST_READ_S)

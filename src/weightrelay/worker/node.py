@@ -75,7 +75,6 @@ class Worker:
         await gather_or_cancel(
             forever("read the head", self._watcher.read_in_turn),
             forever("confirm the head", self._watcher.read_when_wanted),
-            forever("renew the lease", self._watcher.renew_the_lease),
             self._build_until_closed(),
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
