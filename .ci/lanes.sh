@@ -59,5 +59,4 @@ run_lanes() {
         running+=($!)
     done
     for lane in "${running[@]}"; do wait "$lane"; done
-    all_have_passed
 }

@@ -49,3 +49,13 @@ Process ids wrap at 32,768, and faster with three lanes, so a signal to a stale 
 
 The second run failed in a drill of `restore`, which had committed and then reported "the log is being restored". By reading, a store that had just started gave the confirmation the result of
 a check that it had begun earlier. A refusal from shared work that began before the call is now checked again. A test shows that order of events.
+
+## The campaign had too few cores
+
+The fault campaign failed in two of four runs of these lanes, each time because a lease of 4 s ran out. In the second, two clusters that share nothing refused within 1.5 s of each other, one of them with no fault in force.
+
+The table above already had the cause: 51 processor minutes in 263 s are 11.6 cores, and the lane had 11. The campaign's own default is two cores for each cluster, and before the lanes its eight clusters had all 32.
+With one core for each, three of four clusters broke `available` at the same moment, while two of them restarted a store: each request took a tenth of a second, and a read of the head 2 s. Even with no fault, reads grew 2.9 s old.
+With two cores each, and [a worker keeping its place in a read](failover.md#an-election-and-two-dead-stores), no read in two clusters grew older than 2.6 s.
+
+The campaign now runs after the other lanes, on 24 cores. Its seed, clusters, workload and limits are the same. `test-known` waits much, so it runs beside it.
