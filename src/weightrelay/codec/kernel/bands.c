@@ -78,10 +78,12 @@ ALWAYS_INLINE BandBits band_bits(const byte *words, BitOf *bit_of) {
     return (BandBits){bit_of(words, 4), bit_of(words, 5), bit_of(words, 6)};
 }
 
-ALWAYS_INLINE uint64_t of_band(BandBits bits, uint64_t band) {
-    return (bits.low ^ ((band & 1) - 1)) & (bits.middle ^ ((band >> 1 & 1) - 1)) &
-           (bits.high ^ ((band >> 2) - 1));
-}
+/* Which of the 64 words are of this band, or of each in a vector of bands. */
+#define OF_BAND(bits, band)                                                                        \
+    (((long long)(bits).low ^ ((band & 1) - 1)) & ((long long)(bits).high ^ ((band >> 2) - 1)) &   \
+     ((long long)(bits).middle ^ ((band >> 1 & 1) - 1)))
+
+ALWAYS_INLINE uint64_t of_band(BandBits bits, long long band) { return OF_BAND(bits, band); }
 
 /* Item i of a tally counts the words whose band has at least the bits of i. That takes fewer
  * operations than counting each band. Item 0 is left to the caller. */
@@ -179,23 +181,47 @@ ALWAYS_INLINE size_t write_lists(const Bands *work, byte *start) {
 
 /* ---- Decoding ---- */
 
+/* Adds a strip's words to each band's count. */
+typedef void CountStrip(const BandBits *strip, const uint32_t *before, uint32_t *after);
+
+ALWAYS_INLINE void count_portable(const BandBits *strip, const uint32_t *before, uint32_t *after) {
+    uint32_t tally[BANDS] = {STRIP_BYTES}, counts[BANDS];
+    for (int i = 0; i < STRIP_GROUPS; i++) add_to_tally(tally, strip[i]);
+    count_bands(tally, counts);
+    for (int i = 0; i < BANDS; i++) after[i] = before[i] + counts[i];
+}
+
+#if HAS_X86
+#define count_avx2 count_portable
+
+/* A lane for each band. */
+FOR_AVX512 static inline void count_avx512(const BandBits *strip, const uint32_t *before,
+                                           uint32_t *after) {
+    const __m512i band = {0, 1, 2, 3, 4, 5, 6, 7};
+    __m512i counts = {0};
+    for (const BandBits *it = strip; it < strip + STRIP_GROUPS; it++)
+        counts += _mm512_popcnt_epi64(OF_BAND(*it, band));
+    __m256i sums = _mm256_add_epi32(HALF(before, 0), _mm512_cvtepi64_epi32(counts));
+    _mm256_storeu_si256((__m256i *)after, sums);
+}
+#endif
+
 /* The base may be shared memory, so places are found from these bits, and never from it again. */
-ALWAYS_INLINE void index_base(Bands *work, const byte *base, size_t size, BitOf *bit_of) {
-    uint32_t tally[BANDS] = {0}, *before = memset(work->before, 0, sizeof tally);
-    BandBits *bits = work->bits;
+ALWAYS_INLINE void index_base(Bands *work, const byte *base, size_t size, BitOf *bit_of,
+                              CountStrip *count) {
+    size_t strips = (size + STRIP_BYTES - 1) / STRIP_BYTES, whole = size / 64;
     byte padded[STRIP_BYTES] = {0};
-    while (tally[0] < size) {
-        size_t left = size - tally[0];
-        const byte *strip = base + tally[0];
-        if (left < STRIP_BYTES) strip = memcpy(padded, strip, left);
-#pragma GCC unroll 1 /* or every count goes through the stack */
-        for (int i = 0; i < STRIP_BYTES; i += 64) {
-            __builtin_prefetch((const void *)((uintptr_t)strip + AHEAD_BYTES + i));
-            add_to_tally(tally, *bits++ = band_bits(strip + i, bit_of));
-        }
-        tally[0] += left < STRIP_BYTES ? left : STRIP_BYTES;
-        count_bands(tally, before += BANDS);
+    memcpy(padded, base + 64 * whole, size % 64);
+    for (size_t i = 0; i < whole; i++) {
+        __builtin_prefetch((const void *)((uintptr_t)base + 64 * i + AHEAD_BYTES));
+        work->bits[i] = band_bits(base + 64 * i, bit_of);
     }
+    for (size_t i = whole; i < strips * STRIP_GROUPS; i++)
+        work->bits[i] = band_bits(padded + 64 * (i - whole), bit_of);
+    uint32_t *before = memset(work->before, 0, BANDS * sizeof *before);
+    for (size_t i = 0; i < strips; i++, before += BANDS)
+        count(work->bits + i * STRIP_GROUPS, before, before + BANDS);
+    before[0] -= -size % STRIP_BYTES; /* the padding */
 }
 
 /* Within a strip that has more than `index` words of the band. A branch would be mispredicted. */
@@ -253,7 +279,7 @@ void step_bytes(Bands *work, const byte *base, size_t start, size_t size, byte *
     target static size_t plan_##set(Bands *work) { return plan(work); }                            \
     target static size_t write_##set(const Bands *it, byte *to) { return write_lists(it, to); }    \
     target static bool read_##set(Bands *work, const byte *base, size_t size, Reader coded) {      \
-        index_base(work, base, size, bit_##set);                                                   \
+        index_base(work, base, size, bit_##set, count_##set);                                      \
         return read_lists(work, size, coded, select_##set);                                        \
     }
 

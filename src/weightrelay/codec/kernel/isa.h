@@ -12,7 +12,7 @@ extern Isa isa;
 #define FOR_AVX2 __attribute__((target("avx2,bmi,bmi2,lzcnt,popcnt")))
 #define FOR_AVX512                                                                                 \
     __attribute__((target("avx2,bmi,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512dq,avx512vl,"         \
-                          "avx512cd,avx512vbmi,avx512vbmi2")))
+                          "avx512cd,avx512vbmi,avx512vbmi2,avx512vpopcntdq")))
 #define FOR_THIS_ISA(it) (isa == AVX512 ? it##_avx512 : isa == AVX2 ? it##_avx2 : it##_portable)
 
 static inline Isa best_isa(void) {
