@@ -20,10 +20,10 @@ ALWAYS_INLINE int32_t bits_at(const byte *source, size_t i, size_t word_bytes) {
     return memcpy(&whole, source + 4 * i, 4), whole;
 }
 
-ALWAYS_INLINE uint32_t greatest(const byte *source, size_t count, size_t word_bytes) {
+ALWAYS_INLINE uint32_t greatest(const byte *source, size_t word_bytes) {
     int16_t half = 0; /* A vector holds twice as many of these. */
     int32_t whole = 0;
-    for (size_t i = 0; i < count; i++) {
+    for (size_t i = 0; i < FP8_BLOCK; i++) {
         int16_t narrow;
         memcpy(&narrow, source + 2 * i, 2), narrow &= MAGNITUDE >> 16;
         int32_t wide = bits_at(source, i, word_bytes) & MAGNITUDE;
@@ -46,14 +46,14 @@ ALWAYS_INLINE byte to_e4m3(int32_t bits, float factor) {
     return (rounded < LARGEST ? rounded : LARGEST) | ((uint32_t)bits >> 24 & 0x80);
 }
 
-ALWAYS_INLINE void in_block(const byte *restrict source, size_t count, size_t word_bytes,
-                            void *block, byte *restrict out) {
+ALWAYS_INLINE void in_block(const byte *restrict source, size_t word_bytes, void *block,
+                            byte *restrict out) {
     if (out) {
         float factor = 1 / *(const float *)block;
-        for (size_t i = 0; i < count; i++) out[i] = to_e4m3(bits_at(source, i, word_bytes), factor);
+        for (size_t i = 0; i < FP8_BLOCK; i++) out[i] = to_e4m3(bits_at(source, i, word_bytes), factor);
         return;
     }
-    uint32_t found = greatest(source, count, word_bytes), *maximum = block;
+    uint32_t found = greatest(source, word_bytes), *maximum = block;
     uint32_t known = __atomic_load_n(maximum, __ATOMIC_RELAXED);
     while (found > known && !__atomic_compare_exchange_n(maximum, &known, found, true,
                                                          __ATOMIC_RELAXED, __ATOMIC_RELAXED)) {}
@@ -73,9 +73,14 @@ ALWAYS_INLINE void walk(Run run, size_t word_bytes, const byte *source, size_t c
         byte *to = out ? out + done : NULL;
         for (size_t i = 0; i < FP8_BLOCK * word_bytes; i += 64)
             __builtin_prefetch((const void *)((uintptr_t)from + AHEAD_BYTES + i));
-        /* With a constant size, the compiler leaves no loop. */
-        if (size == FP8_BLOCK) in_block(from, FP8_BLOCK, word_bytes, block, to);
-        else in_block(from, size, word_bytes, block, to);
+        if (size == FP8_BLOCK) {
+            in_block(from, word_bytes, block, to);
+        } else { /* Padding costs less than a loop without vectors. */
+            byte padded[4 * FP8_BLOCK], rounded[FP8_BLOCK];
+            memcpy(memset(padded, 0, FP8_BLOCK * word_bytes), from, size * word_bytes);
+            in_block(padded, word_bytes, block, to ? rounded : NULL);
+            if (to) memcpy(to, rounded, size);
+        }
         if ((column += size) == columns) column = 0, row++;
     }
 }

@@ -50,8 +50,9 @@ class _Plan:
         self.ratios = np.ones(len(given), np.int64)
         # Of the blocks that this rank has any part of: the first one's number and its top row.
         self.first_blocks, self.top_rows, self.columns = np.zeros((3, len(given)), np.int64)
-        # Of each tensor of scales: the blocks that this rank publishes, and where they start in it.
-        self.scales: dict[str, tuple[slice, int]] = {}
+        # All of a rank's scales are in one array. This is where that starts, as each tensor of
+        # scales counts its bytes.
+        self.scales: dict[str, int] = {}
         for holding in given:
             self.holdings += self._add(holding) if holding.name in chosen else [holding]
         self.measured = held[self.ratios[held.tensors] > 1]
@@ -67,6 +68,14 @@ class _Plan:
         origin = self.first_blocks.item(number) - self.top_rows.item(number) // BLOCK * across
         return range(origin + start * across, origin + stop * across)
 
+    def matrix_of(self, block: int) -> str:
+        matrices = (it for it in self.holdings if it.name in self.chosen)
+        return next(
+            it.name
+            for it in matrices
+            if block < self.blocks_of(it.name, 0, blocks_in(it.span[1])).stop
+        )
+
     def _add(self, matrix: Holding) -> list[Holding]:
         """A row of scales is published by the rank that holds the top row of its blocks."""
         name, number, (start, stop) = matrix.name, self.layout.numbers[matrix.name], matrix.span
@@ -75,7 +84,7 @@ class _Plan:
         self.columns[number] = matrix.shape[1]
         shape, rows = tuple(map(blocks_in, matrix.shape)), (blocks_in(start), blocks_in(stop))
         own = self.blocks_of(name, *rows)
-        self.scales[name + SCALE_SUFFIX] = slice(own.start, own.stop), 4 * rows[0] * shape[1]
+        self.scales[name + SCALE_SUFFIX] = 4 * (rows[0] * shape[1] - own.start)
         self.block_count = own.stop
         return [
             Holding(name, FP8.name, matrix.shape, matrix.rows),
@@ -107,11 +116,10 @@ class Quantized(Tensors):
             numbers, found = self._device_maxima.pop()
             self._maxima[numbers] = np.maximum(self._maxima[numbers], found)
         if not (are_finite := np.isfinite(self._maxima)).all():
-            block = are_finite.argmin()
-            name = next(name for name, (own, _) in self._plan.scales.items() if block < own.stop)
+            name = self._plan.matrix_of(int(are_finite.argmin()))
             raise BadWeights(
-                f"{name.removesuffix(SCALE_SUFFIX)!r} has a NaN or an infinity, which leaves its"
-                " block without a scale: check whether training has diverged"
+                f"{name!r} has a NaN or an infinity, which leaves its block without a scale:"
+                " check whether training has diverged"
             )
         self._scales = blocks.scales_of(self._maxima)
         return self._maxima[self._plan.borders].tobytes()
@@ -121,14 +129,14 @@ class Quantized(Tensors):
         self._scales[self._plan.borders] = blocks.scales_of(np.frombuffer(border_maxima, "f4"))
 
     def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
-        plan, found = self._plan, dict[str, tuple[Buffer | None, int]]()
-        for name in filter(plan.scales.__contains__, names):
-            own, start_bytes = plan.scales[name]
-            found[name] = self._scales[own], start_bytes
-        plain = [name for name in names if name not in found and name not in plan.chosen]
-        found.update(zip(plain, zip(*self._source.locate(plain), strict=True), strict=True))
-        places = [found.get(name, (None, 0)) for name in names]
-        return [it for it, _ in places], np.array([it for _, it in places], np.int64)
+        scales, chosen = self._plan.scales, self._plan.chosen
+        buffers: list[Buffer | None] = [self._scales if it in scales else None for it in names]
+        starts_bytes = np.array([scales.get(it, 0) for it in names], np.int64)
+        rows = [row for row, it in enumerate(names) if buffers[row] is None and it not in chosen]
+        plain, starts_bytes[rows] = self._source.locate([names[row] for row in rows])
+        for row, buffer in zip(rows, plain, strict=True):
+            buffers[row] = buffer
+        return buffers, starts_bytes
 
     def reads(self, extents: Extents, out: memoryview) -> Iterator[Read]:
         sources = self._sources_of(extents)
