@@ -1,5 +1,6 @@
 """Starts SGLang as it comes. Its subprocesses import this module too."""
 
+import os
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -19,6 +20,11 @@ def _unpinned(make: Callable[..., Any]) -> Callable[..., Any]:
 if "--enable-lora" in sys.argv:
     torch.tensor, torch.zeros = _unpinned(torch.tensor), _unpinned(torch.zeros)
     torch.Tensor.pin_memory = lambda it: it
+
+if "USED_WEIGHTS" in os.environ:
+    from tests.engines.plain_fp8 import put_in_sglang
+
+    put_in_sglang()
 
 if __name__ == "__main__":
     from sglang.launch_server import run_server

@@ -1,6 +1,7 @@
 """Engines behind real workers serve the FP8 that a BF16 trainer publishes."""
 
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -12,13 +13,17 @@ from vllm.utils.deep_gemm import per_block_cast_to_fp8
 
 import weightrelay
 from tests.conftest import Launch
-from tests.engines import models, vllm_fp8
+from tests.engines import models, plain_fp8, test_sglang
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL
 from tests.publisher.reading import bits_of, published
 from weightrelay.config import EngineSettings
+from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.publisher.files import read_files
+from weightrelay.publisher.fp8.scheme import with_quantization
 
 EXPERTS = {"num_experts": 4, "num_experts_per_tok": 4, "moe_intermediate_size": 128}
+RAGGED: Any = {"hidden_size": 192}
 KEPT = "model.layers.0.self_attn."
 PROMPT = list(range(40))
 
@@ -32,17 +37,17 @@ def quantize_as_vllm(tensors: dict[str, Any], kept: tuple[str, ...] = ()) -> Non
 def round_as_vllm(tensors: dict[str, Any]) -> None:
     quantize_as_vllm(tensors, (KEPT,))
     for name in [it for it in tensors if f"{it}_scale_inv" in tensors]:
-        tensors[name] = vllm_fp8.dequantized(tensors[name], tensors.pop(f"{name}_scale_inv"))
+        tensors[name] = plain_fp8.dequantized(tensors[name], tensors.pop(f"{name}_scale_inv"))
 
 
 def joined_digests(folder: Path) -> Iterator[str]:
-    """Of the matrices that vLLM must hold."""
+    """Of the matrices that vLLM and SGLang must hold."""
     quantize_as_vllm(tensors := load_file(folder / "model.safetensors"))
     mlps = [(f"{n}.mlp", parts) for n in (0, 1) for parts in ("gate up", "down")]
     for module, parts in [*mlps, ("1.self_attn", "q k v"), ("1.self_attn", "o")]:
         names = [f"model.layers.{module}.{it}_proj.weight" for it in parts.split()]
         pair = (torch.cat([tensors[it + end] for it in names]) for end in ("", "_scale_inv"))
-        yield vllm_fp8.digest(*pair)
+        yield plain_fp8.digest(*pair)
 
 
 def logprobs_by(folder: Path, tokens: list[int]) -> Any:
@@ -52,7 +57,7 @@ def logprobs_by(folder: Path, tokens: list[int]) -> Any:
 
 
 @pytest.mark.parametrize(
-    ("kind", "config"), [("qwen2", {}), ("llama", {"hidden_size": 200}), ("qwen3_moe", EXPERTS)]
+    ("kind", "config"), [("qwen2", {}), ("llama", RAGGED), ("qwen3_moe", EXPERTS)]
 )
 def test_the_bits_are_those_of_vllm_s_quantiser(kind: str, config: Any, tmp_path: Path) -> None:
     (model := models.tiny_model(1, kind, **config)).save_pretrained(tmp_path)
@@ -60,15 +65,34 @@ def test_the_bits_are_those_of_vllm_s_quantiser(kind: str, config: Any, tmp_path
     assert published(model, quantize="fp8_block") == bits_of(expected)
 
 
-@pytest.mark.parametrize("engine", ["transformers", "vllm"])
-def test_replies_come_from_each_version_s_fp8(launch: Launch, tmp_path: Path, engine: str) -> None:
-    options, kind, config = dict[str, Any](), "qwen3_moe", dict[str, Any](EXPERTS)
-    (used := tmp_path / "used").mkdir()
+@pytest.fixture
+def options(engine: str, tmp_path: Path) -> Iterator[Any]:
+    environment = {"USED_WEIGHTS": str(used := tmp_path / "used")}
+    used.mkdir()
     if engine == "vllm":
-        options, kind, config = kit.options("--enforce-eager"), "qwen2", {}
-        path = f"{kit.ENVIRONMENT['PYTHONPATH']}:{vllm_fp8.install(tmp_path / 'plugin')}"
-        options["environment"] = kit.ENVIRONMENT | {"PYTHONPATH": path, "USED_WEIGHTS": str(used)}
-    local = launch(engine=EngineSettings(engine, MODEL, options=options))
+        path = f"{kit.ENVIRONMENT['PYTHONPATH']}:{plain_fp8.install(tmp_path / 'plugin')}"
+        environment |= kit.ENVIRONMENT | {"PYTHONPATH": path}
+        yield kit.options("--enforce-eager") | {"environment": environment}
+    elif engine == "sglang":
+        plain = models.save(models.tiny_model(0, **RAGGED), tmp_path / "0")
+        folder = models.edited(plain, tmp_path / "0-fp8", partial(quantize_as_vllm, kept=(KEPT,)))
+        with TensorFiles(folder) as weights:
+            files = with_quantization(read_files(folder), weights.layout)
+        (folder / "config.json").write_bytes(files["config.json"])
+        with test_sglang.started(folder, **environment) as server:
+            yield test_sglang.options_for(server, folder)
+    else:
+        yield {}
+
+
+@pytest.mark.parametrize(
+    ("engine", "config"),
+    [("transformers", {"kind": "qwen3_moe", **EXPERTS}), ("vllm", {}), ("sglang", {})],
+)
+def test_replies_come_from_each_version_s_fp8(
+    options: Any, launch: Launch, tmp_path: Path, engine: str, config: Any
+) -> None:
+    local, used = launch(engine=EngineSettings(engine, MODEL, options=options)), tmp_path / "used"
     body = {"prompt": PROMPT, "temperature": 0, "max_tokens": 64, "logprobs": 0}
     body |= {"ignore_eos": True, "return_token_ids": True}
     how = {f"{KEPT}*": None, "*": "fp8_block"}
@@ -77,7 +101,7 @@ def test_replies_come_from_each_version_s_fp8(launch: Launch, tmp_path: Path, en
         kit.gateway_client(local, "us-worker-1") as http,
     ):
         for seed in (1, 2):
-            model = models.tiny_model(seed, kind, **config)
+            model = models.tiny_model(seed, **RAGGED, **config)
             plain = models.save(model, tmp_path / str(seed))
             version = publisher.publish(model, files=plain, quantize=how)
             local.wait_for_version(version.number, timeout_s=kit.START_TIMEOUT_S)
@@ -85,7 +109,7 @@ def test_replies_come_from_each_version_s_fp8(launch: Launch, tmp_path: Path, en
                 record.unlink()
             reply = http.post("/v1/completions", json=body).raise_for_status().json()
             assert reply["weights_hash"] == version.hash
-            if engine == "vllm":
+            if engine != "transformers":
                 assert {it.name for it in used.iterdir()} == set(joined_digests(plain))
             [choice] = reply["choices"]
             served = torch.tensor(choice["logprobs"]["token_logprobs"])
@@ -95,5 +119,5 @@ def test_replies_come_from_each_version_s_fp8(launch: Launch, tmp_path: Path, en
                 for it in (rounded, plain)
             )
             print(f"{engine} is {near:.4f} from FP8's logprobs, and {far:.4f} from BF16's")
-            # vLLM computes in BF16, whose noise is about a quarter of what FP8 changes.
-            assert near < (far if engine == "vllm" else far / 100)
+            # The others compute in BF16, whose noise is about a quarter of what FP8 changes.
+            assert near < (far / 100 if engine == "transformers" else far)

@@ -16,6 +16,7 @@ from functools import partial
 
 from tests.simulation.crowd import FALSE_ADVICE, PEER_LIES, SYBIL, Crowd, CrowdSchedule, worst_lag_s
 from tests.simulation.fleet import STORES, Shape
+from tests.simulation.quantizing import Quantizing
 from tests.simulation.replicas import Replicas, ReplicasSchedule
 from tests.simulation.resumes import Resumes
 from tests.simulation.roles import RealFleet
@@ -43,14 +44,8 @@ def _protocol(world: World, shape: Shape) -> Counter[str]:
     return fleet.ledger.counts
 
 
-def _roles(world: World, shape: Shape) -> Counter[str]:
-    with RealFleet.running(world, shape) as fleet:
-        Schedule(fleet).storm()
-    return fleet.ledger.counts
-
-
-def _resumes(world: World, shape: Shape) -> Counter[str]:
-    with Resumes.running(world, shape) as fleet:
+def _roles(world: World, shape: Shape, kind: type[RealFleet] = RealFleet) -> Counter[str]:
+    with kind.running(world, shape) as fleet:
         Schedule(fleet).storm()
     return fleet.ledger.counts
 
@@ -204,7 +199,8 @@ def _stages(world: World, shape: Shape) -> Counter[str]:
 TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "protocol": _protocol,
     "roles": _roles,
-    "resumes": _resumes,
+    "resumes": partial(_roles, kind=Resumes),
+    "fp8": partial(_roles, kind=Quantizing),
     "amnesia": _amnesia,
     "service": _service,
     "ambush": _ambush,

@@ -4,6 +4,7 @@ transformers builds the model round the buffer's own memory, and so decides on n
 is missing just as it would for a checkpoint. The next version then only needs its pointers moved.
 """
 
+import math
 import os
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -226,7 +227,7 @@ def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str) -> Any:
     model, report = transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(config)].from_pretrained(
         None,
         config=config,
-        state_dict=dict(tensors),
+        state_dict=_in_equal_blocks(tensors, config),
         dtype=dtype,
         output_loading_info=True,
         ignore_mismatched_sizes=True,  # They are in the report, with their names.
@@ -246,6 +247,19 @@ def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str) -> Any:
     if not layers <= {DynamicLayer, DynamicSlidingWindowLayer}:
         raise BadConfig(f"{config.model_type} keeps more than keys and values: use another engine")
     return model.eval().requires_grad_(False)
+
+
+def _in_equal_blocks(tensors: dict[str, torch.Tensor], config: Any) -> dict[str, torch.Tensor]:
+    """transformers takes a block of FP8 to be an equal share of its matrix, which is wrong if the
+    last is short. So scales are repeated for smaller blocks, which do divide the matrix."""
+    state = dict(tensors)
+    block = (getattr(config, "quantization_config", None) or {}).get("weight_block_size")
+    for name, weight in tensors.items():
+        if block and (scales := f"{name}_scale_inv") in tensors:
+            for axis in (axis for axis in (-2, -1) if weight.shape[axis] % block[axis]):
+                starts = torch.arange(0, size := weight.shape[axis], math.gcd(size, block[axis]))
+                state[scales] = state[scales].index_select(axis, starts // block[axis])
+    return state
 
 
 def _find_places(model: Any, tensors: dict[str, torch.Tensor]) -> tuple[list[_Place], bool]:

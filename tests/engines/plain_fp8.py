@@ -1,11 +1,12 @@
-"""A plugin that lets vLLM serve block-scaled FP8 on any processor.
+"""Lets vLLM and SGLang serve block-scaled FP8 on any processor.
 
-Its own CPU kernels need Intel's AMX. This one multiplies in plain torch. Reading config.json,
-building the FP8 layers, and loading and reloading them all stay vLLM's. It names a file in the
-folder $USED_WEIGHTS after each matrix that it multiplies by.
+Their own CPU kernels need Intel's AMX. This one multiplies in plain torch. Reading config.json,
+building the FP8 layers, and loading and reloading them all stay the engine's. The kernel names a
+file in the folder $USED_WEIGHTS after each matrix that it multiplies by.
 """
 
 import hashlib
+import importlib
 import os
 from pathlib import Path
 from typing import Any
@@ -43,9 +44,17 @@ def register() -> None:
         def process_weights_after_loading(self, layer: Any) -> None:
             """They need no packing."""
 
-        def apply_weights(self, layer: Any, x: Any, bias: Any = None, **_: object) -> Any:
-            held = layer.weight.data, layer.weight_scale_inv.data
-            Path(os.environ["USED_WEIGHTS"], digest(*held)).touch()
-            return torch.nn.functional.linear(x, dequantized(*held).to(x.dtype), bias)
+        apply_weights = _multiply
 
     linear._POSSIBLE_FP8_BLOCK_KERNELS[PlatformEnum.CPU] = [Plain]
+
+
+def put_in_sglang() -> None:
+    method = importlib.import_module("sglang.srt.layers.quantization.fp8").Fp8LinearMethod
+    method.apply, method.process_weights_after_loading = _multiply, lambda *_: None
+
+
+def _multiply(_method: object, layer: Any, x: Any, bias: Any = None, **_: object) -> Any:
+    held = layer.weight.data, layer.weight_scale_inv.data
+    Path(os.environ["USED_WEIGHTS"], digest(*held)).touch()
+    return torch.nn.functional.linear(x, dequantized(*held).to(x.dtype), bias)
