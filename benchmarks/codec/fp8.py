@@ -72,7 +72,7 @@ def projections(path: str) -> Tensors:
 
 
 def measured(tensors: Tensors) -> Tensors:
-    quantized = Quantized(tensors, (("*", True),))
+    quantized = Quantized(tensors, (("*.weight", True),))
     asyncio.run(quantized.measure(None, 1))
     return quantized
 

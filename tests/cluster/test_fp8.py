@@ -22,7 +22,7 @@ from weightrelay import BadWeights, Publisher, Rows
 from weightrelay.local.launcher import LocalCluster
 
 REPLICATED, EXPERT = "model.layers.0.a.o_proj.weight", "model.layers.1.m.experts.0.w1.weight"
-SHAPES = {DOWN: (300, 7100), REPLICATED: (200, 130), EXPERT: (256, 64), "head.weight": (99, 64)}
+SHAPES = {DOWN: (300, 7168), REPLICATED: (200, 256), EXPERT: (256, 128), "head.weight": (99, 64)}
 
 
 def model(step: int) -> dict[str, Array]:

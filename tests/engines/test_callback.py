@@ -31,7 +31,7 @@ from tests.engines.training import (
     with_lora,
     with_parameters_in,
 )
-from tests.publisher.fp8_reference import quantized
+from tests.publisher.fp8_reference import ANY_WIDTH, quantized
 from tests.publisher.reading import Bits, bits_of, published
 from tests.publisher.test_fp8 import bits
 from weightrelay.config import Settings
@@ -107,7 +107,7 @@ def test_grpo_publishes_every_step(launch: Launch, tmp_path: Path, lora: bool) -
 def test_the_callback_publishes_fp8(launch: Launch, tmp_path: Path, lora: str | None) -> None:
     local, model = launch(), with_lora(tiny_model()) if lora else tiny_model()
     form: dict[str, Any] = {"dtype": "bfloat16", "merge_lora": lora == "merged"}
-    callback = PublishCallback(local.config_path, quantize="fp8_block", **form)
+    callback = PublishCallback(local.config_path, quantize=ANY_WIDTH, **form)
     make_trainer(model, tmp_path, [callback], max_steps=2).train()
     plain = {n: np.frombuffer(b, t).reshape(s) for n, (t, s, b) in published(model, **form).items()}
     # The other projections are too short to be joined.

@@ -16,6 +16,7 @@ from tests.conftest import Launch
 from tests.engines import models, plain_fp8, test_sglang
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL
+from tests.publisher.fp8_reference import ANY_WIDTH
 from tests.publisher.reading import bits_of, published
 from weightrelay.config import EngineSettings
 from weightrelay.files.tensorfile import TensorFiles
@@ -62,7 +63,7 @@ def logprobs_by(folder: Path, tokens: list[int]) -> Any:
 def test_the_bits_are_those_of_vllm_s_quantiser(kind: str, config: Any, tmp_path: Path) -> None:
     (model := models.tiny_model(1, kind, **config)).save_pretrained(tmp_path)
     quantize_as_vllm(expected := load_file(tmp_path / "model.safetensors"))
-    assert published(model, quantize="fp8_block") == bits_of(expected)
+    assert published(model, quantize=ANY_WIDTH) == bits_of(expected)
 
 
 @pytest.fixture
@@ -74,7 +75,7 @@ def options(engine: str, tmp_path: Path) -> Iterator[Any]:
         environment |= kit.ENVIRONMENT | {"PYTHONPATH": path}
         yield kit.options("--enforce-eager") | {"environment": environment}
     elif engine == "sglang":
-        plain = models.save(models.tiny_model(0, **RAGGED), tmp_path / "0")
+        plain = models.save(models.tiny_model(0, "llama"), tmp_path / "0")
         folder = models.edited(plain, tmp_path / "0-fp8", partial(quantize_as_vllm, kept=(KEPT,)))
         with TensorFiles(folder) as weights:
             files = with_quantization(read_files(folder), weights.layout)
@@ -86,22 +87,26 @@ def options(engine: str, tmp_path: Path) -> Iterator[Any]:
 
 
 @pytest.mark.parametrize(
-    ("engine", "config"),
-    [("transformers", {"kind": "qwen3_moe", **EXPERTS}), ("vllm", {}), ("sglang", {})],
+    ("engine", "kind", "config"),
+    [
+        ("transformers", "qwen3_moe", EXPERTS | RAGGED),
+        ("vllm", "llama", RAGGED),
+        ("sglang", "llama", {}),
+    ],
 )
 def test_replies_come_from_each_version_s_fp8(
-    options: Any, launch: Launch, tmp_path: Path, engine: str, config: Any
+    options: Any, launch: Launch, tmp_path: Path, engine: str, kind: str, config: Any
 ) -> None:
     local, used = launch(engine=EngineSettings(engine, MODEL, options=options)), tmp_path / "used"
     body = {"prompt": PROMPT, "temperature": 0, "max_tokens": 64, "logprobs": 0}
     body |= {"ignore_eos": True, "return_token_ids": True}
-    how = {f"{KEPT}*": None, "*": "fp8_block"}
+    how = {f"{KEPT}*": None, **ANY_WIDTH}
     with (
         weightrelay.Publisher(local.config_path) as publisher,
         kit.gateway_client(local, "us-worker-1") as http,
     ):
         for seed in (1, 2):
-            model = models.tiny_model(seed, **RAGGED, **config)
+            model = models.tiny_model(seed, kind, **config)
             plain = models.save(model, tmp_path / str(seed))
             version = publisher.publish(model, files=plain, quantize=how)
             local.wait_for_version(version.number, timeout_s=kit.START_TIMEOUT_S)

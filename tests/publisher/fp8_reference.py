@@ -9,6 +9,10 @@ import numpy.typing as npt
 
 Array = npt.NDArray[Any]
 
+ANY_WIDTH = {
+    "*.weight": "fp8_block"
+}  # "*" would leave matrices with short blocks of columns alone.
+
 
 def quantize(matrix: Array) -> tuple[Array, Array]:
     """The FP8 weights and their scales."""

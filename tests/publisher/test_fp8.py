@@ -14,7 +14,7 @@ from ml_dtypes import bfloat16, float8_e4m3fn
 from safetensors.numpy import save_file
 
 from tests.codec.test_classes import every_isa
-from tests.publisher.fp8_reference import Array, quantize, quantized
+from tests.publisher.fp8_reference import ANY_WIDTH, Array, quantize, quantized
 from tests.publisher.reading import Bits, published, read, tensors_of
 from weightrelay import BadWeights, Rows
 from weightrelay.codec import blocks
@@ -52,7 +52,7 @@ def bits(arrays: dict[str, Array]) -> Bits:
 
 
 def fp8(weights: Any, dtype: object = None) -> Bits:
-    return published(weights, dtype, quantize="fp8_block")
+    return published(weights, dtype, quantize=ANY_WIDTH)
 
 
 def layout_from(*ranks: dict[str, tuple[int, ...]], how: Quantize = "fp8_block") -> Layout:
@@ -118,7 +118,7 @@ def test_any_sharding_gives_the_same_bits(seed: int, place: Any) -> None:
     spans = list(pairwise([0, *sorted(cuts.tolist()), total]))
     shards = [{DOWN: Rows(place(whole[a:b]), start=a, total=total)} for a, b in spans]
     shards += [{}, {DOWN: Rows(whole[:0], start=total + 200, total=total)}]
-    ranks = [Quantized(tensors_of(it, None), scheme_of("fp8_block")) for it in shards]
+    ranks = [Quantized(tensors_of(it, None), scheme_of(ANY_WIDTH)) for it in shards]
     holdings = [it.holdings for it in ranks]
     make_plan(holdings)  # The scales' rows add up too.
     maxima = Borders(holdings).combine([asyncio.run(it.measure(None, 2)) for it in ranks])
@@ -146,19 +146,25 @@ def test_only_known_projections_of_the_language_model_are_quantised() -> None:
 
 
 def test_matrices_that_engines_join_are_quantised_together_or_not_at_all() -> None:
-    layers = {f"a.{it}_proj": (128, 70) for it in "qkvo"}
-    assert chosen({**layers, "a.v_proj": (70, 70)}) == set(layers)
-    assert chosen({**layers, "a.k_proj": (64, 70)}) == {"a.o_proj"}
+    layers = {f"a.{it}_proj": (128, 128) for it in "qkvo"}
+    assert chosen({**layers, "a.v_proj": (70, 128)}) == set(layers)
+    assert chosen({**layers, "a.k_proj": (64, 128)}) == {"a.o_proj"}
     assert chosen({**layers}, {"*v_proj*": None, "*": "fp8_block"}) == {"a.o_proj"}
     experts = {"m.experts.0.gate_proj": (192, 128), "m.experts.1.down_proj": (128, 192)}
     assert chosen({**layers, **experts}) == set(layers)
-    parted = layout_from({"h.0.q_proj.weight": (128, 9)}, {"h.0.k_proj.weight": (64, 9)})
+    parted = layout_from({"h.0.q_proj.weight": (128, 128)}, {"h.0.k_proj.weight": (64, 128)})
     with pytest.raises(BadWeights, match="which another rank doesn't quantise"):
         with_quantization({}, parted)
 
 
+def test_short_blocks_of_columns_are_made_only_where_a_pattern_asks() -> None:
+    layers: Any = {"o_proj": (128, 192), "down_proj": (192, 128)}
+    assert chosen(layers) == {"down_proj"}
+    assert chosen(layers, {"*o_proj*": "fp8_block", "*": "fp8_block"}) == set(layers)
+
+
 def test_the_configuration_lists_every_matrix_that_is_kept() -> None:
-    layout = layout_from({DOWN: (9, 9), f"{LAYER}mlp.gate.weight": (4, 9), "norm.weight": (9,)})
+    layout = layout_from({DOWN: (9, 128), f"{LAYER}mlp.gate.weight": (4, 9), "norm.weight": (9,)})
     given = {"config.json": b'{"a": 1}', "hf_quant_config.json": b"{}", "vocab.txt": b"a"}
     files = with_quantization(given, layout)
     config = json.loads(files["config.json"])

@@ -5,7 +5,7 @@ from typing import Any
 
 from ml_dtypes import bfloat16
 
-from tests.publisher.fp8_reference import quantized
+from tests.publisher.fp8_reference import ANY_WIDTH, quantized
 from tests.simulation.roles import RealFleet
 from weightrelay.publisher.fp8.scheme import scheme_of
 from weightrelay.publisher.leader import Leader
@@ -25,5 +25,5 @@ class Quantizing(RealFleet):
         await super()._publish(leader, quantized(self._given, self._given))
 
     async def _call(self, leader: Leader, weights: Arrays, options: Options) -> Version:
-        options = replace(options, scheme=scheme_of("fp8_block"))
+        options = replace(options, scheme=scheme_of(ANY_WIDTH))
         return await leader.publish(Arrays(self._given), options)

@@ -59,7 +59,7 @@ class Options:
     # was abandoned. Turn it on for a trainer's first call, as `PublishCallback` does. See
     # journal/policy.md.
     begins_run: bool = False
-    # Halves the weights, and makes a delta about a seventh as large. It is off since rollouts then
+    # Halves the weights, and makes a delta about a ninth as large. It is off since rollouts then
     # come from other numbers than the trainer's. Turn it on if the engines are to serve FP8. See
     # journal/fp8-quantizing.md.
     scheme: Scheme = ()

@@ -68,7 +68,7 @@ def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
             )
         if len(tensor.shape) < 2 or is_adapter(name):
             continue
-        is_wanted = next((it for pattern, it in scheme if fnmatchcase(name, pattern)), False)
+        pattern, is_wanted = next((it for it in scheme if fnmatchcase(name, it[0])), ("*", False))
         if is_wanted and len(tensor.shape) > 2 and _EXPERTS.match(name):
             raise BadWeights(
                 f"{name!r} holds several experts, for which engines have no common layout in FP8:"
@@ -78,6 +78,8 @@ def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
             )
         if found := _group_of(tensor):
             groups[name], fits = found
+            # On a GPU, engines quantise a layer's input too, in whole groups of 128.
+            fits &= pattern != "*" or tensor.shape[1] % BLOCK == 0
             if not (is_wanted and fits and tensor.dtype.exponent_bits):
                 kept.add(groups[name])
     return {name for name, group in groups.items() if group not in kept}
@@ -123,7 +125,8 @@ def _unquantized_layers(layout: Layout) -> list[str]:
     if not groups:
         raise BadWeights(
             "nothing here can be quantised: that takes matrices with names like"
-            " 'model.layers.0.mlp.down_proj.weight'. Leave out quantize (--quantize)"
+            " 'model.layers.0.mlp.down_proj.weight', and a multiple of 128 columns."
+            " Leave out quantize (--quantize)"
         )
     for tensor in plain:
         if (found := _group_of(tensor)) and found[0] in groups:
