@@ -9,3 +9,54 @@ Large models are trained in BF16 and served in block-scaled FP8. A trainer had t
 
 A scale depends on 128 rows. Those rows may lie in several chunks and on several ranks, and the scales are FP32 tensors, which the layout puts far from their weights.
 So a first pass finds every block's greatest magnitude. After it, any run of weights can be quantised by itself.
+
+| Option | Verdict |
+|---|---|
+| A quantised copy, made with torch or numpy | It takes half the model's memory again. On one busy core, vLLM's quantiser without compilation and numpy both do 0.08 to 0.09 billion weights a second, which is a twentieth of the publisher's speed. |
+| One pass, with the scales coded last | It was not built. It would save the first pass, a fifth of the time. But ranks would wait for each other's maxima in the middle of coding, and a NaN would be found after pieces had left. |
+| Refuse shards that cut through blocks | FSDP cuts 4,096 rows among 64 ranks into 64 each, so this would refuse the usual case. |
+| Two passes, and ranks send rank 0 the maxima of the blocks that they share | This was chosen. It costs one more exchange, and only if blocks are shared. A maximum is exact, so sharding can't change a bit. |
+| Keep the last version's scales | An earlier trial on a small Llama saved at most 6% of a delta, and the hash would depend on history. From BF16, at most 0.07% of the scales changed in a step. |
+
+The arithmetic is vLLM's and not transformers'. That one divides 448 by the maximum, which overflows for tiny blocks, and it skips matrices with short blocks.
+
+## Speed
+
+For each weight, BF16 moves 6 bytes through memory and hashes 2. FP8 also moves 6 (2 in each pass, and 2 for the base), and hashes 1. So where memory is the limit, they take equally long.
+These are billions of weights a second on one core of a busy machine, as the median (range) of 5, from `benchmarks.codec.fp8` at a rate of 1e-5:
+
+| | AVX-512 | AVX2 | SSE4.1 |
+|---|---|---|---|
+| Finding the scales | 6.2 (4.2-6.9) | 6.6 (5.9-7.4) | 5.4 (4.5-6.3) |
+| Rounding | 4.4 (3.7-4.8) | 2.5 (2.3-2.7) | 1.6 (1.2-1.7) |
+| Coding and hashing the FP8 | 3.2 (2.6-3.9) | 2.2 (2.0-2.4) | 0.9 (0.6-1.1) |
+| All three | 1.4 (1.0-1.5) | 0.9 (0.8-1.0) | 0.5 (0.4-0.5) |
+| Publishing the BF16 instead | 1.6 (1.3-1.7) | 1.0 (0.9-1.0) | 0.5 (0.3-0.5) |
+
+The first pass does 30 from the cache, and the same from memory on every instruction set. So it is at the limit of what that core could read, and rounding with AVX-512 is at 70% of that.
+
+Against real stores, on 4 cores of the same machine and with 772 MB, `submit` blocked for 0.26 s (0.25-0.28) with FP8, and 0.31 s (0.24-0.32) with BF16 (`benchmarks.quantizing`).
+
+| Change | What it gained by itself |
+|---|---|
+| Clamping the rounded byte, and not the float | The clamp had kept gcc from using vectors, except with AVX-512. A million weights took 1,919 µs with AVX2, and now take 273. |
+| Two BF16 in each lane, to spare the shuffles | It gained 2% with AVX-512 and 5% with AVX2, so it was dropped. |
+| Coding 1 MiB at a time, so that the FP8 stays in the cache | This was a wrong guess: 71 ms against 55 with 16 MiB. |
+| Quantising on the device | By count, 1 byte for each weight crosses the bus, and not 4. It has not been timed, for lack of a GPU. A full device leaves the work to the host. |
+
+Two cases are slower than BF16. FP32 masters in host memory are rounded by numpy in both passes: 0.29 billion weights a second against 0.65.
+And 70,272 tiny experts took 0.85 s a version against 0.24 s, with twice as many tensors.
+
+## What engines taught us
+
+- **Which matrices.** A list of names to leave out fails on the first router or projector that it doesn't know. A list of known projections fails by leaving a matrix in BF16, which only costs bytes.
+- **Short blocks in joined matrices.** vLLM and SGLang refuse a `q_proj`, `k_proj` or `gate_proj` whose rows are not a multiple of 128. Such a group stays in BF16.
+- **Short blocks of columns.** We first quantised these. vLLM loaded them, but SGLang's checksums, which our worker needs, infer the block's size from the columns and failed.
+  vLLM's source also demands whole groups where it quantises activations. They are now made only if a pattern asks.
+- **transformers gave wrong weights without a word.** It divides a matrix equally among its scales, so 192 columns became two blocks of 96. Our engine now repeats the scales for blocks that do divide the matrix.
+- **Logprobs are a weak check in BF16.** vLLM's were 0.012 from those of the FP8 weights, and only 0.057 from the trainer's. So the tests' kernel records the hash of every matrix that it multiplies by.
+
+## Under faults
+
+`python -m tests.faults --quantize` struck 9 faults: a rank killed and frozen, a trainer killed in mid-publish, two stores down, a worker killed, rot in memory and on the wire, a rollback and a burst.
+It checked 2,949 rollouts against numpy's FP8, and found no violation. The simulation has a tier `fp8`.
