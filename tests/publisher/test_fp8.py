@@ -188,7 +188,7 @@ def test_what_can_not_be_quantised_is_refused() -> None:
         ({f"{LAYER}mlp.experts.down_proj": np.zeros((2, 4, 4))}, "holds several experts"),
     ]:
         with pytest.raises(BadWeights, match=words):
-            fp8(weights)
+            published(weights, quantize="fp8_block")
     with pytest.raises(BadWeights, match="nothing here can be quantised"):
         with_quantization({}, layout_from({"w": (128, 128)}))
     with pytest.raises(BadWeights, match="can't quantize to 'fp8'"):
