@@ -54,6 +54,7 @@ And 70,272 tiny experts took 0.85 s a version against 0.24 s, with twice as many
 - **Short blocks of columns.** We first quantised these. vLLM loaded them, but SGLang's checksums, which our worker needs, infer the block's size from the columns and failed.
   vLLM's source also demands whole groups where it quantises activations. They are now made only if a pattern asks.
 - **transformers gave wrong weights without a word.** It divides a matrix equally among its scales, so 192 columns became two blocks of 96. Our engine now repeats the scales for blocks that do divide the matrix.
+- **SGLang's Llama renames `weight_scale_inv` to `weight_scale`, and then drops it**, even at a start on vLLM's own quantisation. The worker refused the version for its NaN logits. The test uses Qwen2.
 - **Logprobs are a weak check in BF16.** vLLM's were 0.012 from those of the FP8 weights, and only 0.057 from the trainer's. So the tests' kernel records the hash of every matrix that it multiplies by.
 
 ## Under faults
