@@ -26,6 +26,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [last-store](last-store.md): when one store may vouch for the log alone
 - [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
 - [ranks-at-scale](ranks-at-scale.md): a sharded publisher at 140 GB
+- [gpu](gpu.md): what is suspected of CUDA, on which nothing has run
 - [many-tensors](many-tensors.md): a version that costs what changed
 - [resume](resume.md): a trainer starts from its checkpoint
 - [trainers](trainers.md): taking weights as trainers have them
@@ -52,6 +53,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [link](link.md): filling a long link, and sharing it
 - [pacing](pacing.md): where the link's pace comes from
 - [overlap](overlap.md): checks, snapshots and a first version that don't wait, and peers by part
+- [terabyte](terabyte.md): one host's part of 1 TB, and what each piece costs the stores
 - [scheduler-cost](scheduler-cost.md): long, sparse bitmaps at 1 TB
 - [backlog](backlog.md): what a region has missed, in the order in which its workers build
 - [intake](intake.md): TLS on more than one core

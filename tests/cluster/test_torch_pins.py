@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-import torch
 
 import weightrelay
 from tests.conftest import Launch
@@ -14,6 +13,9 @@ from tests.waiting import wait_until
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.worker.attachment import Weights
+
+pytest.importorskip("torch")
+import torch
 
 NAMES = [*filter(None, (it.array_name for it in DTYPES.values())), "float4_e2m1fn_x2"]
 
