@@ -94,3 +94,9 @@ def test_a_piece_costs_what_has_changed_and_not_how_many_chunks_it_has() -> None
     assert len(data) < 256
     assert decode_piece(data).coded == coded
     assert decode_piece(data).hashes == hashes[32_000:32_032]
+
+
+def test_tiny_experts_take_no_more_ranges_than_their_bytes_need() -> None:
+    names = (f"model.layers.{n // 768}.mlp.experts.{n % 768}.weight" for n in range(20_000))
+    layout = Layout(Tensor(name, DTYPES["BF16"], (1024,)) for name in names)
+    assert len(plan_delta_pieces(layout)) <= 64

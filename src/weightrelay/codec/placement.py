@@ -39,6 +39,9 @@ _LEAST_RANGES, _LEAST_RANGE_BYTES = 64, 4 * CHUNK_BYTES
 _STRANGERS_BYTES, _SUCCESSORS_BYTES = CHUNK_BYTES // 4, _LEAST_RANGE_BYTES
 # More ranges than this must average _LEAST_RANGE_BYTES, or requests would cost more than coding.
 _FREE_RANGES = 512
+# With smaller chunks on average, fewer are free. Every host fetches the manifest, which is then a
+# large share of a delta, so small ranges would spare it little. See journal/many-tensors.md.
+_TINY_CHUNK_BYTES = 8 << 10
 
 # A name up to its layer's number, and then up to its expert's.
 _NUMBERED = re.compile(r".*?\.([0-9]{1,9})\.(.*?\.[0-9]+\.)?")
@@ -48,7 +51,9 @@ _NUMBERED = re.compile(r".*?\.([0-9]{1,9})\.(.*?\.[0-9]+\.)?")
 def plan_delta_pieces(layout: Layout) -> list[range]:
     """The chunks of each range. `cut_range` makes a range's pieces."""
     blocks, limit_bytes = _Blocks(layout), _range_bytes(layout)
-    most = min(max(layout.size_bytes // _LEAST_RANGE_BYTES, _FREE_RANGES), MAX_RANGES)
+    are_tiny = layout.size_bytes < layout.chunk_count * _TINY_CHUNK_BYTES
+    free = _LEAST_RANGES if are_tiny else _FREE_RANGES
+    most = min(max(layout.size_bytes // _LEAST_RANGE_BYTES, free), MAX_RANGES)
     for doublings in range((limit_bytes // _STRANGERS_BYTES).bit_length()):
         runs = blocks.joined(_STRANGERS_BYTES << doublings)
         shares = (it for run in runs for it in _in_equal_shares(layout, run, limit_bytes))
