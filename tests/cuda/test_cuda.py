@@ -71,7 +71,7 @@ def stall() -> None:
 
 
 def test_every_dtype_in_every_kind_of_view(served: Served) -> None:
-    state = {}
+    state: dict[str, Any] = {}
     for name in NAMES:
         it = random_bits(name, 1001, 1103).to(DEVICE)
         views = [it, it.T, it[1::2, 3::3], it[:1].expand(700, -1), it[2, 3:4], it[:0]]

@@ -265,9 +265,9 @@ class Arrays(Tensors):
 
     def _read_small(self, names: Sequence[str], given: str, dtype: str, out: memoryview) -> None:
         sources: list[Any] = [self._sources[self._about.numbers[name]] for name in names]
-        joined = np.concatenate([it.bits() for it in sources])
+        joined = b"".join([it.bits() for it in sources])  # Numpy would give up the GIL for each.
         into = np.frombuffer(out, carrier_of(DTYPES[dtype]))
-        convert(joined.view(carrier_of(dtype_of(names[0], given))), into)
+        convert(np.frombuffer(joined, carrier_of(dtype_of(names[0], given))), into)
 
     def _read(self, name: str, offset_bytes: int, out: memoryview) -> None:
         number = self._about.numbers[name]
