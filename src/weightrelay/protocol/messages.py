@@ -1,6 +1,7 @@
 """The bodies of requests and replies between nodes, and the records they keep, in MessagePack."""
 
-from typing import TypeVar
+from functools import cache
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -11,6 +12,8 @@ from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Natural
 
 T = TypeVar("T")
+
+_decoder_of: Any = cache(msgspec.msgpack.Decoder)  # Making one takes far longer than using it.
 
 
 class Replicate(msgspec.Struct, frozen=True, array_like=True):
@@ -62,9 +65,10 @@ def encode(message: object) -> bytes:
 
 def decode(data: bytes | bytearray, kind: type[T]) -> T:
     try:
-        return msgspec.msgpack.decode(data, type=kind)
+        message: T = _decoder_of(kind).decode(data)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Corrupt(f"malformed {kind.__name__}: {error}") from None
+    return message
 
 
 def seal(record: object) -> bytes:
