@@ -6,7 +6,8 @@
 #define LANES 8
 #define TARGET FOR_AVX2
 #define EACH_TILE(picks) picks(0), picks(1)
-#define SHUFFLE_BYTES(words, places) _mm256_shuffle_epi8((__m256i)(words), (__m256i)(places))
+#define LOAD_TILES(at, apart) _mm256_loadu2_m128i((void *)((at) + (apart)), (void *)(at))
+#define ROUNDS "rounds_avx2.h"
 #include "hash_lanes.h"
 
 #define STREAM(to, words) _mm256_stream_si256(to, (__m256i)(words))

@@ -1,6 +1,7 @@
 /* The hash of digests.h, for vectors of LANES words. Each digests_*.c defines LANES, TARGET, and
  * EACH_TILE, which lists a macro's results for each 128 bits of a vector. One whose vectors can't
- * rotate also defines SHUFFLE_BYTES. */
+ * rotate also defines SHUFFLE_BYTES, or has its own `compress` in the file that ROUNDS names. One
+ * that loads each 128 bits from a place of their own at little cost defines LOAD_TILES. */
 
 #include "vectors.h"
 
@@ -10,17 +11,6 @@
 typedef uint32_t Words __attribute__((vector_size(4 * LANES)));
 
 INLINE Words all(uint32_t word) { return (Words){0} + word; }
-
-#define WORD_STARTS(tile) 0, 4, 8, 12
-
-INLINE Words rotate(Words words, int right) {
-#ifdef SHUFFLE_BYTES
-    Words places = (Words){EACH_TILE(WORD_STARTS)} * 0x01010101;
-    if (right % 8 == 0)
-        return (Words)SHUFFLE_BYTES(words, places + (uint32_t)(0x0302010003020100 >> right));
-#endif
-    return words >> right | words << (32 - right);
-}
 
 INLINE Words load(const byte *at) {
     Words words;
@@ -46,12 +36,38 @@ static const byte SCHEDULE[7][16] = {
     {11, 15, 5, 0, 1, 9, 8, 6, 14, 10, 2, 12, 3, 4, 7, 13},
 };
 
-/* A state, or a block, for each of LANES nodes. Every step of G waits for the one before, which
- * leaves a wide processor time for a second set. */
+/* A state, or a block, for each of LANES nodes. */
 typedef Words Set[16];
-#define SETS 2
 /* The bound is a literal, or clang would not unroll it. */
 #define EACH_SET(s, sets) UNROLLED for (int s = 0; s < SETS; s++) if (s < (sets))
+
+/* One round's share of fetching, from each of `wanted`, as much as is being hashed. */
+INLINE void fetch_some(int lines, int round, const byte *const *wanted, size_t offset) {
+    size_t first = offset + round * lines / 7 * BLOCK_BYTES;
+    UNROLLED for (int line = 0; line < (2 * LANES + 6) / 7; line++) {
+        UNROLLED for (int i = 0; i < TOUCHED; i++) {
+            if (7 * line < lines) __builtin_prefetch(wanted[i] + first + line * BLOCK_BYTES, 0, 2);
+        }
+    }
+}
+
+#ifdef ROUNDS
+#include ROUNDS
+#else
+
+/* Every step of G waits for the one before, which leaves a wide processor time for a second set. */
+#define SETS 2
+
+#define WORD_STARTS(tile) 0, 4, 8, 12
+
+INLINE Words rotate(Words words, int right) {
+#ifdef SHUFFLE_BYTES
+    Words places = (Words){EACH_TILE(WORD_STARTS)} * 0x01010101;
+    if (right % 8 == 0)
+        return (Words)SHUFFLE_BYTES(words, places + (uint32_t)(0x0302010003020100 >> right));
+#endif
+    return words >> right | words << (32 - right);
+}
 
 /* Half of G, on all four columns (slant 0) or diagonals (slant 1) of the state. */
 INLINE void mix(Set v, int slant, const Set block, const byte *picks, int first, int second) {
@@ -62,8 +78,7 @@ INLINE void mix(Set v, int slant, const Set block, const byte *picks, int first,
     }
 }
 
-/* Fetches as much as it hashes from each of `wanted`, a little in every round. The rounds stay a
- * loop: unrolled, with two sets, they run at half the speed (journal/kernel-speed.md). */
+/* The rounds stay a loop: unrolled, two sets run at half the speed (journal/kernel-speed.md). */
 INLINE void compress(int sets, Set *v, Set *blocks, const byte *const *wanted, size_t offset) {
 #pragma GCC unroll 1
     for (int round = 0; round < 7; round++) {
@@ -72,36 +87,48 @@ INLINE void compress(int sets, Set *v, Set *blocks, const byte *const *wanted, s
             EACH_SET(s, sets) mix(v[s], slant, blocks[s], picks, 16, 12);
             EACH_SET(s, sets) mix(v[s], slant, blocks[s], picks + 1, 8, 7);
         }
-        size_t first = offset + round * sets * LANES / 7 * BLOCK_BYTES;
-        UNROLLED for (int line = 0; line < (SETS * LANES + 6) / 7; line++) {
-            UNROLLED for (int i = 0; i < TOUCHED; i++) {
-                __builtin_prefetch(wanted[i] + first + line * BLOCK_BYTES, 0, 2);
-            }
-        }
+        fetch_some(sets * LANES, round, wanted, offset);
     }
 }
+
+#endif
 
 #define LOW_WORDS(tile) 4 * tile, LANES + 4 * tile, 4 * tile + 1, LANES + 4 * tile + 1
 #define HIGH_WORDS(tile) 4 * tile + 2, LANES + 4 * tile + 2, 4 * tile + 3, LANES + 4 * tile + 3
 #define EVEN_TILES(tile) 8 * tile, 8 * tile + 1, 8 * tile + 2, 8 * tile + 3
 #define ODD_TILES(tile) 8 * tile + 4, 8 * tile + 5, 8 * tile + 6, 8 * tile + 7
 
-/* Word i of each lane's block goes to block[i]. Shuffles within 128 bits are the cheap ones, so
- * those transpose each tile of 4 by 4 words, and the others only move whole tiles. */
-INLINE void load_blocks(const byte *at, size_t stride, Set block) {
-    UNROLLED for (int word = 0; word < 16; word += LANES) {
-        Words *rows = block + word, next[LANES];
-        UNROLLED for (int i = 0; i < LANES; i++) rows[i] = load(at + i * stride + 4 * word);
-        UNROLLED for (int pass = 0; pass < 2; pass++) {
-            UNROLLED for (int i = 0; i < LANES; i += 2) {
-                int from = i / 4 * 4 + i / 2 % 2;
-                next[i] = SHUFFLE(rows[from], rows[from + 2], EACH_TILE(LOW_WORDS));
-                next[i + 1] = SHUFFLE(rows[from], rows[from + 2], EACH_TILE(HIGH_WORDS));
-            }
-            UNROLLED for (int i = 0; i < LANES; i++) rows[i] = next[i];
+/* Transposes each tile of 4 by 4 words. Shuffles within 128 bits are the cheap ones. */
+INLINE void transpose_tiles(Words rows[4]) {
+    UNROLLED for (int pass = 0; pass < 2; pass++) {
+        Words next[4];
+        UNROLLED for (int i = 0; i < 2; i++) {
+            next[2 * i] = SHUFFLE(rows[i], rows[i + 2], EACH_TILE(LOW_WORDS));
+            next[2 * i + 1] = SHUFFLE(rows[i], rows[i + 2], EACH_TILE(HIGH_WORDS));
         }
+        UNROLLED for (int i = 0; i < 4; i++) rows[i] = next[i];
+    }
+}
+
+/* Word i of each lane's block goes to block[i]. */
+INLINE void load_blocks(const byte *at, size_t stride, Set block) {
+#ifdef LOAD_TILES
+    UNROLLED for (int word = 0; word < 16; word += 4) {
+        Words rows[4];
+        UNROLLED for (int i = 0; i < 4; i++) {
+            rows[i] = (Words)LOAD_TILES(at + i * stride + 4 * word, 4 * stride);
+        }
+        transpose_tiles(rows);
+        UNROLLED for (int i = 0; i < 4; i++) block[word + i] = rows[i];
+    }
+#else
+    UNROLLED for (int word = 0; word < 16; word += LANES) {
+        Words rows[LANES];
+        UNROLLED for (int i = 0; i < LANES; i++) rows[i] = load(at + i * stride + 4 * word);
+        UNROLLED for (int i = 0; i < LANES; i += 4) transpose_tiles(rows + i);
 #if LANES > 4
         UNROLLED for (int pass = 0; pass < __builtin_ctz(LANES / 4); pass++) {
+            Words next[LANES];
             UNROLLED for (int i = 0; i < LANES / 2; i++) {
                 int from = i / 4 * 8 + i % 4;
                 next[i] = SHUFFLE(rows[from], rows[from + 4], EACH_TILE(EVEN_TILES));
@@ -110,7 +137,9 @@ INLINE void load_blocks(const byte *at, size_t stride, Set block) {
             UNROLLED for (int i = 0; i < LANES; i++) rows[i] = next[i];
         }
 #endif
+        UNROLLED for (int i = 0; i < LANES; i++) block[word + i] = rows[i];
     }
+#endif
 }
 
 /* A row of nodes that lie end to end. */
@@ -149,8 +178,8 @@ INLINE void hash_sets(int sets, const byte *at, size_t size, size_t first, Row r
     }
 }
 
-TARGET static void hash_lanes(const byte *at, size_t size, size_t first, Row row,
-                              uint32_t (*hashes)[8]) {
+TARGET __attribute__((noinline)) static void
+hash_lanes(const byte *at, size_t size, size_t first, Row row, uint32_t (*hashes)[8]) {
     hash_sets(1, at, size, first, row, hashes);
 }
 
@@ -158,7 +187,7 @@ TARGET static void hash_lanes(const byte *at, size_t size, size_t first, Row row
  */
 TARGET static size_t hash_row(const byte *at, size_t size, Row row, uint32_t (*hashes)[8]) {
     size_t step = row.node_bytes, whole = size / step, done = 0;
-    for (; done + SETS * LANES <= whole; done += SETS * LANES)
+    for (; SETS > 1 && done + SETS * LANES <= whole; done += SETS * LANES)
         hash_sets(SETS, at + done * step, step, done, row, hashes + done);
     for (; done + LANES <= whole; done += LANES)
         hash_lanes(at + done * step, step, done, row, hashes + done);
