@@ -2,6 +2,7 @@
 
 import asyncio
 from bisect import bisect_right
+from concurrent.futures import Executor
 from operator import attrgetter
 
 import numpy as np
@@ -12,7 +13,7 @@ from weightrelay.codec.placement import cut_range
 from weightrelay.protocol.manifest import PieceInfo
 from weightrelay.publisher.codings import Codings
 from weightrelay.runtime.tasks import gather_or_cancel
-from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.threads import in_thread_if_large
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Layout
@@ -28,9 +29,10 @@ class Packer:
         width: int,
         *,
         delta: bool,
+        pool: Executor | None = None,
     ) -> None:
         self._stores, self._sign, self._attempt, self._layout = stores, sign, attempt, layout
-        self._is_delta = delta
+        self._is_delta, self._pool = delta, pool
         # If all the pieces of several ranges shared the network, none of them would arrive early.
         self._turns = asyncio.Semaphore(width)
         self.sealed: dict[int, PieceInfo] = {}  # by index
@@ -69,8 +71,11 @@ class Packer:
 
         async def put(index: int) -> None:
             name = PieceName(self._attempt, index)
+            size_bytes = sum(len(it.body) for it in unsealed[index][1])
             async with self._turns:
-                data, self.sealed[index] = await in_thread(None, self._seal, name, *unsealed[index])
+                data, self.sealed[index] = await in_thread_if_large(
+                    size_bytes, self._pool, self._seal, name, *unsealed[index]
+                )
                 del unsealed[index]
                 if not unsealed:
                     self.hashes[first] = hashes

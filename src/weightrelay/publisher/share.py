@@ -1,6 +1,7 @@
 """One rank's part of a publish: the base of its own chunks, and their coding and storing."""
 
 import asyncio
+import math
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -40,9 +41,11 @@ from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
 _PIECES_AT_ONCE = 16
 _MESSAGES_AT_ONCE = 8
+_THREADS_PER_SEALER = 4  # One seals a keyframe as fast as so many code it.
 # Each job costs the same handovers between threads. The outbox must have room for the largest.
 _LEAST_JOB_BYTES, _MAX_JOB_BYTES = 4 * CHUNK_BYTES, 3 * MAX_SPAN_BYTES
-_JOBS_PER_THREAD = 12  # With fewer, threads would stand idle for long while the last job ends.
+_JOBS_PER_THREAD = 12  # With fewer, those under way could code to over a tenth of the weights.
+_THREADS_PER_QUEUED_JOB = 4
 
 
 class _Job(NamedTuple):
@@ -61,6 +64,10 @@ class Share:
         self._stores, self._group, self._sign = stores, group, sign
         self._threads, self._timeout_s = threads, timeout_s
         self._pool = ThreadPoolExecutor(threads, "weightrelay")
+        # They are few, since glibc keeps for each thread the most that it has ever allocated.
+        self._sealers = ThreadPoolExecutor(
+            math.ceil(threads / _THREADS_PER_SEALER), "weightrelay-seal"
+        )
         self._recovery = Recovery(stores, self._pool, threads, timeout_s)
         self._assignment = Assignment(b"", [], [])
         self._base = Base()
@@ -79,6 +86,7 @@ class Share:
 
     def close(self) -> None:
         self._pool.shutdown()
+        self._sealers.shutdown()
         self._base, self._edges = Base(), Edges(self._group, self._layout, [])
 
     async def quantized(self, tensors: Tensors, scheme: Scheme) -> tuple[Tensors, bytes]:
@@ -173,7 +181,13 @@ class Share:
             sizes_bytes[job.task].append(job.size_bytes)
         outbox = Outbox(sizes_bytes, delta=delta)
         packer = Packer(
-            self._stores, self._sign, attempt, self._layout, _PIECES_AT_ONCE, delta=delta
+            self._stores,
+            self._sign,
+            attempt,
+            self._layout,
+            _PIECES_AT_ONCE,
+            delta=delta,
+            pool=self._sealers,
         )
         uploaded = Uploaded(packer.sealed, packer.hashes, 0)
         own = [task for task in self._assignment.tasks if task.packs]
@@ -217,18 +231,22 @@ class Share:
         return uploaded
 
     def _plan_jobs(self, most_bytes: int) -> list[_Job]:
-        """Threads share each task, so that pieces are finished one after another."""
+        """Threads share each task, so that pieces are finished one after another. The first jobs
+        are small, as the outbox waits for a sample, and the last, so that threads end together."""
         if most_bytes not in self._jobs:
             extents, jobs = self._base.extents, []
-            least_bytes = extents.size_bytes // (_JOBS_PER_THREAD * self._threads)
-            least_bytes = min(max(least_bytes, _LEAST_JOB_BYTES), MAX_SPAN_BYTES)
+            done_bytes, all_bytes = 0, extents.size_bytes
             skipped = extents.chunks - np.arange(len(extents))  # It is the same throughout a run.
             for task in self._assignment.tasks:
                 own = slice(
                     *extents.chunks.searchsorted([task.runs[0][0], task.runs[-1][1]]).tolist()
                 )
                 share_bytes = extents[own].size_bytes // self._threads + CHUNK_BYTES
-                for rows in extents.batches(min(max(share_bytes, least_bytes), most_bytes), own):
+                round_bytes = min(all_bytes // _JOBS_PER_THREAD, (all_bytes - done_bytes) // 2)
+                usual_bytes = min(round_bytes // self._threads, done_bytes)
+                job_bytes = min(max(share_bytes, usual_bytes, _LEAST_JOB_BYTES), most_bytes)
+                done_bytes += extents[own].size_bytes
+                for rows in extents.batches(job_bytes, own):
                     runs = [
                         range(first := extents.chunks.item(it.start), first + len(it))
                         for it in runs_alike(range(rows.start, rows.stop), skipped)
@@ -266,7 +284,9 @@ class Share:
                 head = self._head.attempt if self._head else None
                 await self._edges.lend(tensors, head, self._pool, self._threads)
 
-        await gather_or_cancel(lend(), map_bounded(jobs, code, width=2 * self._threads))
+        # A delta may turn dense at any job, and all that have been given room are then coded.
+        width = self._threads + math.ceil(self._threads / _THREADS_PER_QUEUED_JOB)
+        await gather_or_cancel(lend(), map_bounded(jobs, code, width=width))
         tensors.release()
         return changed_bytes
 

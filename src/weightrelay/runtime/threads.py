@@ -14,6 +14,8 @@ from weightrelay.runtime.tasks import outlast
 
 T = TypeVar("T")
 
+_INLINE_BYTES = 512 << 10  # Hashing or copying less than this is quicker than waking a thread.
+
 
 class Latch:
     """An Event for one waiter, in whose thread a signal's handler may raise at any moment. That can
@@ -57,6 +59,13 @@ async def in_thread(pool: Executor | None, work: Callable[..., T], *args: object
     except asyncio.CancelledError:
         await outlast([future])
         raise
+
+
+async def in_thread_if_large(
+    size_bytes: int, pool: Executor | None, work: Callable[..., T], *args: object
+) -> T:
+    """For work that goes once or twice through so many bytes of memory."""
+    return await in_thread(pool, work, *args) if size_bytes > _INLINE_BYTES else work(*args)
 
 
 class DaemonThread:

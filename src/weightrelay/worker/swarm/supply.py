@@ -37,7 +37,7 @@ from weightrelay.protocol.timing import TIMING, worker_timing
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
-from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.threads import in_thread, in_thread_if_large
 from weightrelay.storage.checks import (
     check_piece,
     open_manifest,
@@ -61,7 +61,6 @@ from weightrelay.worker.swarm.repairs import Repairs
 from weightrelay.worker.swarm.snapshots import Snapshots
 from weightrelay.worker.swarm.stalls import Stalls
 
-_INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
 _VERSIONS_KEPT = 8  # while they fit, so that a peer that was paused catches up without a relay
 
 
@@ -297,9 +296,7 @@ class Swarm:
             self._assembler.take_piece(cached.opened)
 
     async def _check_signed(self, item: Item, data: bytes | memoryview) -> Piece | Manifest:
-        if len(data) > _INLINE_BYTES:
-            return await in_thread(None, self._open_signed, item, data)
-        return self._open_signed(item, data)
+        return await in_thread_if_large(len(data), None, self._open_signed, item, data)
 
     def _open_signed(self, item: Item, data: bytes | memoryview) -> Piece | Manifest:
         """A manifest vouches for its pieces, even if the key that signed those has been retired."""
