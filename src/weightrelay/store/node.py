@@ -35,7 +35,7 @@ from weightrelay.runtime.disk_calls import check_disk_moves
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import gather_or_cancel
-from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.threads import in_thread, in_thread_if_large
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
@@ -372,7 +372,7 @@ class Store:
             manifest = await in_thread(None, open_manifest, self._keys, item, data)
             await self._replicator.check_key(manifest, self._high_water.seen.head)
         else:
-            await in_thread(None, open_signed_piece, self._keys, item, data)
+            await in_thread_if_large(len(data), None, open_signed_piece, self._keys, item, data)
         readers = self._for_relays.count_standing(item)
         await self._keep(item, data)
         self._fresh.put(item, data, readers)
