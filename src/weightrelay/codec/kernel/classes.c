@@ -41,7 +41,9 @@ static void describe_buckets(const Model *model, Buckets *buckets) {
 }
 
 static void begin_rounds(Classes *work, size_t count) {
+    size_t groups = groups_in(count);
     work->rounds[0] = (Round){work->tags, work->masks, count};
+    work->rounds[1] = (Round){work->tags + groups * GROUP, work->masks + groups, 0};
 }
 
 /* The words that said "yes" in `round` make up the next. */
@@ -217,10 +219,8 @@ static double fit_levels(const Round *rounds, Model *model) {
 /* ---- Encoding ---- */
 
 void begin_classes(Classes *work, Base base) {
-    size_t groups = groups_in(base.count);
     work->model.top = fit_top(base);
     begin_rounds(work, base.count);
-    work->rounds[1] = (Round){work->tags + groups * GROUP, work->masks + groups, 0};
 }
 
 /* Fills round 0, round 1's tags, and the steps. */
@@ -322,43 +322,50 @@ static bool pop_groups(Coder *coder, const Tag *tags, size_t groups, uint64_t *m
     return loops()->pop(coder, tags + most * GROUP, groups - most, masks + most, chances, end);
 }
 
-/* Decodes all but the first `done` groups of a round, and lists the words for the next. */
-static bool finish_round(Coder *coder, Round *round, size_t done, const Chances *chances,
-                         const Word *end) {
-    size_t whole = round->count / GROUP;
-    const Tag *tags = round->tags;
-    if (!pop_groups(coder, tags + done * GROUP, whole - done, round->masks + done, chances, end))
-        return false;
+/* The answers after the last whole group of a round of `count`, whose tags these are. */
+static uint64_t pop_tail(Coder *coder, const Tag *tags, size_t count, const Chances *chances) {
     uint64_t mask = 0;
-    for (size_t i = whole * GROUP; i < round->count; i++) {
+    for (size_t i = count / GROUP * GROUP; i < count; i++) {
         uint32_t *state = &coder->states[i % coder->lanes];
-        mask |= (uint64_t)pop_one(state, &coder->at, chances->no[tags[i]]) << i % GROUP;
+        mask |= (uint64_t)pop_one(state, &coder->at, chances->no[tags[i % GROUP]]) << i % GROUP;
     }
-    round->masks[whole] = mask;
+    return mask;
+}
+
+/* Decodes a round, and lists the words for the next. */
+static bool read_round(Coder *coder, Round *round, const Chances *chances, const Word *end) {
+    size_t whole = round->count / GROUP;
+    if (!pop_groups(coder, round->tags, whole, round->masks, chances, end)) return false;
+    round->masks[whole] = pop_tail(coder, round->tags + whole * GROUP, round->count, chances);
     next_round(round);
     return coder->at <= end;
 }
 
-/* A block at a time, so that the next block of the base, and this one of `wanted`, arrive
- * meanwhile. */
+/* The same for round 0, a block at a time. So its tags never leave the first cache, and the next
+ * block of the base, and this one of `wanted`, arrive meanwhile. */
 static bool read_changes(Classes *work, Base base, Coder *coder, const Word *end,
                          const Word *wanted) {
     Chances chances = chances_of(work->model.levels[0]);
     size_t whole = base.count / GROUP;
     int top = work->model.top;
+    Tag *tags = work->tags;
+    Round *changed = &work->rounds[1];
     begin_rounds(work, base.count);
     for (size_t g = 0; g < whole; g += BLOCK_GROUPS) {
         size_t groups = whole - g < BLOCK_GROUPS ? whole - g : BLOCK_GROUPS, i = g * GROUP;
-        loops()->classify(base.words + i, groups, base.mantissa_bits, top, work->tags + i);
+        loops()->classify(base.words + i, groups, base.mantissa_bits, top, tags);
         coder->wanted[0] = base.words + i + groups * GROUP;
         coder->wanted[1] = wanted ? wanted + i : NULL;
-        if (!pop_groups(coder, work->tags + i, groups, work->masks + g, &chances, end))
-            return false;
+        if (!pop_groups(coder, tags, groups, work->masks + g, &chances, end)) return false;
+        changed->count +=
+            loops()->keep(tags, groups, work->masks + g, changed->tags + changed->count);
     }
     coder->wanted[0] = NULL;
     Tail tail = tail_of(base.words, base.count);
-    loops()->classify(tail.words, 1, base.mantissa_bits, top, work->tags + whole * GROUP);
-    return finish_round(coder, &work->rounds[0], whole, &chances, end);
+    loops()->classify(tail.words, 1, base.mantissa_bits, top, tags);
+    work->masks[whole] = pop_tail(coder, tags, base.count, &chances);
+    changed->count += loops()->keep(tags, 1, work->masks + whole, changed->tags + changed->count);
+    return coder->at <= end;
 }
 
 /* Leaves the whole tags of the changed words in round 1. */
@@ -366,7 +373,7 @@ static bool read_depths(Classes *work, Coder *coder, const Word *end) {
     const Model *model = &work->model;
     for (int r = 1; r < model->depth; r++) {
         Chances chances = chances_of(model->levels[r]);
-        if (!finish_round(coder, &work->rounds[r], 0, &chances, end)) return false;
+        if (!read_round(coder, &work->rounds[r], &chances, end)) return false;
     }
     Round *last = &work->rounds[model->depth];
     memset(last->masks, 0, groups_in(last->count) * sizeof *last->masks);

@@ -41,13 +41,10 @@ typedef Words Set[16];
 /* The bound is a literal, or clang would not unroll it. */
 #define EACH_SET(s, sets) UNROLLED for (int s = 0; s < SETS; s++) if (s < (sets))
 
-/* One round's share of fetching, from each of `wanted`, as much as is being hashed. */
-INLINE void fetch_some(int lines, int round, const byte *const *wanted, size_t offset) {
-    size_t first = offset + round * lines / 7 * BLOCK_BYTES;
-    UNROLLED for (int line = 0; line < (2 * LANES + 6) / 7; line++) {
-        UNROLLED for (int i = 0; i < TOUCHED; i++) {
-            if (7 * line < lines) __builtin_prefetch(wanted[i] + first + line * BLOCK_BYTES, 0, 2);
-        }
+/* `compress` fetches as much as it hashes from each of `wanted`, a little in every round. */
+INLINE void fetch_line(const byte *const *wanted, size_t offset, int line) {
+    UNROLLED for (int i = 0; i < TOUCHED; i++) {
+        __builtin_prefetch(wanted[i] + offset + line * BLOCK_BYTES, 0, 2);
     }
 }
 
@@ -87,7 +84,10 @@ INLINE void compress(int sets, Set *v, Set *blocks, const byte *const *wanted, s
             EACH_SET(s, sets) mix(v[s], slant, blocks[s], picks, 16, 12);
             EACH_SET(s, sets) mix(v[s], slant, blocks[s], picks + 1, 8, 7);
         }
-        fetch_some(sets * LANES, round, wanted, offset);
+        size_t first = offset + round * sets * LANES / 7 * BLOCK_BYTES;
+        UNROLLED for (int line = 0; line < (SETS * LANES + 6) / 7; line++) {
+            fetch_line(wanted, first, line);
+        }
     }
 }
 

@@ -50,7 +50,8 @@ INLINE void compress(int sets, Set *v, Set *blocks, const byte *const *wanted, s
     UNROLLED for (int round = 0; round < 7; round++) {
         mix(*v, 0, 0, *blocks, round, 9, &aside), mix(*v, 0, 1, *blocks, round, 8, &aside);
         mix(*v, 1, 0, *blocks, round, 8, &aside), mix(*v, 1, 1, *blocks, round, 9, &aside);
-        fetch_some(sets * LANES, round, wanted, offset);
+        fetch_line(wanted, offset, round);
     }
+    fetch_line(wanted, offset, sets * LANES - 1);
     v[0][9] = aside;
 }
