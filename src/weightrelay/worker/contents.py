@@ -52,6 +52,12 @@ class Contents:
         """Those of the part's chunks among these."""
         return slice(*self.chunks.searchsorted((span.start, span.stop)).tolist())
 
+    def chunks_of(self, rows: slice) -> range | Column:
+        """As a range if they are one, which can be looked up without giving up the GIL."""
+        chunks = self.chunks[rows]
+        run = range(chunks[0], chunks[-1] + 1) if len(chunks) else range(0)
+        return run if len(run) == len(chunks) else chunks
+
     def places(self, rows: slice | Column) -> Places:
         sizes_bytes = self._layout.chunk_sizes_bytes[rows]
         return Places(self._memory, self._starts_bytes[rows], sizes_bytes, self._numbers[rows])

@@ -4,25 +4,27 @@ Each share is one native call, so Python's work doesn't grow with the number of 
 See journal/worker-passes.md.
 """
 
+import math
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import numpy as np
 
-from weightrelay.codec.piece import Piece, places_in
+from weightrelay.codec.piece import Attempt, Piece, places_in
 from weightrelay.codec.tables import decode_rows
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.layout import Column
 from weightrelay.worker.buffers import Buffer
-from weightrelay.worker.contents import Contents
 
 _FETCHES = 7  # that go on while every thread is busy
 _SHARE_BYTES = 128 << 20  # of a whole pass. A cancellation waits for the shares that have begun.
-_DECODED_SHARE_BYTES = 64 << 20  # At the end of a version, the other threads wait for the last.
+_DECODED_SHARE_BYTES = 64 << 20  # so that a few pieces are work for every thread
 _SHARES_PER_THREAD = 4  # so that they end together, though one may be held up
 
 
@@ -32,6 +34,8 @@ class Passes:
         self.width = threads + _FETCHES  # pieces or spans to work on at once
         self.threads = threads
         self._applying = 0  # pieces
+        self._ends = Notifier()
+        self._applied_bytes = Recent[Attempt, int](2)  # A failed attempt may still be pending too.
 
     async def apply(self, piece: Piece, base: Buffer | None, standby: Buffer) -> None:
         """Decodes the part's chunks of a piece, stores them, and notes their digests. The base has
@@ -42,7 +46,7 @@ class Passes:
 
         def decode(rows: slice) -> None:
             made = decode_rows(
-                [places_in([piece], contents.chunks[rows])],
+                [places_in([piece], contents.chunks_of(rows))],
                 base.contents.places(rows) if base else None,
                 contents.places(rows),
                 standby.layout.chunk_dtypes[rows],
@@ -52,10 +56,14 @@ class Passes:
         self._applying += 1
         try:
             async with standby.writing(rows := contents.rows(piece.span)):
-                shares = contents.share_out(rows, self._share_count(piece, contents))
+                shares = contents.share_out(rows, self._share_count(piece, standby, rows))
                 await gather_or_cancel(*(in_thread(self.pool, decode, it) for it in shares))
         finally:
             self._applying -= 1
+            self._ends.announce()
+
+    async def until_none_is_applied(self) -> None:
+        await self._ends.until(lambda: not self._applying)
 
     async def find_wrong(self, standby: Buffer, target: Manifest) -> Column:
         """Reads every byte. Gives the rows that were not hashed as the target's, or have changed
@@ -83,13 +91,17 @@ class Passes:
 
         await self._over_all_of(buffer, work_on)
 
-    def _share_count(self, piece: Piece, contents: Contents) -> int:
-        """The swap waits for a version's last piece, so one that comes alone gets every thread.
-        Snapshot pieces come in a steady stream, and cutting them would only cost the loop time."""
+    def _share_count(self, piece: Piece, standby: Buffer, rows: slice) -> int:
+        """Each share needs the GIL, which is scarce while pieces arrive. So only a version's last
+        pieces are cut finely, for the threads to end together. Snapshot pieces have no last."""
         if piece.name.compacted:
             return 1
-        least = -(-contents.selection.whole.span_bytes(piece.span) // _DECODED_SHARE_BYTES)
-        return max(least, min(self.threads, -(-2 * self.threads // self._applying)))
+        size_bytes = standby.layout.span_bytes(range(rows.start, rows.stop))
+        done_bytes = self._applied_bytes.get(piece.name.attempt, 0)
+        self._applied_bytes[piece.name.attempt] = done_bytes + size_bytes
+        left_bytes = max(standby.layout.size_bytes - done_bytes, 1)
+        even = math.ceil(2 * self.threads * size_bytes / left_bytes)
+        return max(math.ceil(size_bytes / _DECODED_SHARE_BYTES), min(even, self.threads))
 
     async def _over_all_of(self, buffer: Buffer, work: Callable[[slice], None]) -> None:
         count = max(buffer.layout.size_bytes // _SHARE_BYTES, _SHARES_PER_THREAD * self.threads)
