@@ -12,7 +12,7 @@ import shutil
 import statistics
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -43,17 +43,23 @@ _SETUP_SPEEDUP = 50  # of links and NICs, until the workers start
 class Versions:
     """Publishes them, and keeps the file that a worker must have of each."""
 
-    def __init__(self, trainer: Trainer, source: Synthetic) -> None:
+    def __init__(
+        self, trainer: Trainer, source: Synthetic, until_served: Callable[[int], None]
+    ) -> None:
         self._trainer, self._weights, self._steps = trainer, source.weights, iter(source)
+        self._until_served = until_served
         self.files: dict[int, bytes] = {}
         self.sizes_bytes: dict[int, int] = {}
+        self.lags_s: list[float] = []  # of the workers that were running already
 
-    def publish(self) -> int:
+    def publish(self) -> None:
         next(self._steps)
+        number, weights = len(self.files) + 1, self._weights
+        self.files[number] = encode_header(weights.layout) + weights.data.tobytes()
         done = self._trainer.publish()
-        self.files[done.number] = encode_header(self._weights.layout) + self._weights.data.tobytes()
-        self.sizes_bytes[done.number] = done.size_bytes
-        return done.number
+        self.sizes_bytes[number] = done.size_bytes
+        self._until_served(number)
+        self.lags_s.append(time.monotonic() - done.called_at)
 
 
 def main(
@@ -74,16 +80,17 @@ def main(
         _cluster(profile, settings, workers + serving, logs) as (cluster, network),
         Trainer(cluster, source.weights, os.sched_getaffinity(0)) as trainer,
     ):
-        region, versions = cluster.regions[-1], Versions(trainer, source)
+        region = cluster.regions[-1]
         relays = [relay.name for relay in cluster.cluster.relays_of(region)]
         fleet = [worker.name for worker in cluster.cluster.workers]
         running, new = fleet[:-workers], fleet[-workers:]
+        versions = Versions(trainer, source, lambda it: cluster.wait_for_version(it, running))
         starting = new if serving else relays + new
         for name in starting:
             cluster.wipe(name)
         _shape(cluster, network, profile, _SETUP_SPEEDUP)
         for _ in range(1 + deltas):
-            cluster.wait_for_version(versions.publish(), running)
+            versions.publish()
         while deltas + 1 - (keyframe := read_log(cluster).keyframes[-1]).version >= keyframe_every:
             time.sleep(_POLL_S)
         _shape(cluster, network, profile, 1)
@@ -97,6 +104,7 @@ def main(
         wire_before, began_s = network.link_bytes(region).down, time.monotonic()
         for name in starting:
             cluster.start(name, wait=False)
+        launched_s = time.monotonic() - began_s
         served_s, wrong = _watch(cluster, versions, new, began_s, step_s, limit_s)
         for name in new:  # Or a relay that they have swamped might not answer.
             cluster.kill(name)
@@ -117,6 +125,8 @@ def main(
         f"copies of that chain: {crossed_bytes / chain_bytes:.3f} over the link,"
         f" {wire_bytes / chain_bytes:.3f} with headers,"
         f" {sent_bytes / chain_bytes:.2f} from a relay",
+        f"launching them took {launched_s:.1f} s of that, and a new version reached the others in"
+        f" {max(versions.lags_s[1 + deltas :], default=0):.1f} s at worst",
         sep="\n",
     )
     raise typer.Exit(int(bool(wrong) or len(served_s) < workers))
@@ -144,9 +154,9 @@ def _watch(
                 with suppress(Stale, Unavailable), attachment.pin() as pinned:
                     served_s.append(time.monotonic() - began_s)
                     del waiting[name]
-                    publishing.result()
                     if pinned.path.read_bytes() != versions.files[pinned.version]:
                         wrong.append(name)
+        publishing.result()
     return served_s, wrong
 
 
