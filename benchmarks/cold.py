@@ -144,7 +144,7 @@ def _watch(
     waiting = {name: Attachment(cluster.cluster, name) for name in workers}
     served_s, wrong, publish_at_s = [], [], began_s + step_s / 2
     with ThreadPoolExecutor(1) as pool:
-        publishing = pool.submit(int)
+        publishing = pool.submit(lambda: None)
         while waiting and time.monotonic() < began_s + limit_s:
             time.sleep(_POLL_S)
             if time.monotonic() > publish_at_s:

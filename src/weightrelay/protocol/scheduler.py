@@ -244,7 +244,13 @@ class Scheduler:
         sources = self.link.stores if by_stores else self._sources.values()
         return list({series: None for source in sources for series in source.announced.series})
 
-    def available(self, series: Series, kinds: Container[Kind] = (PEER, SERVER)) -> int:
+    def available(self, series: Series) -> int:
+        """From any kind of source. A bootstrapping worker asks dozens of times at each message."""
+        if series not in (known := self._table.available):
+            known[series] = self.available_from(series, (PEER, SERVER))
+        return known[series]
+
+    def available_from(self, series: Series, kinds: Container[Kind]) -> int:
         """What sources in this region have announced, or are sending, if they can be believed.
 
         An honest one refuses a whole queue of requests if it has moved on while they waited.
@@ -294,7 +300,7 @@ class Scheduler:
             return 0
         offered = relay.announced[series]
         if peers_bytes_per_s > relay.last_bytes_per_s:
-            offered &= ~self.available(series, [PEER])
+            offered &= ~self.available_from(series, [PEER])
         relays = (it for it in self._sources.values() if it.kind is SERVER)
         return offered & unrequested or offered & self._table.unrequested(series, relays)
 
@@ -354,6 +360,7 @@ class Scheduler:
         if source.state is State.OVERDUE:
             self._table.changed()
         source.requested.discard(item)
+        self._table.available.clear()
         del source.requested_at_s[item]
         source.replied_at_s = now_s
         if isinstance(source, Store):

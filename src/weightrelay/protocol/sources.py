@@ -198,6 +198,7 @@ class Table:
         self.sources: dict[str, Source] = {}
         self.wants: dict[Series, Want] = {}
         self._open: dict[Series, int] | None = None
+        self.available: dict[Series, int] = {}  # `Scheduler.available`, until the next change
 
     @property
     def open(self) -> dict[Series, int]:
@@ -214,6 +215,7 @@ class Table:
 
     def changed(self) -> None:
         self._open = None
+        self.available.clear()
 
     def announced(self, series: Series) -> int:
         return union([source.announced[series] for source in self.sources.values()])

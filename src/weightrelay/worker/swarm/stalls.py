@@ -156,7 +156,7 @@ class Stalls:
         self._waited_s = {
             series: self._waited_s.get(series, 0) + TIMING.deadline_s
             for series, bits in self._fetcher.awaited_of().items()
-            if bits & ~self._scheduler.available(series, [PEER])
+            if bits & ~self._scheduler.available_from(series, [PEER])
         }
         for series, waited_s in self._waited_s.items():
             if is_late := waited_s > TIMING.stall_s:
