@@ -62,6 +62,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [folding](folding.md): making keyframes in the region, or sending them
 - [fanout](fanout.md): how a version spreads among workers
 - [mesh](mesh.md): one way to get a piece, in place of the striped trees
+- [cold-region](cold-region.md): a region whose relays and workers all start with nothing, and a crowd of new workers
 - [mesh-simulation](mesh-simulation.md): the mesh with joiners, catch-up, faults and the link, simulated
 - [seats](seats.md): a worker that both relays have seated
 - [copies](copies.md): four ways in which a relay came to send more than its share

@@ -63,7 +63,11 @@ A second run at 2 Mbit/s gave 1.06 to 1.12, and 1.29 for its late delta. Before 
 A frozen store made a delta take 3.1 s, and a frozen relay 4.4, against 2.6 to 2.7 when they were killed.
 
 Under a limit of 80 Mbit/s two relays took 75 to 91, but one alone took 42 to 54, where it once took 80. We think that pieces have become smaller, now that they end at layers,
-while a limit allows one request for each 100 Mbit/s. That is still open.
+while a limit allows one request for each 100 Mbit/s.
+
+A relay may now also request as many pieces as fit in half a second of its limit, if it knows how large the largest is. A count alone would not do, since large pieces may follow tiny ones.
+In seconds 2 to 5 of `benchmarks.link rate_limit`, a lone relay took 52, 50 and 46 Mbit/s before, and 69, 74 and 80 after, in alternate runs on a busy machine. Both reach 80 after that.
+Two relays took 80 either way, and the audit's `link_limit` held.
 
 **900 workers** ran once, on 32 cores whose host was busy. All were exact, with a median of 7.98 s and a worst of 9.15, where earlier runs had 7.40 to 7.97, and 8.17 to 8.48.
 A link carried 1.082 times a delta towards its region and 1.154 both ways, against 1.076 and 1.130. A delta had crossed after 2.0 s, and took until 6.5 to spread.
