@@ -17,6 +17,7 @@ from tests.engines import models
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL, Driver, Subject, choices, ids
 from weightrelay.errors import BadConfig, BadWeights, Rejected
+from weightrelay.integrations.vllm.description import CPU_WORKER, RANK, _unusable
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.integrations.vllm.server import Options, model_arguments
 from weightrelay.integrations.vllm.settings import unsound_setting
@@ -192,3 +193,21 @@ def test_arguments_that_would_part_samples_from_their_logprobs_are_refused(
         patch.setattr(os, "environ", dict(os.environ))  # vLLM sets variables for its processes.
         why = unsound_setting(EngineArgs.from_cli_args(given).create_engine_config())
     assert words in str(why) if words else why is None
+
+
+@pytest.mark.parametrize(
+    "lacking", ["", "--worker-extension-cls", "--worker-cls", "--enable-scale-out"]
+)
+def test_a_server_that_lacks_a_flag_is_told_which(tmp_path: Path, lacking: str) -> None:
+    from vllm.engine.arg_utils import AsyncEngineArgs
+    from vllm.entrypoints.launchers.cli_args import make_arg_parser
+    from vllm.utils.argparse_utils import FlexibleArgumentParser
+
+    flags = [f"--worker-extension-cls={RANK}", f"--worker-cls={CPU_WORKER}", "--enable-scale-out"]
+    kept = [it for it in flags if it.partition("=")[0] != lacking]
+    folder = models.save(models.tiny_model(1), tmp_path)
+    given = make_arg_parser(FlexibleArgumentParser()).parse_args([f"--model={folder}", *kept])
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "environ", dict(os.environ))
+        why = _unusable(AsyncEngineArgs.from_cli_args(given).create_engine_config(), given)
+    assert lacking in str(why) if lacking else why is None

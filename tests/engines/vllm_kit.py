@@ -19,7 +19,7 @@ import psutil
 from tests.engines.contract import MODEL
 from tests.ports import reserved_port
 from tests.waiting import wait_until
-from weightrelay.integrations.vllm.description import FLAGS
+from weightrelay.integrations.vllm.description import CPU_WORKER, FLAGS
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.worker.engine import Json
 
@@ -80,6 +80,7 @@ class UsersServer:
         self._command = [
             *(sys.executable, "-m", "vllm.entrypoints.cli.main", "serve", str(folder), *FLAGS),
             *("--host", "127.0.0.1", "--port", str(port), "--enforce-eager"),
+            *("--worker-cls", CPU_WORKER),
             *ARGUMENTS,
             *arguments,
         ]

@@ -20,7 +20,8 @@ from vllm.platforms import current_platform
 from vllm.utils.argparse_utils import FlexibleArgumentParser
 from vllm.utils.system_utils import decorate_logs
 
-_CPU_WORKER = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
+from weightrelay.integrations.vllm.description import CPU_WORKER
+
 _METHOD = "VLLM_WORKER_MULTIPROC_METHOD"
 _IS_CHOSEN = _METHOD in os.environ  # by the operator
 
@@ -30,7 +31,7 @@ class _ForCpu(AsyncEngineArgs):  # type: ignore[misc]
         config = super().create_engine_config(*args, **options)
         parallel = config.parallel_config
         if parallel.worker_cls == "vllm.v1.worker.cpu_worker.CPUWorker":
-            parallel.worker_cls = _CPU_WORKER
+            parallel.worker_cls = CPU_WORKER
         if parallel.distributed_executor_backend == "mp" and not _IS_CHOSEN:  # The ranks are apart.
             os.environ[_METHOD] = "fork"
             os.register_at_fork(after_in_child=lambda: os.environ.update({_METHOD: "spawn"}))
@@ -60,7 +61,7 @@ def _run_later_stage() -> None:
     serve = ServeSubcommand()
     arguments = serve.subparser_init(FlexibleArgumentParser().add_subparsers()).parse_args()
     if current_platform.is_cpu() and arguments.worker_cls == "auto":
-        arguments.worker_cls = _CPU_WORKER
+        arguments.worker_cls = CPU_WORKER
     serve.validate(arguments)
     serve.cmd(arguments)
 

@@ -20,6 +20,7 @@ from weightrelay.worker.engine import Json
 
 PROTOCOL = 1  # of the routes under /weightrelay/. A server may outlive an upgrade of its worker.
 RANK = "weightrelay.integrations.vllm.rank.Rank"
+CPU_WORKER = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
 FLAGS = (
     *("--middleware", "weightrelay.integrations.vllm.door.Door"),
     *("--worker-extension-cls", RANK),
@@ -115,6 +116,8 @@ def _unusable(config: Any, arguments: Any) -> str | None:
     parallel = config.parallel_config
     if not parallel.worker_extension_cls:
         return f"its ranks can't take a load: start it with --worker-extension-cls {RANK}"
+    if parallel.worker_cls == "vllm.v1.worker.cpu_worker.CPUWorker":
+        return f"on a CPU, one request's seed could kill it: give it --worker-cls {CPU_WORKER}"
     if not (arguments.enable_scale_out or arguments.tokens_only):
         return "it can't decode a rollout that was cut: start it with --enable-scale-out"
     if (getattr(arguments, "api_server_count", None) or 1) > 1:

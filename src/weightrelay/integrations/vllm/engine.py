@@ -347,7 +347,7 @@ class VllmEngine(Vllm[Server]):
         return await first_of(self._others.watching(server, load, loading), frozen)
 
     async def _fail_if_frozen(self, folder: Path) -> NoReturn:
-        """A rank touches the folder for each tensor that it takes. Looks are counted, and not
+        """A rank touches the folder for as long as it takes tensors. Looks are counted, and not
         seconds, since a pause of this process's is no fault of the server's."""
         limit_s = max(self._options.step_timeout_s, _LEAST_LOAD_STEP_S)
         touched_ns, still_s = 0, 0.0
