@@ -46,9 +46,21 @@ from another process than the one that is checked. No single start can give that
 | Change one kind of tensor at a time, and see the logprobs move | Not built. It takes 10 to 20 loads, and misses a copy that only decoding uses, as in MLA. |
 | **Load halved weights, and name each tensor that has not moved** | Chosen. Layers without weights, and tensors of one value, are left out. It found a planted copy in Qwen2 and in DeepSeek-V3, and no constant in either. |
 
-It can't see a number in a Python attribute, or a copy inside a kernel. The documents say so.
+It can't see a number in a Python attribute, or a copy inside a kernel. A model with such a number did pass after a start on real weights,
+and was refused after the start on dummies, with logprobs off by 1.23. The documents say so.
 
 The check uses the server's own folder, and not a version. A server that starts in the middle of a run has weights that no worker holds any more.
+
+## Under faults
+
+`python -m tests.engines.vllm_lasting --seed 1` ran a real `vllm serve` through 21 swaps under 8 clients. It killed the worker, also in a load, froze the API
+and a rank, and twice replaced the server in a load. All 874 samples had their tags' logprobs. The frozen API was reported after 11 s, and the rank after 16.
+A killed worker recovered in 0.6 s, where a child's start had taken 22.
+
+`python -m tests.faults --lasting` runs the real door and gate before a stand-in. 14 faults of workers and servers broke no promise in 3,276 rollouts. Its first run
+failed on the traceback of the load failure that it had planted, since that server writes to its worker's log. Only that one error is now left out.
+
+On a CPU we first only advised our worker class. But a seeded request that is paused across a load kills the stock one, so a server without it is refused.
 
 ## Routes
 
