@@ -30,6 +30,7 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import MAX_WORKERS, Tracker
 from weightrelay.runtime.clock import now_s
+from weightrelay.transfer.read_ahead import ReadAhead
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
 # Each costs work for each piece. Further parts share the whole model's, and rely on stalls.
@@ -48,7 +49,9 @@ class Seeder(Uploader):
     ) -> None:
         """`on_lacking` is told of the items that a stalled worker needs and this relay lacks, and
         whether it needs the later versions too."""
-        super().__init__(held, read)
+        ahead = ReadAhead(read, lambda item: is_keyframe(locate(item)[0]))
+        super().__init__(held, ahead.read)
+        self.on_request = ahead.prepare
         self._spreading, rng = ItemSet(), random.Random(secrets.randbits(64))
         self._new_tracker = partial(Tracker[Subscriber], rng, stall_s, self._spreading)
         self._trackers = {0: self._new_tracker()}  # by the tag of their part

@@ -5,7 +5,6 @@ and encodes those pieces when they are requested. Its peers hold the same part o
 where a span crosses the part's edge, the piece leaves the other chunks empty.
 """
 
-import asyncio
 from itertools import chain
 
 import numpy as np
@@ -26,15 +25,12 @@ from weightrelay.protocol.announcements import (
     bitmap_of,
 )
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.protocol.timing import TIMING
-from weightrelay.runtime.tasks import mark_seen
 from weightrelay.runtime.threads import background_pool, core_count, in_thread
 from weightrelay.weights.parts import Part, select
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.swarm.cache import Cache
 
 _THREADS = min(8, core_count())
-_MOST_PREPARED = 8  # pieces that are encoded ahead of their turn on a connection
 
 
 class Snapshots:
@@ -42,7 +38,6 @@ class Snapshots:
         self._buffers, self._cache, self._held, self._part = buffers, cache, held, part
         self._pool = background_pool(_THREADS)
         self.manifests: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
-        self._prepared: dict[Item, asyncio.Task[bytes]] = {}
 
     def offer_span(self, manifest: Manifest, index: int) -> None:
         """The standby buffer now holds this span of this version, and no longer of any other.
@@ -78,20 +73,7 @@ class Snapshots:
         spans = manifest.spans[item.index : item.index + 1] if is_compacted(item) else []
         return any(self._buffers.holding(manifest, span) for span in spans)
 
-    def prepare(self, item: Item) -> None:
-        """A peer has requested it, so it is encoded while the pieces before it are sent."""
-        is_due = is_compacted(item) and not (item in self._prepared or self._cache.get(item))
-        if is_due and len(self._prepared) < _MOST_PREPARED:
-            self._prepared[item] = task = asyncio.create_task(self._read(item))
-            task.add_done_callback(mark_seen)
-            # That peer may freeze, or leave.
-            asyncio.get_running_loop().call_later(TIMING.stall_s, self._prepared.pop, item, None)
-
     async def read(self, item: Item) -> bytes:
-        prepared = self._prepared.pop(item, None)
-        return await (prepared or self._read(item))
-
-    async def _read(self, item: Item) -> bytes:
         if not self.holds(item):
             self._held.discard(item)
             raise Missing(f"{item} is no longer held")

@@ -16,6 +16,7 @@ from weightrelay.codec.piece import (
     Piece,
     PieceName,
     attempt_of,
+    is_compacted,
 )
 from weightrelay.config import Settings, WorkerNode, addresses_of
 from weightrelay.errors import Corrupt, Missing
@@ -49,6 +50,7 @@ from weightrelay.storage.checks import (
 from weightrelay.transfer.assembler import Assembler
 from weightrelay.transfer.ended_chain import EndedChain
 from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.transfer.read_ahead import ReadAhead
 from weightrelay.transfer.uploader import in_blocks
 from weightrelay.weights.parts import select
 from weightrelay.worker.buffers import Buffers
@@ -81,13 +83,14 @@ class Swarm:
             relays.client, self._scheduler, self._accept, sources_show_all=False
         )
         self._held = ItemSet()  # what it announces: the cache, and the snapshots
+        ahead = ReadAhead(self._read, is_compacted)
         self._peers = Peers(
             node.address,
             lambda: relays.addresses,
             self._scheduler,
             self._fetcher,
             self._held,
-            self._read,
+            ahead.read,
             self._part,
         )
         self._cache: Cache = Cache(
@@ -99,7 +102,7 @@ class Swarm:
         self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held, self._part)
         self._repairs = Repairs(relays, lambda: self._fetcher.sources, self._snapshots)
         self._assembler = Assembler(self._manifest_at_hand, self._accept_assembled)
-        self._peers.on_request = self._snapshots.prepare
+        self._peers.on_request = ahead.prepare
         self.pending = PendingVersions(
             watcher,
             buffers,
