@@ -68,7 +68,8 @@ def parse_arguments() -> argparse.Namespace:
         options.kinds = options.kinds or [*replica_kinds.KINDS, *replica_kinds.USUAL_KINDS]
     elif replica_kinds.KINDS.keys() & set(options.kinds or ()):
         parser.error("the faults of a replica's hosts need --replicas")
-    options.kinds = options.kinds or [it for it in KINDS if it not in replica_kinds.KINDS]
+    usual = [it for it in KINDS if it not in replica_kinds.KINDS and not KINDS[it].is_extra]
+    options.kinds = options.kinds or usual
     return options
 
 

@@ -51,6 +51,7 @@ class Kind:
     # Its injector waits for the cluster to make progress, which a second fault could stop.
     alone: bool = False
     in_crowd: bool = False  # It needs workers that are several hops from their relay.
+    is_extra: bool = False  # Only `--kinds` deals it, so that each seed keeps its usual schedule.
 
 
 def _one(rng: Random, *roles: str) -> str:
@@ -165,6 +166,12 @@ def memory_rot(idle: bool, rng: Random) -> Fault:
     stopped, inject = (["trainer"], disks.idle_memory_rotted) if idle else ([], disks.memory_rotted)
     damage = Damage(down=Names(stopped), rotted=Names([worker]))
     return Fault([worker, *stopped], damage, lambda rig: inject(rig, worker, seed))
+
+
+def start_from_checkpoint(rng: Random) -> Fault:
+    worker, seed = _one(rng, "worker"), rng.getrandbits(32)
+    inject = partial(disks.replaced_by_host_with_checkpoint, worker=worker, seed=seed)
+    return Fault([worker], _lost([worker]), inject)
 
 
 def left_buffers_spoiled(rng: Random) -> Fault:
@@ -381,6 +388,7 @@ KINDS: dict[str, Kind] = {
     "freeze_rank": Kind(partial(rank_lost, False), alone=True),
     "staged_memory_rot": Kind(pre_applied_memory_rot, alone=True),
     "left_buffers_spoiled": Kind(left_buffers_spoiled),
+    "start_from_checkpoint": Kind(start_from_checkpoint, alone=True, is_extra=True),
     "both_relays_lose_disks": Kind(both_relays_lose_disks),
     **{f"stop_{role}": Kind(partial(stop, role), alone=role == "worker") for role in DISKS},
     **{f"move_{role}": Kind(partial(move, role), alone=True) for role in ("store", "relay")},

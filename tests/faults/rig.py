@@ -198,14 +198,14 @@ class Rig:
             "trainer", *options, *parts, "--ranks", ranks, lasting=True, host="trainer"
         )
 
-    def start(self, names: Iterable[str]) -> None:
+    def start(self, names: Iterable[str], *options: str) -> None:
         """Returns once they listen, or for the trainer, once its process exists."""
         names = list(names)
         for name in names:
             if name == "trainer":
                 self.start_trainer()
             else:
-                self.local.start(name, wait=False)
+                self.local.start(name, wait=False, options=options)
                 self.must_live.add(name)
         for name in set(names) - {"trainer"}:
             self.wait_for(f"{name} to listen", self.local.probe(name).listens)

@@ -241,6 +241,25 @@ def left_buffers_spoiled(rig: Rig, worker: str, seed: int) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def replaced_by_host_with_checkpoint(rig: Rig, worker: str, seed: int) -> Iterator[None]:
+    """The checkpoint has a wrong bit. The new worker is killed at once, and starts again on
+    whatever it had read of it."""
+    rng, path = Random(seed), rig.local.dir / f"{worker}.safetensors"
+    path.unlink(missing_ok=True)
+    rig.command("export", "-o", str(path))
+    confirm(_still_holds(path, _flip(path, rng, 1)), "the bit did not flip")
+    rig.kill([worker])
+    try:
+        rig.local.wipe(worker)
+        yield
+        rig.start([worker], f"--from={path}")
+        within(rng.random(), lambda: any(rig.local.cluster.shm_dir(worker).glob("newest")), 0.002)
+        rig.kill([worker])
+    finally:
+        rig.start([worker], f"--from={path}")
+
+
 def flip_bits(buffer: Path, rng: Random) -> None:
     confirm(_still_holds(buffer, _flip(buffer, rng, FLIPS_PER_BUFFER)), "the bits did not flip")
 
