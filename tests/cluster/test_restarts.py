@@ -8,9 +8,9 @@ import subprocess
 import pytest
 
 import weightrelay
-from tests.cluster.kit import Train, exit_code, metric
+from tests.cluster.kit import Train, Trainer, exit_code, metric
 from tests.conftest import Launch
-from weightrelay.config import Settings, split_address
+from weightrelay.config import EngineSettings, Settings, split_address
 
 WORKER = "us-worker-1"
 SIZE_BYTES = 20_000_000
@@ -53,3 +53,14 @@ def test_a_worker_that_is_killed_or_restarted_fetches_only_what_it_lacks(
 
     local.stop(WORKER)
     assert not folder.exists()
+
+
+def test_a_new_worker_s_engine_gets_the_small_files_before_its_load(launch: Launch) -> None:
+    local = launch(engine=EngineSettings("tests.faults.engine:EarlyEngine"))
+    local.stop(worker := "us-worker-1")
+    trainer = Trainer(local)
+    with trainer.publisher:
+        trainer.publisher.publish(trainer.synth.tensors, files={"config.json": b"{}"})
+    local.start(worker)
+    local.wait_for_version(1)
+    assert (local.data_dir(worker) / "early/config.json").read_bytes() == b"{}"

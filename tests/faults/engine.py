@@ -6,6 +6,7 @@ from collections.abc import AsyncGenerator, Mapping
 from dataclasses import replace
 
 from weightrelay.errors import BadWeights, Unavailable
+from weightrelay.weights.folder import write_files
 from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.passing import Call, Kind
 from weightrelay.worker.standin_engine import StandinEngine
@@ -105,6 +106,17 @@ class OpeningEngine(FrailEngine):
         load.path.stat()
         if not (load.folder / "model.safetensors").exists():
             raise BadWeights("it has no weights")
+
+
+class EarlyEngine(StandinEngine):
+    """It notes the files that it could have started on before its first load."""
+
+    def __init__(self, setup: Setup) -> None:
+        super().__init__(setup)
+        self._folder = setup.data_dir / "early"
+
+    async def start_ahead(self, layout: object, files: dict[str, bytes]) -> None:
+        write_files(self._folder, files)
 
 
 class ScribblingEngine(StandinEngine):

@@ -7,6 +7,7 @@ import pytest
 
 from tests.simulation.test_returning_relays import _apart, _started
 from weightrelay.codec.piece import Item, PieceName
+from weightrelay.transfer.read_ahead import ReadAhead
 from weightrelay.worker.swarm.supply import Swarm
 
 
@@ -74,3 +75,25 @@ def test_it_takes_a_peer_s_snapshot_if_the_region_has_lost_the_deltas() -> None:
 
 def test_it_starts_from_the_other_buffer_if_the_newest_matches_no_version() -> None:
     assert _apart(_restart, 1, "foreign newest", 2)[0] == 0
+
+
+def _most_read_at_once(workers: int) -> int:
+    """By a new worker's relays if it is alone, and otherwise by its peer."""
+    counts, read = [0], ReadAhead.read
+
+    def count(ahead: ReadAhead, item: Item) -> Any:
+        counts.append(len(ahead._prepared))
+        return read(ahead, item)
+
+    with patch.object(ReadAhead, "read", count), _started(workers=workers) as fleet:
+        fleet.kill(name := fleet.workers[0])
+        fleet.ledger.active.pop(name)
+        counts.clear()
+        fleet.start(name)
+        fleet.lag_s(fleet.ledger.head)
+    return max(counts)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_new_worker_s_pieces_are_got_ready_ahead_of_their_turn(workers: int) -> None:
+    assert _apart(_most_read_at_once, workers) > 1

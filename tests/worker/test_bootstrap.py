@@ -76,6 +76,7 @@ class Region:
         width: int,
         *,
         retries: bool = False,
+        has_engine: bool = False,
     ) -> int:
         """Returns the oldest version that the standby buffer is left with."""
 
@@ -92,11 +93,12 @@ class Region:
             self.changes.announce()
 
         async def fill() -> Manifest:
+            buffers.first_files = asyncio.Future() if has_engine else None
             filling = retry(bootstrap.fill, 30) if retries else bootstrap.fill()
             return await first_of(filling, forever("tick", tick))
 
-        region = cast(Any, self)
-        bootstrap = Bootstrap(region, region, Buffers(folder, Settings()), build, Passes(1))
+        region, buffers = cast(Any, self), Buffers(folder, Settings())
+        bootstrap = Bootstrap(region, region, buffers, build, Passes(1))
         bootstrap._width = width
         return asyncio.run(asyncio.wait_for(fill(), 30)).version
 
@@ -111,6 +113,13 @@ def test_a_join_that_outlasts_retention_keeps_what_it_has_gathered(tmp_path: Pat
     assert region.join(tmp_path, send_in_a_whole_step, width=1) >= region.state.floor
     assert region.state.floor > KEYFRAME_EVERY
     assert region.taken == dict.fromkeys(range(SPANS), 1)
+
+
+def test_the_small_files_come_first_if_an_engine_waits_for_them(tmp_path: Path) -> None:
+    region, weights = Region(), Tensor("w", DTYPES["U8"], ((SPANS - 1) * CHUNK_BYTES,))
+    region.commit(Layout([weights, Tensor(f"{FILE_PREFIX}a", DTYPES["U8"], (CHUNK_BYTES,))]))
+    region.join(tmp_path, lambda _: asyncio.sleep(0), width=1, has_engine=True)
+    assert next(iter(region.taken)) == SPANS - 1
 
 
 def test_a_span_whose_peers_move_on_does_not_cost_those_that_have_come(tmp_path: Path) -> None:

@@ -188,6 +188,10 @@ class Buffer:
             return file.view[chunk.in_tensor]
         return self.data[self.layout.starts_bytes[chunk.tensor.name] :][chunk.in_tensor]
 
+    def read_small_files(self) -> dict[str, bytes]:
+        files = self.layout.files.items()
+        return {name: bytes(self._small_files[file.name].view) for name, file in files}
+
     def write_small_files(self, files: list[bytes]) -> None:
         for file, data in zip(self._small_files.values(), files, strict=True):
             file.view[:] = data
@@ -252,6 +256,8 @@ class Buffers:
         # Where else its first version may be found, until that has been tried.
         self.checkpoint: Path | None = None
         self.older_leftover: Path | None = None
+        # For an engine that waits for the first version's layout and small files.
+        self.first_files: asyncio.Future[tuple[Layout, dict[str, bytes]]] | None = None
         self._folder = folder
         self._room = Room(folder, settings.drain_s)
         self._settings = settings

@@ -234,6 +234,16 @@ def spans_of(makers: list[str]) -> list[Json]:
 
 
 @runtime_checkable
+class StartingEngine(Protocol):
+    """An engine may have this method too, if it can begin a slow start without the weights."""
+
+    async def start_ahead(self, layout: Layout, files: dict[str, bytes]) -> None:
+        """A new worker is still fetching weights of this layout, and has verified their small
+        files. The call is cancelled before the first load, which may have others. If it raises,
+        that load is left to say why."""
+
+
+@runtime_checkable
 class StallingEngine(Protocol):
     """An engine may have this method too, if it can't soon tell a hang from a slow step."""
 

@@ -1,5 +1,6 @@
 """A worker with an engine. It serves and reports the engine's version, not its buffers'."""
 
+import asyncio
 from typing import Any
 
 from aiohttp import web
@@ -12,10 +13,19 @@ from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import gather_or_cancel
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.weights.parts import WHOLE
-from weightrelay.worker.engine import Engine, Load, MakeEngine, Setup, SpanningEngine
+from weightrelay.worker.engine import (
+    Engine,
+    Load,
+    MakeEngine,
+    Setup,
+    SpanningEngine,
+    StartingEngine,
+    describe,
+)
 from weightrelay.worker.node import Worker
 from weightrelay.worker.serving.gateway import Gateway
 from weightrelay.worker.serving.loader import Loader
@@ -60,7 +70,21 @@ class EngineWorker(Worker):
         return self._loader.last if self.replica.is_first else self._stage.last
 
     async def run(self) -> None:
-        await gather_or_cancel(super().run(), forever("load the engine", self._loader.run))
+        await gather_or_cancel(super().run(), self._run_engine())
+
+    async def _run_engine(self) -> None:
+        if isinstance(engine := self._engine, StartingEngine):
+            has_version = self._buffers.changes.until(lambda: self._buffers.manifest)
+            await first_of(self._start_ahead(engine), has_version)
+        await forever("load the engine", self._loader.run)
+
+    async def _start_ahead(self, engine: StartingEngine) -> None:
+        self._buffers.first_files = asyncio.Future()
+        layout, files = await self._buffers.first_files
+        try:
+            await engine.start_ahead(layout, files)
+        except Exception as error:  # An engine's bug must not end the worker, which feeds others.
+            logger.info("the engine can't start before its first load: %s", describe(error))
 
     async def close(self) -> None:
         await self._engine.close()

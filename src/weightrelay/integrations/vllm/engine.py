@@ -44,7 +44,8 @@ from weightrelay.integrations.vllm.share import write_share
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
-from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data
+from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data, has_adapter
+from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.passing import Call, Event
 
@@ -268,6 +269,16 @@ class VllmEngine(Vllm[Server]):
         await super().load(load)
         assert self._server is not None
         await self._others.tell_conditions(self._server, load, self._conditions)
+
+    async def start_ahead(self, layout: Layout, files: dict[str, bytes]) -> None:
+        """An adapter's bits decide the server's arguments, other stages must start with this one,
+        and a self-check begins with a server on the weights. So those wait for the load."""
+        if self._setup.part.count > 1 or has_adapter(layout):
+            return
+        model = await in_thread(None, Model.without_weights, layout, files, self._options)
+        if await self._self_check.is_needless(model):
+            logger.info("starting vLLM while the weights arrive")
+            self._server = Server(self._setup, *self._needs_of(model))
 
     def would_restart(self) -> bool:
         return self._would_restart

@@ -40,7 +40,16 @@ class Model:
     def of(cls, load: Load, options: Options, own_config: bytes | None = None) -> Self:
         """Raises BadConfig if no server could start on it. `own_config` is that of a server which
         is running. It blocks."""
-        files = load.read_files()
+        return cls.without_weights(load.model_layout, load.read_files(), options, own_config)
+
+    @classmethod
+    def without_weights(
+        cls,
+        layout: Layout,
+        files: dict[str, bytes],
+        options: Options,
+        own_config: bytes | None = None,
+    ) -> Self:
         if "config.json" in files:
             text = files["config.json"]
         elif own_config is not None:
@@ -62,10 +71,10 @@ class Model:
             it.startswith(own_tokenizer) for it in options.arguments
         ):
             check_has_tokenizer(files, files.__getitem__)
-        if all("lora_" in tensor.name for tensor in load.model_layout.tensors):
+        if all("lora_" in tensor.name for tensor in layout.tensors):
             raise BadWeights("it is only a LoRA adapter: publish it with its base")
-        dtype = dtype_for(load.model_layout, given := _given_dtype(options))
-        return cls(files, config, base_of(load.model_layout), dtype, given not in (None, "auto"))
+        dtype = dtype_for(layout, given := _given_dtype(options))
+        return cls(files, config, base_of(layout), dtype, given not in (None, "auto"))
 
     def server_options(self, options: Options) -> Options:
         return msgspec.structs.replace(options, arguments=[*self.arguments, *options.arguments])

@@ -41,18 +41,26 @@ class SelfCheck:
 
     async def is_due(self, model: Model, load: Load) -> bool:
         """Raises if this very version has failed, since another try costs two starts."""
-        options = self._options
-        if not options.self_check:
+        if not self._options.self_check:
             return False
+        self._mark = await self._mark_of(model)
+        if self._failure[0] == (self._mark, load.hash):
+            raise BadConfig(self._failure[1])
+        return not self._mark.exists()
+
+    async def is_needless(self, model: Model) -> bool:
+        if not self._options.self_check:
+            return True
+        return self._folder.exists() and (await self._mark_of(model)).exists()
+
+    async def _mark_of(self, model: Model) -> Path:
+        options = self._options
         if not self._software:
             command = ["-c", _PACKAGES]
             self._software = await ask_python(options.python, command, None, options.environment)
         arguments = model.server_options(options).arguments
         setup = json.dumps([model.config, model.dtype, arguments, options.environment, self._hosts])
-        self._mark = self._folder / hash_chunk(self._software + setup.encode()).hex()
-        if self._failure[0] == (self._mark, load.hash):
-            raise BadConfig(self._failure[1])
-        return not self._mark.exists()
+        return self._folder / hash_chunk(self._software + setup.encode()).hex()
 
     def judge(self, load: Load, reloaded: Answer, fresh: Answer) -> None:
         if why := mismatch(reloaded, fresh):

@@ -135,6 +135,7 @@ class Bootstrap:
         self._target, self._is_outdated = target, False
         if not kept and len(self._built) < len(self._spans):  # Otherwise the swap soon offers all.
             await self._offer_found(target)
+            self._hand_over_files(standby, target)
         return standby
 
     async def _find_on_host(self, standby: Buffer, target: Manifest) -> dict[int, Manifest]:
@@ -271,7 +272,10 @@ class Bootstrap:
         recent = [target.entry]
         if target.base and target.entry != self._has_new_layout:
             recent.append(target.base)
-        number = unclaimed.claim(*self._offered(target, recent))
+        offers = self._offered(target, recent)
+        if unclaimed.has_any(files := or_(*offers) & self._awaited_files(target)):
+            offers = files, 0
+        number = unclaimed.claim(*offers)
         is_trial = self._is_trial_due and self._is_keyframe_offered(target, number)
         if is_trial:
             self._is_trial_due, self._trials = False, self._trials + 1
@@ -388,6 +392,27 @@ class Bootstrap:
         for number in range(span_of(chunks[0]).start, span_of(chunks[-1]).stop):
             self._built[number] = self._versions[target.attempt] = target
             self._swarm.offer_span(target, number)
+        self._hand_over_files(standby, target)
+
+    # An engine starts on the small files while the weights arrive, so those spans are taken first.
+
+    def _awaited_files(self, target: Manifest) -> int:
+        """A bitmap that covers their spans, which are the last."""
+        awaited, chunks = self._buffers.first_files, _chunks_of_files(target)
+        if not awaited or awaited.done() or not chunks:
+            return 0
+        return -1 << Step(target, compacted=True).pieces_of(chunks.start).start
+
+    def _hand_over_files(self, standby: Buffer, target: Manifest) -> None:
+        awaited = self._buffers.first_files
+        if not awaited or awaited.done():
+            return
+        if standby.has(target, _chunks_of_files(target)):
+            awaited.set_result((target.layout.weights, standby.read_small_files()))
+
+
+def _chunks_of_files(manifest: Manifest) -> range:
+    return range(manifest.layout.weights.chunk_count, manifest.layout.chunk_count)
 
 
 def _log_match(path: Path, found: dict[int, Manifest], span_count: int) -> None:
