@@ -63,6 +63,8 @@ _MAX_ANNOUNCED_BYTES = 16 << 20  # by one source: thousands of versions
 _BYTES_PER_SERIES = 500
 # A connection is read on while this much that has come on it is being checked and written.
 _MOST_CHECKS, _MOST_CHECKED_BYTES = 16, 32 << 20
+# A snapshot piece is checked by decoding it, so that would keep only three threads busy.
+_MOST_CHECKED_IN_REGION_BYTES = 128 << 20
 
 
 class LeftToRegion(Missing):
@@ -130,7 +132,8 @@ class _Subscription:
 
     def may_read_on(self) -> bool:
         checked_bytes = sum(reply.size_bytes for reply in self.replies)
-        return len(self.replies) < _MOST_CHECKS and checked_bytes < _MOST_CHECKED_BYTES
+        most_bytes = _MOST_CHECKED_BYTES if self.is_across_link else _MOST_CHECKED_IN_REGION_BYTES
+        return len(self.replies) < _MOST_CHECKS and checked_bytes < most_bytes
 
     async def cancel_checks(self) -> None:
         replies, self.replies = self.replies, deque()
