@@ -74,6 +74,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [whole-worker](whole-worker.md): where a whole worker's time goes, in a version, a restart and a join
 - [start-from-what-you-have](start-from-what-you-have.md): restarting on old buffers
 - [start-from-a-checkpoint](start-from-a-checkpoint.md): `worker --from`, and the pieces that cross first
+- [joins](joins.md): what a join and a restart cost, and starting the engine meanwhile
 - [buffers](buffers.md): allocating and freeing them without a stall, in room for only two
 - [layout-while-joining](layout-while-joining.md): keeping what a worker has gathered when the layout changes
 - [gateway](gateway.md): what becomes of running rollouts at a swap

@@ -31,7 +31,7 @@ So without more, the region would have waited for the whole keyframe after all.
 
 In the simulation, six workers whose checkpoint differed in the last 3 of 40 pieces served once 14 had been sent. Those include the pieces that had been requested before the commit.
 A cold region ten versions on fetched those 3 pieces and the deltas, and no more. It first took 11.6 to 15.1 s, of which the link needed 4, since it sat out a stall before the deltas crossed.
-A worker with a checkpoint and no serving peer now asks for those at once too.
+A worker with a checkpoint and no serving peer now asks for those at once too. The figures from real processes are in [joins.md](joins.md#with---from).
 
 ## What it costs
 

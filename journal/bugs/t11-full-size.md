@@ -27,3 +27,5 @@ at 0.34 s for each GB on four threads, or 95 s for the two. That would have to g
 
 **Trying to break the reuse of a buffer.** Two kinds of reader died of SIGBUS when a layout shrank, and both are fixed. 238 layouts that grew and shrank, among paused and
 killed readers, gave no wrong bit in 546 pins.
+
+**Since then.** The pump and [later changes](../joins.md) brought the projection to about 75 s from two relays, and 110 s from one peer. The simulator still has the costs from before the pump, and gives 214 s.
