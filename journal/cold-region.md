@@ -49,8 +49,9 @@ The first three are 1.12 times the keyframe's time. All six are 1.26 to 1.36.
 | That, with three times as many open spans | 100 | 110 | 1.00 | 1.7 |
 | **As it is now**, three runs | 10 | 97.6, 97.6, 97.9 | 1.00 | 1.5 |
 | The same with 140 MB | 10 | 97.9 | 1.00 | 1.6 |
+| As it is now | 100 | 103.9 | 1.00 | 1.6 |
 
-**So the keyframe crosses once, and the time is 1.31 times its own with 10 workers, and 1.41 with 100. The goal of 1.3 is missed.**
+**So the keyframe crosses once, and the time is 1.31 times its own with 10 workers, and 1.39 to 1.41 with 100. The goal of 1.3 is missed.**
 A piece needs 10 s or more to reach 100 workers, which is why 8 s of hiding were too few. More open spans gain nothing once the deltas come first, so they were not kept.
 
 With seven deltas ahead of it, the keyframe stalled at both relays, and some of it crossed twice. Deltas now count as progress for a keyframe that waits behind them.
