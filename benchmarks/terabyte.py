@@ -169,7 +169,7 @@ def main() -> None:
     parser.add_argument("--layers", type=int, default=61)
     parser.add_argument("--experts", type=int, default=2, help="the host's, of 384: 2.5 GB each")
     parser.add_argument("--versions", type=int, default=4)
-    parser.add_argument("--from-zeros", action="store_true", help="so the keyframe needs no room")
+    parser.add_argument("--from-zeros", action="store_true", help="a tiny keyframe, soon compacted")
     options = parser.parse_args()
     layout = Layout(expert_tensors(options.layers, 384, 7168, 1920))
     with tempfile.TemporaryDirectory() as folder:

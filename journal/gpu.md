@@ -1,6 +1,6 @@
 # Tensors on a GPU: what is suspected, and what would settle it
 
-**Nothing has run on CUDA.** We had a whole cluster and these checks ready for an H200, and asked for one every ten minutes for an hour. None could be had.
+**Nothing has run on CUDA.** We had a whole cluster and these checks ready for an H200, and asked for one several times in an hour. None could be had.
 So every row below comes from reading the code, or from a stand-in on a CPU.
 
 `python -m pytest tests/cuda` is for the first machine that has a GPU. It publishes from CUDA tensors to a real cluster, loads the worker's tensors back, and compares every bit.
@@ -13,6 +13,7 @@ Seven of its 14 cases ran with a CPU in the device's place. The others have neve
 | Merged LoRA obeys the trainer's TF32 setting. | The sum is made on the CPU in FP64. | `test_merged_lora_has_the_bits_that_it_has_on_a_cpu_even_under_tf32` |
 | A cast needs memory on the GPU, so FP32 masters on a full one are refused. | A stand-in that is always full was refused. Now such a chunk crosses uncast, and is cast on the host. A view with gaps still needs room for one chunk, and is refused without it. | `test_masters_are_cast_though_the_gpu_is_full` |
 | `cudaHostRegister` on a private mapping pins copies of its pages, so the GPU keeps getting an old version. | The package registers nothing. A pin's `torch_tensors` are mapped for that pin alone, so a copy would be of the right version. | Register a mapping, rewrite its file, and copy again. Do that before building on registration. |
+| FP8 that is quantised on the device has other bits than on the host. | That code has run only on a CPU. | `test_fp8_has_the_bits_that_it_has_on_a_cpu` |
 | Coding threads never set their device, and so make a context on device 0. | Open. | Two GPUs |
 
 ## Faster copies, which we did not build

@@ -90,11 +90,39 @@ Whole deltas, by `python -m benchmarks.experts`, on 24 shared cores at a load of
 
 **So the aim of 1 s more was missed**, on that machine; we have no figures from an idle one. A state dict of 500,000 published, and again after a restart.
 
+## The third design
+
+With 140,000 numpy arrays, taking the tensors and finding their bytes had fallen to 0.2 s, and the kernel took 0.6 s over all threads. Yet a delta took 1.1 s longer than with 100.
+The rest was its pieces: tiny experts were cut into up to 512 ranges, and [each piece costs every loop on its way](terabyte.md).
+
+| Change | What it gained by itself | What it costs |
+|---|---|---|
+| A model whose chunks average under 8 kB gets no more ranges than its bytes need, or 64. | 1.61 and 1.74 s to a worker's swap became 0.94 and 0.90, in alternate runs. | A host of a part of such a model fetches more of each delta, up to all of it. The model is under 2 GB, and the manifest that it fetches anyway is a fifth of a usual delta or more. [The earlier limit](piece-cost.md), which was taken back, also hit experts of 1 MB. |
+| Small tensors are cast 32 at a time. | 1.33 s of one thread became 0.63. | |
+| A view of torch's memory is a slice of one array, which the garbage collector doesn't count. | Nothing in the usual version, 0.15 s. The old views took 0.30 in two versions of three in another run. | |
+| A folder's columns are made without a list of tuples. | It was not timed apart. | |
+
+Seconds until a worker serves a delta, on 8 cores. The first machine was busy. The second's host kept its cores waiting for a quarter of their time, and its runs were cut short.
+
+| | numpy | state dict | FP32 masters | folder | module |
+|---|---|---|---|---|---|
+| The first machine: 100 tensors | 0.50 | 0.55 | 0.54 | | |
+| 140,000, with all but the first change | 1.60 | 2.23 | | | |
+| 140,000, now | 0.83 | 1.49 | 3.66 | 2.02 | 4.15 |
+| The second: 100 tensors | 1.08 | 0.99 | 1.18 | 0.94 | 0.85 |
+| 140,000, before | 3.72 | 4.28 | | | |
+| 140,000, now | 1.77 | 2.45 | 3.79 | | |
+
+**So arrays meet the aim, a state dict meets it on one machine of two, and the rest miss it.** So does a new publisher's first delta, by up to 2.5 s for a state dict.
+The masters' 3.66 s was with `np.concatenate`, which gives up the GIL for each array. They are now joined as bytes, which was timed only on the second machine.
+
 ## What is left
 
+- **A transformers model with fused experts takes 2.2 to 2.6 s** to be seen as its checkpoint's 141,000 tensors. Over half of that makes the views.
+  Remembering them would give wrong names if the model's conversions changed unnoticed.
 - **A module misses the aim.** Torch's own `state_dict`, `named_modules`, `named_parameters` and `named_buffers` each take tenths of a second for 187,000 modules.
   Remembering a walk would let a layer that was swapped since go unchecked, and one walk of our own would need torch's private tables.
-- **A cast costs 10 µs for each tiny tensor**, since each is converted by its own call of numpy.
+- **A cast costs 4.5 µs of Python for each tiny tensor.**
 - **A folder's header is parsed anew each time**, by `json`, because msgspec would accept a name that appears twice.
 - **A publisher's first call** also makes the description, the layout and the plan.
 - **A tensor on a device is copied by a call of its own.** Nothing here ran on a GPU.

@@ -37,6 +37,7 @@ Seconds of one busy core, from `python -m benchmarks.planning`. "Before" is from
 Three rows miss the aim of half a second in all, though none holds the loop for long. A plan is about 20 numpy calls for each span. A second path for spans with nothing held would
 save a thousandth of a compaction, and was left out. What a chain lacks is a listing of 560,000 files, which grew with the pieces. Remembering it would save that, but
 a commit relies on those files being there now. With 500,000 tensors a layout opens in 0.6 s, and its ranges take 1.9 s, once.
+[That second path was built later](terabyte.md).
 
 ## Compaction
 
