@@ -22,7 +22,7 @@ The arithmetic is vLLM's and not transformers'. That one divides 448 by the maxi
 
 ## Speed
 
-For each weight, BF16 moves 6 bytes through memory and hashes 2. FP8 also moves 6 (2 in each pass, and 2 for the base), and hashes 1. So where memory is the limit, they take equally long.
+For each weight, BF16 moves 6 bytes through memory and hashes 2. FP8 hashes 1, and also moves 6 (2 in each pass, and 2 for the base) while the threads' new FP8 stays in the cache, or else 9.
 These are billions of weights a second on one core of a busy machine, as the median (range) of 5, from `benchmarks.codec.fp8` at a rate of 1e-5:
 
 | | AVX-512 | AVX2 | SSE4.1 |
@@ -36,6 +36,9 @@ These are billions of weights a second on one core of a busy machine, as the med
 The first pass does 30 from the cache, and the same from memory on every instruction set. So it is at the limit of what that core could read, and rounding with AVX-512 is at 70% of that.
 
 Against real stores, on 4 cores of the same machine and with 772 MB, `submit` blocked for 0.26 s (0.25-0.28) with FP8, and 0.31 s (0.24-0.32) with BF16 (`benchmarks.quantizing`).
+On 8 cores and with 1.2 GB, FP8 lost: 0.29 s (0.28-0.31) against 0.23 s (0.21-0.24), and in another run 0.27 s (0.25-0.31) against 0.17 s (0.14-0.25).
+That fits 9 bytes against 6 at 20 GB/s of shared memory bandwidth, but we have not shown that this is the cause, or tried an idle machine. Keeping the threads' buffers between versions
+gained nothing (0.29 s), and jobs of 2 MiB were slower (0.39 s). The next thing to try is rounding inside the publisher's pass, which would need no buffer.
 
 | Change | What it gained by itself |
 |---|---|
@@ -60,4 +63,4 @@ And 70,272 tiny experts took 0.85 s a version against 0.24 s, with twice as many
 ## Under faults
 
 `python -m tests.faults --quantize` struck 9 faults: a rank killed and frozen, a trainer killed in mid-publish, two stores down, a worker killed, rot in memory and on the wire, a rollback and a burst.
-It checked 2,949 rollouts against numpy's FP8, and found no violation. The simulation has a tier `fp8`.
+Two runs checked 5,828 rollouts against numpy's FP8, and found no violation. The simulation has a tier `fp8`.
