@@ -59,3 +59,5 @@ With one core for each, three of four clusters broke `available` at the same mom
 With two cores each, and [a worker keeping its place in a read](failover.md#an-election-and-two-dead-stores), no read in two clusters grew older than 2.6 s.
 
 The campaign now runs after the other lanes, on 24 cores. Its seed, clusters, workload and limits are the same. `test-known` waits much, so it runs beside it.
+
+The short campaign with `--lasting` showed the same before it joined CI: three clusters on four cores of a busy machine refused once, before any fault. In CI they have eleven.
