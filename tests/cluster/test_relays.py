@@ -1,4 +1,5 @@
 import asyncio
+import secrets
 import time
 
 import pytest
@@ -173,7 +174,7 @@ def test_one_worker_in_a_hurry_does_not_have_the_others_answered(launch: Launch)
         async with Client(local.cluster, Keyring(local.cluster, Role.WORKER)) as client:
 
             async def ask(urgent: bool) -> None:
-                query = messages.encode(HeadQuery(bytes(NONCE_BYTES), 0, urgent))
+                query = messages.encode(HeadQuery(secrets.token_bytes(NONCE_BYTES), 0, urgent))
                 await client.request(local.address(RELAYS[0]), "POST", "/head", query, timeout_s=60)
 
             waiting = asyncio.create_task(ask(urgent=False))
