@@ -32,20 +32,22 @@ The first plan without arrays compared each step's hashes of the whole run, and 
 `python -m benchmarks.terabyte` runs three stores, a relay and one host, with TLS. Every version has all of the model's pieces and changes every chunk, but outside the host's part only by a byte.
 The host's buffer was exact after every version.
 
-| | `--experts 4 --from-zeros` | `--layers 10 --experts 10` |
-|---|---|---|
-| The model; the host's part | 986 GB; 10.1 GB, which starts as zeros | 165 GB; 4.1 GB, of normal weights |
-| Cores | 20, shared at a load of 50 to 90 | 8 of its own |
-| Pieces in a delta | 24,612 | 4,059 |
-| A store's loop, for a delta | 24 to 28 s | 3.9 to 5.0 s |
-| The relay's | 20 s | 3.0 to 3.2 s |
-| The host's loop; all of its threads | 2.7 and 4.6 s; 21.5 and 12.4 s | 0.5 s; 7.5, 2.4 and 2.1 s |
-| From the last stored piece to the swap | 3.2 s | 0.18 to 0.23 s |
+| | `--experts 2` | `--experts 4 --from-zeros` | `--layers 10 --experts 10` |
+|---|---|---|---|
+| The model; the host's part | 986 GB; 5.0 GB | 986 GB; 10.1 GB, which starts as zeros | 165 GB; 4.1 GB |
+| Cores | 20, shared at a load of 40 | 20, at a load of 50 to 90 | 8 of its own |
+| Pieces in a delta | 24,612 | 24,612 | 4,059 |
+| Storing them, from a trainer of one process | 69 and 46 s | 68 s | 8.1 to 9.2 s |
+| A store's loop | 27 to 33 s | 24 to 28 s | 3.9 to 5.0 s |
+| The relay's | 18 and 19 s | 20 s | 3.0 to 3.2 s |
+| The host's loop; all of its threads | 2.0 and 1.6 s; 9.1 and 4.7 s | 2.7 and 4.6 s; 21.5 and 12.4 s | 0.5 s; 7.5, 2.4 and 2.1 s |
+| From the last stored piece to the swap | 4.6 and 7.7 s | 3.2 s | 0.18 to 0.23 s |
 
-The host's first delta also takes the standby buffer's pages. In the larger run the second delta met a compaction of the whole terabyte, since one delta outweighs a keyframe of zeros.
-A store's loop then took 38 s, and the swap came 20 s after the last piece. We have not traced that.
+The host's first delta also takes the standby buffer's pages. In the run from zeros the second delta seems to have met a compaction of the whole terabyte, since one delta outweighs such a keyframe.
+A store's loop then took 38 s, and the swap came 20 s after the last piece. We have not traced that, nor why the last row grows faster than the model.
+A run with a part of 15 GB, on a machine whose host kept its cores waiting, had not published its keyframe when it was stopped after 280 s.
 
-**The wrong guess was that the table above is what matters.** A piece costs a store's loop 0.7 to 1.1 ms and a relay's 0.5 to 0.8, though it is tiny, and the rows above are a tenth of that.
+**The wrong guess was that the table above is what matters.** A piece costs a store's loop 0.7 to 1.4 ms and a relay's 0.5 to 0.8, though it is tiny, and the rows above are a tenth of that.
 The profile is flat. Sending on a connection is 14% of a store's samples, and no other function of ours is over 5%.
 
 ## The projection
@@ -56,12 +58,12 @@ This is a projection, for 64 hosts in a replica, behind 10 Gbit/s and 150 ms. Th
 |---|---|---|
 | The trainer | Not measured | It is taken to have enough ranks. |
 | The link | 9 to 10 | These deltas took 1.1% of the weights. Real steps have taken 1.3%. |
-| A store's loop | **17 to 28** | Measured with tiny pieces and one relay. Real pieces and more regions can only add to it. |
+| A store's loop | **17 to 33** | Measured with tiny pieces and one relay. Real pieces and more regions can only add to it. |
 | A relay's loop | 12 to 20 | Likewise |
-| A host of 15 GB, on 16 threads | 1 to 5 | 0.55 core-seconds for each GB, and its loop |
-| The commit, and two round trips | 1.5 to 3.5 | The smaller run's last row times six, and the larger run's |
+| A host of 15 GB, on 16 threads | 1 to 5 | 0.5 to 1.2 core-seconds for each GB, and its loop |
+| The commit, and two round trips | 1.5 to 8 | The last row above: the small model's times six, and the others' |
 
-**So 1 TB at 1% projects to 19 to 32 s, and the aim of 15 s is missed.** The link alone would allow 11 to 14.
+**So 1 TB at 1% projects to 19 to 41 s, and the aim of 15 s is missed.** The link alone would allow 11 to 18.
 
 | What could close the gap | What it costs |
 |---|---|
