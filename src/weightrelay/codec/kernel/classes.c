@@ -4,7 +4,7 @@
 
 #define CLASSED_ROUNDS 5 /* Later ones have too few words to pay for a chance for each class. */
 #define CARRIED_BITS 15  /* of the extras, in each state's first value */
-#define BLOCK_GROUPS 64  /* Two loops over this many share one trip to memory. */
+#define BLOCK_GROUPS 256 /* Two loops over this many share one trip to memory. */
 
 static const Groups *loops(void) {
 #if HAS_X86
