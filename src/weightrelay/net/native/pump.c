@@ -27,7 +27,7 @@ static size_t cost_of(const Message *message) {
     return MESSAGE_BYTES + message->head.size + message->body.size;
 }
 
-/* These five are called with the lock. */
+/* These six are called with the lock. */
 
 static bool may_read(const Connection *it) { return it->received_bytes < it->window_bytes; }
 
@@ -37,10 +37,19 @@ static bool has_room(const Connection *it, bool is_ahead) {
 
 static void tell_owner(Connection *it) {
     if (it->has_news) return;
-    if (!it->pump->with_news) eventfd_write(it->pump->news_fd, 1);
+    it->pump->must_wake_owner |= !it->pump->with_news;
     it->has_news = true;
     it->next_with_news = it->pump->with_news;
     it->pump->with_news = it;
+}
+
+/* An owner that woke sooner could take this thread's core, and then wait for the lock with the GIL
+ * in its hand, while any other thread has its turn on that core. */
+static void unlock_and_wake_owner(Pump *pump) {
+    bool must_wake = pump->must_wake_owner;
+    pump->must_wake_owner = false;
+    pthread_mutex_unlock(&pump->lock);
+    if (must_wake) eventfd_write(pump->news_fd, 1);
 }
 
 static void arm(Connection *it) {
@@ -85,7 +94,7 @@ static void serve(Pump *pump, int fd, bool is_readable, char *scratch) {
         arm(it);
         pthread_cond_signal(&pump->turn_ended);
     }
-    pthread_mutex_unlock(&pump->lock);
+    unlock_and_wake_owner(pump);
 }
 
 void pump_run(Pump *pump, char *scratch) {
@@ -125,7 +134,7 @@ void pump_framed(Connection *it, Message *message, size_t size) {
     if (is_whole) push(&it->sent, pop(is_ahead ? &it->ahead : &it->in_order));
     bool has_more_room = has_room(it, false) > had_room[0] || has_room(it, true) > had_room[1];
     if (has_more_room || (is_whole && message->body.size)) tell_owner(it);
-    pthread_mutex_unlock(&it->pump->lock);
+    unlock_and_wake_owner(it->pump);
 }
 
 bool pump_deliver(Connection *it, Message *message) {
@@ -134,7 +143,7 @@ bool pump_deliver(Connection *it, Message *message) {
     push(&it->received, message);
     tell_owner(it);
     bool has_window = may_read(it);
-    pthread_mutex_unlock(&it->pump->lock);
+    unlock_and_wake_owner(it->pump);
     return has_window;
 }
 

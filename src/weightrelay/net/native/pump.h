@@ -93,7 +93,7 @@ typedef struct Pump {
     pthread_cond_t turn_ended;
     Connection **by_fd, *with_news;
     size_t fd_count;
-    bool is_stopped;
+    bool is_stopped, must_wake_owner;
     size_t users; /* of the descriptors: each thread, and the owner until it stops them */
     Buffer pool[POOL_BUFFERS]; /* the oldest first */
     size_t pooled, pooled_bytes;
@@ -108,8 +108,8 @@ void pump_run(Pump *pump, char *scratch);
 void pump_stop(Pump *pump);
 void pump_close(Pump *pump); /* even if it failed to open */
 bool pump_is_inherited(const Pump *pump);
-/* One that has received or sent a message, has room again or has ended; or -1. `news_fd` is
- * readable while there is any. */
+/* One that has received or sent a message, has room again or has ended; or -1. `news_fd`
+ * becomes readable when there is any. */
 int pump_next_news(Pump *pump);
 bool pump_attach(Connection *it);
 void pump_allow_bodies(Connection *it, size_t most_body_bytes, size_t window_bytes);
