@@ -19,6 +19,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [kernel-speed](kernel-speed.md): a faster kernel, and one for arm64
 - [fused-passes](fused-passes.md): one call for a piece, one trip to memory for a chunk, and a keyed check
 - [bundles](bundles.md): four answers in one step of rANS, and what else we tried with AVX2
+- [hash-rounds](hash-rounds.md): BLAKE3 with its state in 16 registers
 
 **Publishing, and keeping it safe**
 

@@ -4,6 +4,7 @@ import asyncio
 import threading
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
@@ -12,7 +13,7 @@ from weightrelay.codec.piece import Attempt, Piece, PieceName, decode_piece, enc
 from weightrelay.codec.tables import Decoded, decode_rows
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk
-from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 from weightrelay.weights.parts import WHOLE, select
 from weightrelay.worker.buffers import Buffer
 from weightrelay.worker.building import passes
@@ -66,3 +67,22 @@ def test_a_chunk_that_two_attempts_want_has_the_hash_of_what_it_holds(
     asyncio.run(race())
     noted = list(map(bytes, standby.contents.hashes))
     assert noted == [hash_chunk(standby.view(chunk)) for chunk in LAYOUT.chunks]
+
+
+def test_only_the_last_pieces_are_shared_out_though_each_comes_alone(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    pieces, chunks, calls = 8, 8, list[int]()
+    layout = Layout([Tensor("w", U8, (pieces * chunks * CHUNK_BYTES,))])
+    active, standby = (Buffer(tmp_path, select(WHOLE, layout)) for _ in range(2))
+    monkeypatch.setattr(passes, "decode_rows", decode := Mock(wraps=decode_rows))
+
+    async def apply_backwards() -> None:
+        made = passes.Passes(threads=2)
+        for number in reversed(range(pieces)):
+            coded = encode_piece(PieceName(Attempt(2, 1, 0), 0), number * chunks, [b""] * chunks)
+            await made.apply(decode_piece(coded), active, standby)
+            calls.append(len(decode.call_args_list) - sum(calls))
+
+    asyncio.run(apply_backwards())
+    assert calls == [1, 1, 1, 1, 1, 2, 2, 2]
