@@ -4,6 +4,7 @@ import json
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import httpx
 import pytest
@@ -69,6 +70,8 @@ class TestTheUsersServer:
             engine = EngineSettings("vllm", MODEL, options=server.options)
             with (
                 LocalCluster(root / "cluster", 1, 1, Settings(drain_s=0.1), engine=engine) as local,
+                # Versions would come 5 s apart, lest a worker fall behind. Here each is awaited.
+                patch("weightrelay.publisher.session.earliest_commit_s", return_value=0.0),
                 weightrelay.Publisher(local.config_path) as publisher,
                 kit.gateway_client(local, WORKER) as http,
             ):
@@ -148,6 +151,14 @@ class TestTheUsersServer:
         harmful = {"sampling_params": {"extra_args": {"kv_transfer_params": {"a": 1}}}}
         assert lab.http.post("/generate", json=asked | harmful).status_code == 400
         assert lab.http.post("/v1/responses", json={"background": True}).status_code == 400
+
+    def test_a_rendered_request_can_score_a_cached_prompt(self, lab: Lab) -> None:
+        lab.assert_serves(lab.publish())
+        [asked] = lab.post("/v1/completions/render", prompt=PROMPT, max_tokens=1)
+        asked["sampling_params"]["prompt_logprobs"] = 0
+        plain = {"token_ids": PROMPT, "sampling_params": {"max_tokens": 1, "prompt_logprobs": 0}}
+        scores, expected = (lab.post("/generate", **it)["prompt_logprobs"] for it in (asked, plain))
+        assert len(scores) == len(PROMPT) and scores == expected
 
     def test_files_in_other_bytes_are_taken_and_other_files_are_not(self, lab: Lab) -> None:
         files = read_files(lab.server.folder)

@@ -29,6 +29,11 @@ async def pass_on(
     body = call.body | {"model": served_name}
     if ROUTES[path] != "reading" or path.endswith("/render"):
         await _check(session, call, path)
+    if path == TOKENS and isinstance(sampling := body.get("sampling_params"), dict):
+        # /render leaves it false. If `prompt_logprobs` is then added, those of a cached prefix are
+        # unwritten memory, which may kill the server. Unless it is set, vLLM decides rightly.
+        skips = sampling.get("skip_reading_prefix_cache") is True
+        body["sampling_params"] = sampling | {"skip_reading_prefix_cache": skips or None}
     if path == "/v1/responses":
         body |= {"store": False, "request_id": f"resp_{call_id}"}
 
