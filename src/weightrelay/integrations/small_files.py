@@ -8,11 +8,13 @@ take minutes. So transformers reads each set and writes it again, and those copi
 import base64
 import json
 import os
+import re
 import sys
 import tempfile
 import time
 from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import Any
 
 from weightrelay.integrations.fit import ask_python
 from weightrelay.runtime.threads import in_thread
@@ -49,13 +51,17 @@ _ABSORBED = (
     *("added_tokens.json", "special_tokens_map.json"),
     *("merges.txt", "vocab.json", "vocab.txt", "tokenizer.model"),
 )
+_LOST = "lost in writing"  # a key, for what an engine reads and transformers doesn't write again
 _SLACK_S = 0.1  # The clocks of files and of processes tick 100 times a second.
 
 
 class Comparer:
-    def __init__(self, python: str, environment: Mapping[str, str] | None = None) -> None:
-        """That Python has transformers."""
-        self._python, self._environment = python, environment
+    def __init__(
+        self, python: str, environment: Mapping[str, str] | None = None, heeds_all: bool = False
+    ) -> None:
+        """That Python has transformers. `heeds_all` is for an engine that puts back the settings of
+        a tokenizer which transformers overrides."""
+        self._python, self._environment, self._heeds_all = python, environment, heeds_all
         self._last: tuple[object, str | None] = None, None  # Later versions have the same files.
 
     async def differing_file(self, one: Files, other: Files) -> str | None:
@@ -69,7 +75,8 @@ class Comparer:
     async def _compare(self, *sets: Files) -> str | None:
         if (name := await in_thread(None, _first_difference, *sets)) is None:
             return None
-        given = [{n: base64.b64encode(data).decode() for n, data in it.items()} for it in sets]
+        coded = [{n: base64.b64encode(data).decode() for n, data in it.items()} for it in sets]
+        given = coded, self._heeds_all
         try:
             printed = await ask_python(self._python, ["-m", __name__], given, self._environment)
         except OSError:  # transformers can't read them.
@@ -104,13 +111,20 @@ def _first_difference(one: Files, other: Files) -> str | None:
 
 def _said(name: str, data: bytes) -> object:
     try:
-        said = json.loads(data) if name.endswith(".json") else data
+        said = json.loads(data, parse_float=_number) if name.endswith(".json") else data
     except (ValueError, RecursionError):
         return data
     if name == "generation_config.json" and isinstance(said, dict):
         ends = said.get("eos_token_id")
         said["eos_token_id"] = [ends] if isinstance(ends, int) else ends
-    return _without(_IGNORED.get(name, ()), said)
+    if name not in _IGNORED:
+        return said
+    # Order counts, since it numbers added tokens. Where it doesn't, transformers writes its own.
+    return json.dumps(_without(_IGNORED[name], said))
+
+
+def _number(text: str) -> float:
+    return int(number) if (number := float(text)).is_integer() else number
 
 
 def _without(ignored: tuple[str, ...], said: object) -> object:
@@ -124,7 +138,7 @@ def _without(ignored: tuple[str, ...], said: object) -> object:
     }
 
 
-def _rewritten(files: Files) -> Files:
+def _rewritten(files: Files, heeds_all: bool = False) -> Files:
     import transformers
 
     with tempfile.TemporaryDirectory() as given, tempfile.TemporaryDirectory() as out:
@@ -132,10 +146,10 @@ def _rewritten(files: Files) -> Files:
         config = transformers.AutoConfig.from_pretrained(given, trust_remote_code=False)
         tokenizer = transformers.AutoTokenizer.from_pretrained(given, trust_remote_code=False)
         # A trainer pads with the end token if there is no other. No server pads a text's prompt.
-        if tokenizer.pad_token is None and "ForCausalLM" in str(config.architectures):
-            tokenizer.pad_token = tokenizer.eos_token
+        if re.search("CausalLM|LMHead", str(config.architectures)):
+            tokenizer.pad_token = tokenizer.pad_token or tokenizer.eos_token
             if getattr(config, "pad_token_id", None) is None:
-                config.pad_token_id = tokenizer.eos_token_id
+                config.pad_token_id = tokenizer.pad_token_id
         config.to_json_file(Path(out, "config.json"))
         if "generation_config.json" in files:
             generation = transformers.GenerationConfig.from_pretrained(given)
@@ -143,10 +157,35 @@ def _rewritten(files: Files) -> Files:
         tokenizer.save_pretrained(out)
         paths = filter(Path.is_file, Path(out).rglob("*"))
         written = {str(it.relative_to(out)): it.read_bytes() for it in paths}
+    lost = {"config.json": _rule_order(json.loads(files["config.json"]))}
+    for name, settings in (lost | (_overridden(files, tokenizer) if heeds_all else {})).items():
+        written[name] = json.dumps(json.loads(written[name]) | {_LOST: settings}).encode()
     absorbed = _ABSORBED if "tokenizer.json" in written else ()
     return {name: data for name, data in files.items() if name not in absorbed} | written
 
 
+def _rule_order(config: dict[str, Any]) -> object:
+    """Of the rules that say how a layer is quantized, the first that matches wins."""
+    settings = config.get("quantization_config") or {}
+    own = sorted([name, *rules] for name, rules in settings.items() if isinstance(rules, dict))
+    return own or (_rule_order(text) if (text := config.get("text_config")) else None)
+
+
+def _overridden(files: Files, tokenizer: Any) -> dict[str, object]:
+    """A class of tokenizer may have its own way to split a text, whatever the files say."""
+    if "tokenizer.json" not in files:
+        return {}
+    given, found = json.loads(files["tokenizer.json"]), dict[str, object]()
+    own = type(tokenizer.backend_tokenizer.pre_tokenizer).__name__
+    if (splits := given.get("pre_tokenizer")) and splits["type"] != own:
+        found["tokenizer.json"] = json.dumps([splits, given.get("decoder")], sort_keys=True)
+    adds = json.loads(files.get("tokenizer_config.json", "{}")).get("add_bos_token")
+    if adds not in (None, tokenizer.bos_token_id in tokenizer.encode("")):
+        found["tokenizer_config.json"] = adds
+    return found
+
+
 if __name__ == "__main__":
-    sets = ({n: base64.b64decode(data) for n, data in it.items()} for it in json.load(sys.stdin))
-    print("\n" + json.dumps(_first_difference(*map(_rewritten, sets))))
+    coded, heeds_all = json.load(sys.stdin)
+    sets = ({n: base64.b64decode(data) for n, data in it.items()} for it in coded)
+    print("\n" + json.dumps(_first_difference(*(_rewritten(it, heeds_all) for it in sets))))

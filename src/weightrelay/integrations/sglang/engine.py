@@ -91,7 +91,7 @@ class SglangEngine:
     def __init__(self, setup: Setup) -> None:
         self._options = setup.options_as(Options)
         self._server = Server(self._options.url, self._options.api_key_file)
-        self._comparer = Comparer(self._options.python)
+        self._comparer = Comparer(self._options.python, heeds_all=True)
         self._held: _Held | None = None
         self._update: asyncio.Task[_Held] | None = None
         self._abort: asyncio.Task[None] | None = None
