@@ -518,4 +518,5 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         # After a start on real weights, a copy shows, and no constant passes for one.
         **{case: ["copy"] for case in ("unmoved", "unmoved in MLA")},
         "writing": True,  # Its loader must not get a mapping that lasts.
+        "untested": ["_Writing", "compressed-tensors Qwen2ForCausalLM"],  # but not a plain Qwen2
     }

@@ -159,6 +159,10 @@ def _findings(root: Path) -> dict[str, object]:
     for version in plain, plain, root / "plain-2":  # in place, as in a worker's buffer
         fault = load(engine, shutil.copytree(version, buffer, dirs_exist_ok=True))
     found["writing"] = fault or answer(engine) == answer(start(version, **own))
+
+    ours = (it for it in _STARTED if it.llm_engine.vllm_config.parallel_config.worker_extension_cls)
+    untested = {it.collective_rpc("weightrelay_untested")[0].partition(" in ")[0] for it in ours}
+    found["untested"] = sorted(it for it in untested if "Qwen2" in it or "Writing" in it)
     return found
 
 

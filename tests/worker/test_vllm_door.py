@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import aiohttp
 import pytest
@@ -16,8 +16,10 @@ from msgspec.structs import replace
 
 from tests.faults.lasting_server import FakeVllm
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.integrations.vllm import description, door, gate
+from weightrelay.integrations.vllm import attached, description, door, gate
 from weightrelay.integrations.vllm.attached import AttachedVllm
+from weightrelay.integrations.vllm.self_check import Answer
+from weightrelay.integrations.vllm.server import AS_STARTED
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import Layout, Tensor
@@ -34,9 +36,9 @@ class Lab:
     stack: contextlib.AsyncExitStack
     url: str = ""
 
-    def worker(self, name: str = "one", key: str = KEY) -> AttachedVllm:
+    def worker(self, name: str = "one", key: str = KEY, checks: bool = False) -> AttachedVllm:
         (key_file := self.folder / key).write_text(key)
-        options = {"url": self.url, "api_key_file": str(key_file), "self_check": False}
+        options = {"url": self.url, "api_key_file": str(key_file), "self_check": checks}
         engine = AttachedVllm(Setup(name, "policy", options, self.folder / name))
         self.stack.push_async_callback(engine.close)
         return engine
@@ -167,3 +169,57 @@ async def test_a_server_with_another_release_of_ours_is_refused(lab: Lab) -> Non
     start.description = replace(start.description, protocol=0)
     with pytest.raises(BadConfig, match="another release"):
         await lab.load(lab.worker())
+
+
+class _Started(FakeVllm):
+    """If it is stale, its answer depends for good on the weights that it started on."""
+
+    def __init__(self, lab: Lab, weights: str, untested: str, is_stale: bool, **told: Any) -> None:
+        super().__init__(lab.folder, KEY, None)
+        self._said = {"weights": weights, "untested": untested, "unmoved": []}
+        self._logprob = -2.0 if is_stale and weights == "dummy" else -1.0
+        start: Any = self.door._start
+        told = {"setup_hash": "setup", "began_on_dummies": weights == "dummy"} | told
+        start.description = replace(start.description, **told)
+
+    async def collective_rpc(self, name: str, args: Any = (), kwargs: Any = None) -> list[object]:
+        if name == "weightrelay_load" and args != (AS_STARTED,):
+            self._said["weights"] = "loaded"
+        if name == "weightrelay_begin":
+            return await super().collective_rpc(name)
+        return [self._said.get(name.removeprefix("weightrelay_"), "")]
+
+    async def probe(self, *_: object) -> Answer:
+        return [self._logprob], [self._logprob]
+
+
+async def start_on(
+    lab: Lab, weights: str, untested: str = "NewModel", is_stale: bool = False, **told: str
+) -> None:
+    """The worker is new too, and has only its disk."""
+    lab.vllm = _Started(lab, weights, untested, is_stale, **told)
+    with patch.object(attached, "probe", lab.vllm.probe):
+        await lab.load(lab.worker(checks=True))
+
+
+@in_lab
+async def test_an_untested_model_is_served_after_one_start_on_dummies(lab: Lab) -> None:
+    await start_on(lab, "own", untested="", setup_hash="a tested one")
+    with pytest.raises(BadConfig, match="without --load-format dummy"):
+        await start_on(lab, "dummy")
+    for _ in range(2):
+        with pytest.raises(BadConfig, match="NewModel needs a second start"):
+            await start_on(lab, "own")
+    with pytest.raises(BadConfig, match="without --load-format dummy"):
+        await start_on(lab, "dummy", folder_hash="of a later step")
+    await start_on(lab, "dummy")
+    await start_on(lab, "own", folder_hash="of a later step")
+    with pytest.raises(BadConfig, match="needs a second start"):
+        await start_on(lab, "own", setup_hash="of a later release")
+
+
+@in_lab
+async def test_a_model_that_keeps_a_value_from_its_start_is_never_served(lab: Lab) -> None:
+    for weights, why in ("own", "second start"), ("dummy", "is wrong"), ("own", "last.*is wrong"):
+        with pytest.raises(BadConfig, match=why):
+            await start_on(lab, weights, is_stale=True)

@@ -21,7 +21,7 @@ from weightrelay.integrations.streams import KEEP_ALIVE_S, key_in
 from weightrelay.integrations.vllm.adapter import EXPERTS_FLAG, model_for
 from weightrelay.integrations.vllm.connection import ANSWER_S, Connection
 from weightrelay.integrations.vllm.description import PROTOCOL, Description
-from weightrelay.integrations.vllm.door import CHECKED, COMPARE_FILES, FIT, UNMOVED
+from weightrelay.integrations.vllm.door import CHECKED, COMPARE_FILES, FIT, UNMOVED, UNTESTED
 from weightrelay.integrations.vllm.engine import Vllm
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.self_check import Answer, aside, decoy_for, mismatch, probe
@@ -137,10 +137,31 @@ class AttachedVllm(Vllm[Connection]):
         return self._connection
 
     async def _check_reload(self, load: Load) -> str | None:
-        """Says why its reload can't be trusted, if so. It goes by the weights in the server's own
-        folder, since the version that those were has usually been replaced by now."""
-        server, own = self._connection, aside(load, OWN_FOLDER)
+        """Says why its reload can't be trusted, if so.
+
+        What a server keeps of the weights that it started on is right for those, so only a start on
+        dummies shows all that is stale. Its verdict stands for later starts of the same setup.
+        """
         fresh = await self._fresh_answer(load)
+        verdict = self._folder / "verdicts" / self._told.setup_hash
+        if self._told.began_on_dummies:
+            await _keep(verdict, why := await self._compare_with(fresh, load))
+            return why
+        try:
+            why = json.loads(await in_thread(None, verdict.read_bytes))
+        except (OSError, ValueError):
+            if untested := await self._connection.call(UNTESTED):
+                return (
+                    f"the self-check of {untested} needs a second start: restart vLLM once with the"
+                    " same folder and arguments, and --load-format dummy"
+                )
+            return await self._compare_with(fresh, load)
+        return why and f"at its last start with --load-format dummy, {why}"
+
+    async def _compare_with(self, fresh: Answer, load: Load) -> str | None:
+        """It goes by the weights in the server's own folder, since the version that those were has
+        usually been replaced by now."""
+        server, own = self._connection, aside(load, OWN_FOLDER)
         try:
             await self._fill(server, decoy := decoy_for(own))
             await probe(server, decoy.token)
@@ -157,15 +178,10 @@ class AttachedVllm(Vllm[Connection]):
 
     async def _fresh_answer(self, load: Load) -> Answer:
         """It is kept for a worker that stops in the check, and for a later start on dummies."""
-        path = self._folder / "fresh" / self._told.setup_hash
+        path = self._folder / "fresh" / f"{self._told.setup_hash}-{self._told.folder_hash}"
         if self._told.weights == "own":
             await self._fill(self._connection, started := aside(load, AS_STARTED))
-            answer = await probe(self._connection, started.token)
-            with contextlib.suppress(OSError):  # A full disk must not keep it from serving.
-                path.parent.mkdir(parents=True, exist_ok=True)
-                await in_thread(
-                    None, partial(replace_file, path, json.dumps(answer).encode(), durable=False)
-                )
+            await _keep(path, answer := await probe(self._connection, started.token))
             return answer
         try:
             prompt, later = json.loads(await in_thread(None, path.read_bytes))
@@ -175,6 +191,13 @@ class AttachedVllm(Vllm[Connection]):
                 " it, without --load-format dummy, or set self_check = false"
             ) from None
         return prompt, later
+
+
+async def _keep(path: Path, found: object) -> None:
+    data = json.dumps(found).encode()
+    with contextlib.suppress(OSError):  # A full disk must not keep it from serving.
+        path.parent.mkdir(parents=True, exist_ok=True)
+        await in_thread(None, partial(replace_file, path, data, durable=False))
 
 
 def _connect(setup: Setup, options: AttachedOptions) -> Connection:

@@ -28,6 +28,7 @@ FLAGS = (
 )
 # These arguments don't change what it computes.
 _INCIDENTAL = ("host", "port", "uds", "api_key", "load_format", "served_model_name")
+_FOLDER = ("model", "model_tag")
 
 
 class Description(msgspec.Struct, frozen=True):
@@ -41,7 +42,9 @@ class Description(msgspec.Struct, frozen=True):
     has_own_tokenizer: bool = False  # from elsewhere than its folder, or none
     lora_rank: int = 0  # that it has room for
     takes_experts_lora: bool = False
-    setup_hash: str = ""  # of its packages, its arguments and its folder
+    setup_hash: str = ""  # of its packages, its arguments and its configuration
+    folder_hash: str = ""  # which tells one set of weights from another
+    began_on_dummies: bool = False
     # These change.
     epoch: str = ""
     weights: str = ""  # "own" or "dummy", as it started; "loading", "loaded" or "broken"
@@ -68,16 +71,18 @@ class Start:
                 doubt = f"{self._folder} has changed while it started: restart it"
         except (OSError, BadWeights) as error:
             doubt = f"its model's files can't be read: {error}"
-        lora = config.lora_config
+        lora, own_config = config.lora_config, self._files.get("config.json", b"{}")
         self.description = Description(
             *(PROTOCOL, secrets.token_hex(16), fault, state.openai_serving_models.model_name()),
             doubt=doubt,
-            config=self._files.get("config.json", b"{}"),
+            config=own_config,
             dtype=str(config.model_config.dtype).removeprefix("torch."),
             has_own_tokenizer=bool(arguments.tokenizer or arguments.skip_tokenizer_init),
             lora_rank=lora.max_lora_rank if lora else 0,
             takes_experts_lora=bool(lora and lora.enable_mixed_moe_lora_format),
-            setup_hash=_setup_hash(arguments, self._stamps),
+            setup_hash=_setup_hash(arguments, own_config),
+            folder_hash=hash_chunk(json.dumps(self._stamps, sort_keys=True).encode()).hex(),
+            began_on_dummies=config.load_config.load_format == "dummy",
         )
 
     async def differing_file(self, files: Files) -> str | None:
@@ -131,11 +136,11 @@ def _unusable(config: Any, arguments: Any) -> str | None:
     return None
 
 
-def _setup_hash(arguments: Any, stamps: dict[str, object]) -> str:
+def _setup_hash(arguments: Any, config: bytes) -> str:
     given = sorted(
         f"{name}={value!r}"
         for name, value in vars(arguments).items()
-        if isinstance(value, str | int | float | list | dict) and name not in _INCIDENTAL
+        if isinstance(value, str | int | float | list | dict) and name not in _INCIDENTAL + _FOLDER
     )
     packages = sorted(f"{it.name} {it.version}" for it in metadata.distributions())
-    return hash_chunk(json.dumps([given, packages, sorted(stamps.items())]).encode()).hex()
+    return hash_chunk(json.dumps([given, packages]).encode() + config).hex()

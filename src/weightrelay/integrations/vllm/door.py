@@ -29,6 +29,7 @@ PREPARE = "/weightrelay/prepare"
 COMPARE_FILES = "/weightrelay/compare-files"
 FIT = "/weightrelay/fit"
 UNMOVED = "/weightrelay/unmoved"
+UNTESTED = "/weightrelay/untested"
 CHECKED = "/weightrelay/checked"
 WORKER_HEADER = "x-weightrelay-worker"
 EPOCH_HEADER = "x-weightrelay-epoch"
@@ -146,6 +147,9 @@ class Door:
     async def _unmoved(self, engine: Any, _: bytes) -> list[str]:
         return sorted(set().union(*await engine.collective_rpc("weightrelay_unmoved")))
 
+    async def _untested(self, engine: Any, _: bytes) -> str:
+        return str(max(await engine.collective_rpc("weightrelay_untested")))
+
     async def _note_checked(self, _: Any, body: bytes) -> None:
         """Only a start gives the self-check its reference, so a later worker couldn't repeat it."""
         assert self._start is not None
@@ -158,6 +162,7 @@ _CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
     COMPARE_FILES: Door._compare_files,
     FIT: Door._fit,
     UNMOVED: Door._unmoved,
+    UNTESTED: Door._untested,
     CHECKED: Door._note_checked,
 }
 

@@ -15,6 +15,7 @@ from typing import Any
 
 import msgspec
 import torch
+import vllm
 from torch.overrides import TorchFunctionMode
 from vllm.config import LoadConfig, set_current_vllm_config
 from vllm.distributed import get_pp_group, get_world_group
@@ -59,6 +60,13 @@ from weightrelay.weights.difference import some_of
 from weightrelay.worker.engine import Json
 
 _TOUCH_EVERY_S = 0.1
+# Unquantized, these keep nothing of their first weights. Each was compared with a reference after a
+# start on other weights. Models with experts or recurrent layers derive values for each kernel.
+_TESTED_RELEASE = "0.32."
+_TESTED_MODELS = frozenset(
+    f"vllm.model_executor.models.{it}"
+    for it in ("llama.LlamaForCausalLM", "qwen2.Qwen2ForCausalLM", "qwen3.Qwen3ForCausalLM")
+)
 
 # The CPU build uses AMX without first asking Linux for it, and dies of an illegal instruction.
 if torch.cpu._is_amx_tile_supported():
@@ -92,6 +100,14 @@ class Rank:
     def weightrelay_unmoved(self: Any) -> list[str]:
         with without_lora(model := self.get_model()):
             return self.weightrelay_start.find(model) if self.weightrelay_start else []
+
+    def weightrelay_untested(self: Any) -> str:
+        """Names its model, unless a reload is known to renew all that its start has derived."""
+        kind, quantization = type(self.get_model()), self.model_config.quantization
+        is_listed = f"{kind.__module__}.{kind.__name__}" in _TESTED_MODELS
+        if is_listed and not quantization and vllm.__version__.startswith(_TESTED_RELEASE):
+            return ""
+        return f"{quantization or ''} {kind.__name__} in vLLM {vllm.__version__}".lstrip()
 
     def weightrelay_begin(self: Any) -> int:
         """Before its first load. Returns its process's number."""
