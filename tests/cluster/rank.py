@@ -59,7 +59,9 @@ class Rank:
 
     def hear(self) -> Any:
         assert self.process.stdout is not None
-        return json.loads(self.process.stdout.readline())
+        line = self.process.stdout.readline()
+        assert line, f"the rank has exited with {self.process.wait()}"
+        return json.loads(line)
 
     def signal(self, number: signal.Signals) -> None:
         self.process.send_signal(number)

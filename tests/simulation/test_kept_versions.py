@@ -18,10 +18,10 @@ from tests.simulation.test_restore import _restore
 from tests.simulation.test_returning_relays import Paced, _apart, _started
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster, Settings
-from weightrelay.errors import Unavailable, Uncertain
+from weightrelay.errors import Uncertain
 from weightrelay.net.client import Client
 from weightrelay.protocol.log import LogState
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.publisher.coordinator import Coordinator
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.session import Session
@@ -168,6 +168,10 @@ def test_a_log_that_has_lost_a_release_is_refused_and_restored_without_those_ver
 
 def _prune_after_a_restore_has_skipped_a_number() -> tuple[int, int]:
     """Returns the restored head and the oldest version that is left, of 1 to 5 and that."""
+    upload = Coordinator.upload
+
+    async def upload_pieces(ranks: Coordinator, attempt: Attempt, tensors: Any, _: Any) -> None:
+        await upload(ranks, attempt, tensors, die)
 
     async def die(*_: object) -> None:
         await asyncio.sleep(math.inf)
@@ -178,10 +182,7 @@ def _prune_after_a_restore_has_skipped_a_number() -> tuple[int, int]:
     with _started(keyframe_every=3) as fleet:
         fleet.lag_s(fleet.publish(3))
         fleet.world.run(5)
-        with (
-            patch.object(Manifest, "make", side_effect=Unavailable("dead")),
-            patch.object(Session, "_take_fence", die),
-        ):
+        with patch.object(Coordinator, "upload", upload_pieces):
             fleet.orders += 1
             fleet.world.run(5)
             fleet.kill(TRAINERS[0])
