@@ -75,7 +75,9 @@ async def _cross(rig: Rig, pieces: int, piece_bytes: int, rests_s: list[float]) 
             rig.assert_exact(version)
             print(
                 f"after {rest_s:.0f} s of rest" if version > 1 else "on new connections",
-                f"{took_s:.2f} s, {copies:.3f} copies; loops, s/GB:",
+                f"{took_s:.2f} s, {copies:.3f} copies; each quarter in the region:",
+                *(f"{at - began_at:.2f}" for at in _quarters_crossed_at(rig, version)),
+                "s; loops, s/GB:",
                 *(
                     f"{role} {max(map(used.__getitem__, rig.names(role))):.2f}"
                     for role in ("relay", "store")
@@ -95,6 +97,13 @@ async def _until_on_every_store(rig: Rig, version: int) -> None:
     before = 0
     while before < (before := count()):
         await asyncio.sleep(0.3)
+
+
+def _quarters_crossed_at(rig: Rig, version: int) -> list[float]:
+    """When some relay had the first piece, a quarter of them, and so on."""
+    arrivals = (it for relay in rig.relays() for it in rig.arrivals(relay, version))
+    times = sorted({index: at for at, _, index in sorted(arrivals, reverse=True)}.values())
+    return [times[(len(times) - 1) * quarter // 4] for quarter in range(5)]
 
 
 def _sent_bytes(rig: Rig) -> int:
