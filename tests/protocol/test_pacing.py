@@ -69,5 +69,18 @@ def test_only_a_long_wait_lifts_the_cap_and_then_briefly_and_seldom() -> None:
             ticks += region.pacing.is_on_trial
         return ticks * TIMING.tick_s
 
+    assert [lifted_s(it) for it in (2, 2, 4)] == [0, 0, 1.75]  # The first cap is tried early.
     assert [lifted_s(it) for it in (4, 4, 4, 12, 12, 112)] == [0, 0, 0, 4, 4, 8]
     assert region.pacing.bytes_per_s == cap
+
+
+def test_a_cap_from_a_slow_keyframe_is_put_right_within_the_first_delta() -> None:
+    region = Region()
+    region.receive(*[LINK / 6] * 5, is_congested=True)
+    pacing = region.pacing
+    for share in [1.0, 0.7] * 7:
+        region.now_s += TIMING.tick_s
+        rate = share * (LINK if pacing.is_on_trial else pacing.bytes_per_s)
+        pacing.tick(rate, region.now_s)
+        pacing.tick_own(rate / 2, region.now_s, is_waiting=True)
+    assert 0.65 * LINK < pacing.bytes_per_s < LINK

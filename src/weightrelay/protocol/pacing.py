@@ -12,6 +12,8 @@ arrived in all is the link's *capacity*. It may only show how fast the trainer w
 3. While the cap is reached without congestion it rises, by twice as much each time.
 4. Random loss, a bad hour or another relay's word may leave the cap far too low. So one that has
    kept pieces waiting for 5 s on end is put on *trial*: it is lifted, to measure afresh.
+5. The first cap is the least sure, since even a slow sender's bursts can overflow a queue. So until
+   a trial has found little more, the wait is only 2 s.
 
 journal/pacing.md has the measurements.
 """
@@ -29,6 +31,7 @@ _MARGIN, _FIRST_RISE, _RISE_GAP_S = 0.99, 0.002, 5.0
 _TOGETHER_S = 2.0  # Congestion and a steady rate this close together are of one transfer.
 # A trial lasts until BBR has found any rate. It overflows a router's queue, so it is rare.
 _TICKS_BEFORE_TRIAL, _TRIAL_TICKS = round(5 / TIMING.tick_s), round(4 / TIMING.tick_s)
+_TICKS_BEFORE_EARLY_TRIAL, _TELLING_GAIN = round(2 / TIMING.tick_s), 1.25
 _TRIAL_EVERY_TICKS = round(60 / TIMING.tick_s)  # of one long wait
 
 
@@ -41,19 +44,28 @@ class Pacing:
         self._steady_at_s = self._congested_at_s = self._changed_at_s = -math.inf
         self._own_rates = deque([0.0], maxlen=_STEADY_TICKS)
         self._waiting_ticks = 0
+        self._ticks_before_trial = _TICKS_BEFORE_EARLY_TRIAL
+        self._untried_bytes_per_s = math.inf  # the cap before this wait's first trial
 
     @property
     def is_on_trial(self) -> bool:
-        return 0 < self._waiting_ticks % _TRIAL_EVERY_TICKS - _TICKS_BEFORE_TRIAL <= _TRIAL_TICKS
+        return (
+            0 < self._waiting_ticks % _TRIAL_EVERY_TICKS - self._ticks_before_trial <= _TRIAL_TICKS
+        )
 
     def tick_own(self, bytes_per_s: float, now_s: float, *, is_waiting: bool) -> None:
         """With what this relay has received since the last, and whether a store owes it pieces."""
         self._own_rates.append(bytes_per_s)
-        if self.is_on_trial and (least := min(self._own_rates)) > self.capacity_bytes_per_s:
-            self.capacity_bytes_per_s = least
+        if self.is_on_trial:  # With no cap, rates are seldom steady.
+            least = max(min(self._own_rates), min(self._rates))
+            self.capacity_bytes_per_s = max(self.capacity_bytes_per_s, least)
         if self.is_on_trial and self.bytes_per_s < _MARGIN * self.capacity_bytes_per_s:
             self._hold_to_capacity(now_s)
         counts = is_waiting and self.bytes_per_s < math.inf
+        if self._waiting_ticks <= self._ticks_before_trial:
+            self._untried_bytes_per_s = self.bytes_per_s
+        elif not counts and self.bytes_per_s < _TELLING_GAIN * self._untried_bytes_per_s:
+            self._ticks_before_trial = _TICKS_BEFORE_TRIAL
         self._waiting_ticks = self._waiting_ticks + 1 if counts else 0
 
     def tick(self, bytes_per_s: float, now_s: float) -> None:
