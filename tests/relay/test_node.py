@@ -19,11 +19,13 @@ from weightrelay.protocol.announcements import (
     PendingVersion,
     Series,
     Stalled,
+    bitmap_of,
     pack,
     unpack,
 )
 from weightrelay.protocol.reports import Condition, RegistryReport, Report
 from weightrelay.protocol.signed_head import NONCE_BYTES, HeadAnswer, HeadQuery, SignedHead
+from weightrelay.protocol.sources import SERVER
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.node import Relay
 from weightrelay.transfer.uploader import Subscriber
@@ -172,3 +174,22 @@ def test_a_waiting_worker_s_bitmap_is_not_read_again_for_each_piece(relay: Relay
         relay._cache.held.add(PieceName(attempt, last))
     assert PeerList in worker.outbox
     assert read.call_count == 1
+
+
+@pytest.mark.parametrize(("uncopied", "crosses"), [(10, False), (200, True)])
+def test_a_manifest_does_not_wait_for_a_long_copy_from_the_sibling(
+    relay: Relay, uncopied: int, crosses: bool
+) -> None:
+    attempt, scheduler = Attempt(2, 1, 1), relay._link.scheduler
+    scheduler.connected("sibling:1", SERVER)
+    scheduler.announced("sibling:1", Series(attempt), bitmap_of(range(uncopied)))
+
+    async def assemble(*_: object) -> None:
+        for _turn in range(100):
+            await asyncio.sleep(0)
+        relay._cache.held.add(attempt)
+
+    relay._assembler = Mock(wait_for=assemble, __contains__=Mock(return_value=True))
+    with patch.object(relay._link.fetcher, "fetch") as fetch:
+        asyncio.run(relay._fetch(attempt, 0))
+    assert fetch.called == crosses

@@ -59,6 +59,8 @@ _WIRE_BITS_PER_BYTE = 8 * 1.05
 _BITS_PER_S_PER_REQUEST = 100e6
 # A relay whose pieces don't reach the workers is believed again after this, which may cost a stall.
 _DISTRUST_S = 120.0
+# Copying this many from a busy sibling takes longer than a round trip over the link.
+_FAR_BEHIND_PIECES = 64
 
 
 @dataclass
@@ -178,6 +180,10 @@ class Link:
         """Whether each has said what it holds, or is known to be down."""
         siblings = self._siblings(self._client.cluster)
         return Presence.UNKNOWN not in map(self.fetcher.presence_of, siblings)
+
+    def is_far_behind_siblings(self, series: Series) -> bool:
+        uncopied = self.scheduler.available(series) & ~self._held[series]
+        return uncopied.bit_count() > _FAR_BEHIND_PIECES
 
     def was_held_by_failed_sibling(self, series: Series, bits: int) -> bool:
         """Whether the other relays had announced all of these items, and one that had some of them

@@ -5,6 +5,7 @@ Everything on its disk can be fetched again, so nothing is fsynced but the clust
 
 import contextlib
 import math
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -34,7 +35,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.disk_calls import check_disk_moves
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
-from weightrelay.runtime.tasks import gather_or_cancel
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.writing import replace_file
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
@@ -160,8 +161,15 @@ class Relay:
 
     async def _fetch(self, item: Item, size_bytes: int) -> None:
         if isinstance(item, Attempt) and item in self._assembler:
-            await self._assembler.wait_for(item, self._assembly_s)
+            is_behind = partial(self._link.is_far_behind_siblings, Series(item))
+            await first_of(
+                self._assembler.wait_for(item, self._assembly_s),
+                self._link.fetcher.changes.until(is_behind),
+            )
             if item in self._cache.held:
+                return
+            if is_behind():  # Workers have those pieces from the sibling, and lack only this.
+                await self._link.fetch_unshared(item)
                 return
         await self._link.fetcher.fetch(item, size_bytes)
 
