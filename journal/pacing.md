@@ -71,3 +71,8 @@ Two relays took 80 either way, and the audit's `link_limit` held.
 
 **900 workers** ran once, on 32 cores whose host was busy. All were exact, with a median of 7.98 s and a worst of 9.15, where earlier runs had 7.40 to 7.97, and 8.17 to 8.48.
 A link carried 1.082 times a delta towards its region and 1.154 both ways, against 1.076 and 1.130. A delta had crossed after 2.0 s, and took until 6.5 to spread.
+
+## At full size
+
+**The question.** On 8 cores the link has finished after 1.8 s, and the relays' copies to each other end up to 1.5 s later. Is that the code, or the want of cores?
+Separate machines can't tell, as two of them exchange those bytes in 3 s at best. One idle machine of 32 cores can.
