@@ -84,3 +84,8 @@ def test_a_cap_from_a_slow_keyframe_is_put_right_within_the_first_delta() -> Non
         pacing.tick(rate, region.now_s)
         pacing.tick_own(rate / 2, region.now_s, is_waiting=True)
     assert 0.65 * LINK < pacing.bytes_per_s < LINK
+
+
+def test_a_delta_that_overflows_the_queue_sets_a_cap_though_its_rate_swings() -> None:
+    pace = Region().receive(LINK, 0.7 * LINK, LINK, 0.8 * LINK, is_congested=True)
+    assert 0.85 * LINK < pace < LINK

@@ -27,6 +27,8 @@ from weightrelay.protocol.timing import TIMING
 # A slower link has too few packets in a tick to be timed, and its queue is long beside them.
 _LEAST_BYTES_PER_S = 5e6
 _STEADY_TICKS, _STEADY_SHARE = 3, 0.85
+# While a queue overflows, rates are seldom that steady. Their mean over longer is the next best.
+_ROUGH_TICKS, _ROUGH_SHARE = 4, 0.5
 _MARGIN, _FIRST_RISE, _RISE_GAP_S = 0.99, 0.002, 5.0
 _TOGETHER_S = 2.0  # Congestion and a steady rate this close together are of one transfer.
 # A trial lasts until BBR has found any rate. It overflows a router's queue, so it is rare.
@@ -40,6 +42,7 @@ class Pacing:
         self.bytes_per_s = math.inf  # for the whole region
         self.capacity_bytes_per_s = 0.0
         self._rates = deque([0.0], maxlen=_STEADY_TICKS)
+        self._rough_rates = deque([0.0], maxlen=_ROUGH_TICKS)
         self._rise = _FIRST_RISE
         self._steady_at_s = self._congested_at_s = self._changed_at_s = -math.inf
         self._own_rates = deque([0.0], maxlen=_STEADY_TICKS)
@@ -71,9 +74,12 @@ class Pacing:
     def tick(self, bytes_per_s: float, now_s: float) -> None:
         """With what the whole region has received since the last, or 0 if that isn't known."""
         self._rates.append(min(bytes_per_s, MAX_BYTES_PER_S))
-        steady = min(self._rates)
+        self._rough_rates.append(self._rates[-1])
+        steady, rough = min(self._rates), self._rough_rates
         if steady >= max(_LEAST_BYTES_PER_S, _STEADY_SHARE * max(self._rates)):
             self._saw_steady(steady, now_s)
+        elif min(rough) >= max(_LEAST_BYTES_PER_S, _ROUGH_SHARE * max(rough)):
+            self._saw_steady(sum(rough) / len(rough), now_s)
 
     def adopt(self, capacity_bytes_per_s: float, now_s: float) -> None:
         """Another relay's measurement, so that all keep the same pace."""
