@@ -223,3 +223,23 @@ def test_a_source_does_not_send_what_it_has_stopped_showing(tmp_path: Path) -> N
             assert not stores[0].requested
 
     asyncio.run(scenario())
+
+
+def test_a_checked_piece_is_handed_over_though_its_source_is_dropped_before_its_turn(
+    tmp_path: Path,
+) -> None:
+    async def scenario() -> None:
+        async def check_out_of_order(source: str, item: Item, _: memoryview) -> None:
+            if item == PIECES[0]:
+                await asyncio.Future()
+            for store in stores:
+                store.send = refuse
+            fetcher._subscriptions[source].given_up.set_result(Unavailable("it is replaced"))
+
+        async with two_stores(tmp_path) as (fetcher, stores):
+            fetcher._accept = check_out_of_order
+            slow, quick = (asyncio.create_task(fetcher.fetch(piece)) for piece in PIECES[:2])
+            await quick
+            await cancel([slow])
+
+    asyncio.run(scenario())

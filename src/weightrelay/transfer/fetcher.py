@@ -135,10 +135,6 @@ class _Subscription:
         most_bytes = _MOST_CHECKED_BYTES if self.is_across_link else _MOST_CHECKED_IN_REGION_BYTES
         return len(self.replies) < _MOST_CHECKS and checked_bytes < most_bytes
 
-    async def cancel_checks(self) -> None:
-        replies, self.replies = self.replies, deque()
-        await cancel(reply.check for reply in replies if reply.check)
-
     def is_in_mid_reply(self) -> bool:
         return bool(self.reply) or self.channel.arrived_bytes() > self.framed_bytes
 
@@ -488,7 +484,19 @@ class Fetcher(Generic[T]):
             await subscription.reports.until(lambda: not subscription.replies)
             raise
         finally:
-            await subscription.cancel_checks()
+            await self._end_checks(subscription)
+
+    async def _end_checks(self, subscription: _Subscription) -> None:
+        """One may have passed while an earlier one had not. The node has kept that item, and no
+        source may have it to send again."""
+        checks = {reply.item: reply.check for reply in subscription.replies if reply.check}
+        subscription.replies = deque()
+        try:
+            await cancel(checks.values())
+        finally:
+            for item, check in checks.items():
+                if check.done() and not (check.cancelled() or check.exception()):
+                    self.provide(item, check.result())
 
     async def _read_messages(self, address: str, subscription: _Subscription) -> None:
         turns = Turns()
