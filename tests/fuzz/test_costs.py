@@ -22,7 +22,8 @@ from tests.fuzz.metered import Metered
 from tests.fuzz.values import largest
 from tests.net.stand_in import send_raw, standing_in
 from tests.ports import reserved_port
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName
+from weightrelay.codec.placement import MAX_PIECES
 from weightrelay.config import Settings
 from weightrelay.errors import Forbidden, Unavailable, WeightRelayError
 from weightrelay.net.channel import MAX_FRAME_BYTES, Channel, ChannelRoute
@@ -44,6 +45,7 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.signed_head import HeadQuery
+from weightrelay.storage import requests
 
 STORE, RELAY, WORKER = "store-1", "us-relay-1", "us-worker-1"
 DEAD = {Role.STORE: "store-3", Role.RELAY: "us-relay-2"}  # whose addresses the test takes over
@@ -276,3 +278,29 @@ def test_a_request_costs_little(fleet: Fleet, name: str, role: Role) -> None:
         return True
 
     asyncio.run(fleet.assert_levels_off(name, helping))
+
+
+@pytest.mark.parametrize("role", [Role.TRAINER, Role.OPERATOR])
+def test_a_read_of_one_piece_costs_little(fleet: Fleet, role: Role) -> None:
+    address, head = fleet.local.address(STORE), fleet.head()
+    bitmaps = [b"", largest(requests.Get, fleet.rng).chunks]  # for all of it, and for an excerpt
+    names = [
+        PieceName(attempt, index, compacted)
+        for attempt in (ATTEMPT, head)
+        for index in (0, MAX_PIECES - 1)
+        for compacted in (False, True)
+    ]
+
+    async def ask(client: Client, name: PieceName, chunks: bytes) -> None:
+        with contextlib.suppress(WeightRelayError, TimeoutError):  # It refuses, or rightly waits.
+            await asyncio.wait_for(requests.get(client, address, name, chunks), 1.0)
+
+    async def helping() -> bool:
+        async with fleet.client(role) as client:
+            for chunks in bitmaps:
+                # A store that refused every read would pass all the rest.
+                assert await requests.get(client, address, PieceName(head, 0), chunks)
+                await asyncio.gather(*(ask(client, name, chunks) for name in names * 4))
+        return True
+
+    asyncio.run(fleet.assert_levels_off(STORE, helping))
