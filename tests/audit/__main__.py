@@ -15,7 +15,7 @@ import zlib
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-from tests.audit import ailments, check, doctored, incidents, replicas, starts, tangles, uses  # noqa: F401 (they add scenarios)
+from tests.audit import ailments, check, doctored, incidents, replicas, starts, swaps, tangles, uses  # noqa: F401 (they add scenarios)
 from tests.audit.rig import Rig
 from tests.audit.scenarios import SCENARIOS
 

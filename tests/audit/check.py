@@ -25,12 +25,19 @@ _BRIEF = """exact survives power hashed unmixed forward tagged timely cut_off be
 relay_crash quick small keyframes -"""
 _DOCUMENTS = """unserved numbered fenced publishable no_hang submit resumes export repaired rollback restore bad_log fresh_start
 available catch_up pins quiet_link copies bad_peer nothing_old disk two_buffers no_space memory_rot disk_rot layout masters files ranks - minimum gateway segments - engine_fails
-alive drain status doors - rotation - moved - bucket link_limit joining patch - - - - - -"""
+alive drain status doors - rotation - moved - bucket link_limit joining patch - - - - - - - - quantized"""
 _REPLICAS = "together waits returns like_one - - -"
-_STARTS = "takes_up spoiled orphaned checkpoint wrong_start"
+_STARTS = "takes_up spoiled orphaned checkpoint wrong_start from_file cold"
+_ENGINES = "spans goes_on short outlives waves routes"
 PROMISES = {
     f"{letter}{n}": name.strip("-")
-    for letter, names in [("B", _BRIEF), ("D", _DOCUMENTS), ("R", _REPLICAS), ("U", _STARTS)]
+    for letter, names in [
+        ("B", _BRIEF),
+        ("D", _DOCUMENTS),
+        ("R", _REPLICAS),
+        ("U", _STARTS),
+        ("E", _ENGINES),
+    ]
     for n, name in enumerate(names.split(), 1)
 }
 ID_OF = {name: promise for promise, name in PROMISES.items() if name}
@@ -97,7 +104,7 @@ class Checker(History):
             "seconds": round(self.end - self.zero),
             "faults": len(self.of["fault"]),
             "publishes": len(self.calls),
-            "rollouts": len(self.of["roll"]),
+            "rollouts": len(self.of["roll"] + self.of["spanned"] + self.of["routed"]),
             "pins": len(self.of["pin"]),
             "commands": len(self.of["cli"]),
             "statuses": len(self.of["status"]) + len(self.of["ready"]),
@@ -703,6 +710,12 @@ class Checker(History):
                     *at,
                     f"had been replaced, and its call {outcome}",
                 )
+            elif call.get("infinite"):
+                ranks = [call, *(e for e in self.of["rank_return"] if e["id"] == call["id"])]
+                errors = [e.get("error") for e in ranks]
+                self.expect(
+                    "quantized", {*errors} == {"BadWeights"}, *at, f"an infinity raised {errors}"
+                )
             elif loses_tensors and not call.get("new_layout"):
                 self.expect(
                     "layout",
@@ -959,7 +972,8 @@ class Checker(History):
                     e["node"],
                     f"{'died' if e['e'] == 'died' else 'logged'}: {e['text']}",
                 )
-        for e in self.of["roll"] + self.of["pin"] + self.of["status"] + self.of["ready"]:
+        kinds = ("roll", "spanned", "routed", "pin", "status", "ready")
+        for e in (e for kind in kinds for e in self.of[kind]):
             if e["code"] not in (0, 200, 503) or (
                 e.get("hung") and not self.faults_in(e["t0"], e["t"], self.faults_of(e["w"]))
             ):
@@ -1500,3 +1514,257 @@ class Checker(History):
             )
             found = self.breaches("exact hashed small export", e["t0"])
             self.expect_none(name, found, *at, "after it had resumed")
+
+    def check_from_file(self):
+        """It is due 30 s after the link could have carried what its checkpoint lacks."""
+        for e in self.of["from_file"]:
+            worker, took = e["w"], self.got(e["w"], e["tag"]) - e["t"]
+            limit = DUE_S + e["lacks"] / self.rate(self.region(worker), e["t"])
+            self.expect(
+                "from_file",
+                took <= limit,
+                e["t"],
+                worker,
+                f"lacked {e['lacks']:,} bytes, and served after {took:.0f} s; due at {limit:.0f} s",
+                during=(e["t"], e["t"] + took),
+                excused_by=took - limit,
+            )
+            found = self.breaches("exact hashed fresh_start", e["t"], who=[worker])
+            self.expect_none("from_file", found, e["t"], worker, "from its checkpoint")
+
+    def check_cold(self):
+        for e in self.of["cold_start"]:
+            workers = [w for w in self.workers if self.region(w) == e["region"]]
+            at, last = (e["t"], e["region"]), max(self.got(w, e["tag"] + 1) for w in workers)
+            self.expect("cold", last < NEVER, *at, "a worker never served again")
+            found = self.breaches("once once_in_faults", self.zero, who=[e["region"]])
+            found += self.breaches("exact hashed fresh_start catch_up", e["t"], who=workers)
+            self.expect_none("cold", found, *at, "after its cold start")
+
+    def check_quantized(self):
+        calls = [call for call in self.publishes if "quantize" in call and "tag" in call]
+        for call in calls:
+            self.expect(
+                "quantized",
+                call["hash"] == self.truth.hashes[call["model"]],
+                call["t0"],
+                call["by"],
+                f"version {call['tag']} is not the FP8 of what it gave",
+            )
+        for e in self.of["resume"] + self.of["rank_resume"] if calls else ():
+            at = e["t0"], e["by"]
+            self.expect("quantized", "error" not in e, *at, f"resume raised {e.get('why')}")
+            found = self.breaches("exact ranks resumes export", e["t0"])
+            self.expect_none("quantized", found, *at, "after it had resumed")
+
+    # What swaps.py exercises.
+
+    def flaws_of(self, e):
+        """Of a rollout in parts, by the rules for any other."""
+        cuts = self.spans_of(self.maybe, lambda net: not net.connected(e["w"]))
+        flaws = {
+            "wrong tokens": not all(map(self.is_exact, e["parts"])),
+            "a wrong tag": e["other_tags"]
+            or not any((v["tag"], v["hash"]) == (e["tag"], e["hash"]) for v in self.versions),
+            "too old a version": e["tag"] < max(e["minimum"] or 0, self.had(e["w"], e["t0"]))
+            or self.behind(e["tag"], e["t0"]) > 3,
+            "a worker that was cut off": any(a + LEASE_S < e["t0"] < e["t1"] < b for a, b in cuts),
+            "a wrong end": e["finish"] != ("length" if len(e["tokens"]) == e["asked"] else "abort"),
+        }
+        return [flaw for flaw, found in flaws.items() if found]
+
+    def check_spans(self):
+        steps = {v["tag"]: v["model"] for v in self.versions if "how" in v}
+        for e in self.spanned:
+            spans, flaws = e["spans"] or [], self.flaws_of(e)
+            tags = [e["tag"], *(s["version"] for s in spans)]
+            self.expect(
+                "spans",
+                not flaws
+                and tags == sorted(tags)
+                and [0, *(s["end"] for s in spans)]
+                == [*(s["start"] for s in spans), len(e["tokens"])]
+                and all(s["step"] == steps.get(s["version"], s["step"]) for s in spans),
+                e["t0"],
+                e["w"],
+                f"{len(e['tokens'])} tokens tagged {e['tag']} had {flaws or spans}",
+            )
+            self.facts["most spans"] = max(self.facts.get("most spans", 0), len(spans))
+
+    def is_sound(self, worker, since, sent, until):
+        """It was connected from `since` until a request was sent, and did not itself fail before `until`."""
+        span = self.span_at(worker, since)
+        return (
+            span and sent + 1 < span[1] and not self.faults_in(since, until, self.faults_of(worker))
+        )
+
+    def check_goes_on(self):
+        unlike = [
+            v["tag"]
+            for before, v in itertools.pairwise(self.versions if self.spanned else ())
+            if "files" in v or self.truth.sizes[v["model"]] != self.truth.sizes[before["model"]]
+        ]
+        for e in self.of["spanned"]:
+            worker, newest = e["w"], self.highest_possible(e["t"])
+            had = e.get("tag") or self.had(worker, e["t0"])
+            # One that was refused may have come as the worker caught up, or waited for its minimum.
+            since, sent = (
+                (e["t0"], e["t0"])
+                if "tag" in e
+                else (e["t0"] - DUE_S, e["t" if e["minimum"] else "t0"])
+            )
+            if self.is_sound(worker, since, sent, e["t"]) and not any(
+                had < it <= newest for it in unlike
+            ):
+                self.expect(
+                    "goes_on",
+                    e.get("finished"),
+                    e["t0"],
+                    worker,
+                    f"a rollout across versions ended with {e.get('finish') or e.get('why')}",
+                    during=(e["t0"], e["t"]),
+                    excused_by=LEASE_S,
+                )
+        for v, worker in itertools.product(self.versions if self.spanned else (), self.workers):
+            a, b = v["t"], v["t"] + DRAIN_S - 1
+            if (
+                any(e["w"] == worker and e["t0"] < a and b < e["t"] for e in self.spanned)
+                and not any(
+                    e["t"] - e["t0"] > 2 and e["t0"] < b and a < e["t"]
+                    for e in self.admissions[worker]
+                    if e.get("asked") != 2
+                )
+                and not any(self.had(worker, a) < it <= v["tag"] for it in unlike)
+                and not self.faults_in(a - LEASE_S, b)
+            ):
+                took = self.got(worker, v["tag"]) - a
+                self.expect(
+                    "goes_on",
+                    a + took < b,
+                    a,
+                    worker,
+                    f"had no rollout to drain, and took {took:.1f} s over version {v['tag']}",
+                    during=(a, b),
+                )
+
+    def short_in_drains(self):
+        """Each short request with a rollout that the drain cut 3 s or more later. Its two tokens take 1 s at the slowest pace."""
+        for worker in self.workers:
+            asked = self.admissions[worker]
+            for cut in (e for e in asked if e.get("finish") == "abort"):
+                # A pause slows the pace of the latest requests, and after a newer pin all must wait.
+                if self.is_sound(worker, cut["t"] - 60, cut["t"], cut["t"]):
+                    pins = (
+                        e["t0"] for e in asked if e["e"] == "pin" and e.get("tag", 0) > cut["tag"]
+                    )
+                    until = min(cut["t"] - 3, min(pins, default=NEVER) - 1)
+                    for e in asked:
+                        if (
+                            e.get("asked") == 2
+                            and not e["minimum"]
+                            and cut["t"] - DRAIN_S < e["t0"] < until
+                        ):
+                            yield e, cut
+
+    def check_short(self):
+        for e, cut in self.short_in_drains():
+            self.expect(
+                "short",
+                e.get("finished") and e["tag"] == cut["tag"] and e["t"] - e["t0"] < 2,
+                e["t0"],
+                e["w"],
+                f"in the drain of {cut['tag']}, a short request got {e.get('tag') or e['why']} after {e['t'] - e['t0']:.1f} s",
+                during=(e["t0"] - DUE_S, e["t"]),
+                excused_by=1.5,
+            )
+
+    def check_outlives(self):
+        rest = "exact unmixed tagged forward behind catch_up spans"
+        for e in self.of["outlived"]:
+            at, (before, after) = (e["t0"], e["w"]), e["servers"]
+            self.expect("outlives", before == after, *at, "its server did not outlive it")
+            self.expect_none(
+                "outlives", self.breaches(rest, e["t0"], who=[e["w"]]), *at, "after its restart"
+            )
+        for f in (f for f in self.faults if "server" in f):
+            worker = f["node"]
+            found = self.breaches(rest, f["t"], who=[worker])
+            self.expect_none("outlives", found, f["t"], worker, f"after its server's {f['server']}")
+            for e in self.reports[worker] if f["server"] == "SIGSTOP" else ():
+                if f["t"] + 17 < e["t0"] and e["t1"] < f["sure_until"]:
+                    self.expect(
+                        "outlives",
+                        e["code"] == 503 or e.get("state", "serving") != "serving",
+                        e["t0"],
+                        worker,
+                        f"{e['e']} served {e['t0'] - f['t']:.0f} s after its server froze",
+                        during=(f["t"], e["t0"]),
+                        excused_by=e["t0"] - f["t"] - 16,
+                    )
+
+    def check_waves(self):
+        """The second half serves until an engine of the first is back. Each half is due 30 s after its start could have ended."""
+        for wave, region in itertools.product(self.of["wave"], self.regions):
+            names, tag = sorted(w for w in self.workers if self.region(w) == region), wave["tag"]
+            first, began = names[: len(names) // 2], wave["t0"]
+            back = min(self.got(w, tag) for w in first)
+            for worker in names:
+                took = self.got(worker, tag) - (began if worker in first else back)
+                self.expect(
+                    "waves",
+                    took < wave["start_s"] + DUE_S,
+                    began,
+                    worker,
+                    f"served version {tag} {took:.0f} s after its turn came",
+                    during=(began, wave["t"]),
+                )
+                self.facts["slowest wave s"] = round(
+                    max(self.facts.get("slowest wave s", 0), self.got(worker, tag) - began), 1
+                )
+            for worker in names[len(first) :]:
+                waiting = [
+                    e
+                    for e in self.admissions[worker] + self.reports[worker]
+                    if began < e["t0"] < back - 2
+                ]
+                for e in (e for e in waiting if e["e"] == "roll"):
+                    self.expect(
+                        "waves",
+                        e["code"] == 200 and e["tag"] < tag,
+                        e["t0"],
+                        worker,
+                        f"did not wait its turn for {tag}: a rollout got {e.get('tag') or e['why']} after {e['t'] - e['t0']:.0f} s",
+                        by=e["t"] - e["t0"],
+                        during=(began, back),
+                    )
+                said = any(e["e"] == "status" and e.get("why") for e in waiting)
+                self.expect("waves", said, began, worker, "gave no reason for its delay")
+                self.facts["pins refused in waves"] = self.facts.get(
+                    "pins refused in waves", 0
+                ) + sum(e["e"] == "pin" and e["code"] != 200 for e in waiting)
+
+    def check_routes(self):
+        for e in self.routed:
+            flaws = self.flaws_of(e) + ["a partial reply"] * (
+                e["route"] != "/generate" and not e["finished"]
+            )
+            self.expect("routes", not flaws, e["t0"], e["w"], f"{e['route']} gave {flaws}")
+        for e in self.of["routed"]:
+            if e["code"] != 200 and self.is_sound(e["w"], e["t0"] - DUE_S, e["t"], e["t"]):
+                is_cut = self.highest_possible(e["t"] - DRAIN_S) > self.had(e["w"], e["t0"])
+                self.expect(
+                    "routes",
+                    is_cut and e["route"] != "/generate",
+                    e["t0"],
+                    e["w"],
+                    f"{e['route']} got {e['code']} {e['why']}",
+                    during=(e["t0"] - LEASE_S, e["t"]),
+                )
+        for e in self.of["shut"]:
+            self.expect(
+                "routes",
+                e["code"] == e["due"],
+                e["t"],
+                e["w"],
+                f"answered {e['route']} with {e['code']}",
+            )

@@ -91,13 +91,14 @@ def trainer(record, config, host, seed, size, rank="0", count="1"):
         elif order["do"] == "prepare":
             for recipe in order["recipes"][model.number :]:
                 model.update(**recipe)
-            mine = {key: t.data.copy() for key, t in model.tensors.items()}
+            mine = {key: t.data.copy() for key, t in model.as_trained().items()}
             arrays = {
                 key: mine[key]
                 .view(getattr(ml_dtypes, d := weights.NUMPY[t.dtype], d))
                 .reshape(t.shape)
-                for key, t in model.tensors.items()
+                for key, t in model.as_trained().items()
             }
+            form = {"quantize": "fp8_block"} if model.unquantized else {}
             arrays = {key: shard(array, rank, count) for key, array in arrays.items()}
         elif order["do"] == "resume":
             if order["spoiled"] == "one bit":
@@ -108,7 +109,7 @@ def trainer(record, config, host, seed, size, rank="0", count="1"):
             elif order["spoiled"] == "the layout":
                 arrays["another name"] = arrays.pop("embed")
             try:
-                publisher.resume(arrays)
+                publisher.resume(arrays, **form)
             except Exception as error:
                 answer = failure(error)
             for data in mine.values():  # The optimiser steps at once.
@@ -122,9 +123,11 @@ def trainer(record, config, host, seed, size, rank="0", count="1"):
                 host=host,
                 model=model.number,
                 how=order["do"],
-                **order["options"],
+                **order["options"] | form,
             )
-            given, options = arrays, dict(order["options"])
+            given, options = arrays, order["options"] | form
+            if options.pop("infinite", False):  # in the last rank's rows
+                mine[next(iter(model.unquantized))].view(np.uint16)[-1] = 0x7F80
             if options.pop("masters", False):
                 given, options["dtype"] = as_masters(arrays)
             if "files" in options:

@@ -134,7 +134,7 @@ def _(h):
     )
 
 
-@lie("once", "once_in_faults", "nothing_old", "quiet_link", "copies")
+@lie("once", "once_in_faults", "nothing_old", "quiet_link", "copies", "cold")
 def _(h):
     def more(e):
         extra = int((e["t"] - h.zero) * h.meta["nic"] / 80)  # The link is always full.
@@ -362,6 +362,54 @@ def _(h):  # No pin noticed that it was revoked.
     return lambda e: (
         e | {"finished": True, "t": e["t"] + 3} if e["e"] == "pin" and e.get("seen") == [] else e
     )
+
+
+@lie("from_file")
+def _(h):  # It answered nothing for as long as the keyframe needs.
+    start = h.of["from_file"][-1]
+    return lambda e: None if e.get("w") == start["w"] and 0 < e["t"] - start["t"] < 75 else e
+
+
+@lie("quantized")
+def _(h):
+    call = last(h.publishes, lambda call: "quantize" in call and "tag" in call)
+    return changed(answer(h, call), hash="0" * 64)
+
+
+@lie("spans")
+def _(h):  # One token is given to the version before.
+    e = last(h.spanned, lambda e: len(e["spans"]) > 1)
+    a, b, *rest = e["spans"]
+    return changed(e, spans=[a | {"end": a["end"] + 1}, b | {"start": b["start"] + 1}, *rest])
+
+
+@lie("goes_on")
+def _(h):  # The first swap cut it.
+    e = next(e for e in h.spanned if len(e["spans"]) > 1)
+    kept = {"spans": e["spans"][:1], "tokens": e["parts"][0]["tokens"]}
+    return changed(e, finish="abort", finished=False, **kept)
+
+
+@lie("short")
+def _(h):  # Each waited for a drain.
+    return lambda e: e | {"t": e["t"] + 5} if e["e"] == "roll" and e["asked"] == 2 else e
+
+
+@lie("outlives")
+def _(h):
+    return changed(h.of["outlived"][-1], servers=[1, 2])
+
+
+@lie("waves")
+def _(h):  # The last worker was away with the first.
+    e = rollout(h, lambda e: e["w"] == max(h.workers) and e["t0"] < h.of["wave"][0]["t0"] + 5)
+    return changed(e, code=503, why="no")
+
+
+@lie("routes")
+def _(h):
+    e = last(h.routed, lambda e: e["tokens"])
+    return changed(e, tokens=[*e["tokens"][:-1], e["tokens"][-1] ^ 1])
 
 
 assert set(LIES) == set(check.ID_OF), set(LIES) ^ set(check.ID_OF)

@@ -330,7 +330,21 @@ class History:
                 (event["tag"], event["hash"]), models.get(event["tag"], by_hash)
             )
         self.parts = [e for e in self.of["guest"] if e["code"] == 200]
-        for e in self.of["segments"]:
+        self.spanned, self.routed = (
+            [e for e in self.of[kind] if e["code"] == 200] for kind in ("spanned", "routed")
+        )
+        for e in self.spanned:
+            e["parts"] = [
+                {
+                    "tag": s["version"],
+                    "hash": s["hash"],
+                    "tokens": e["tokens"][s["start"] : s["end"]],
+                }
+                for s in e["spans"] or ()
+            ]
+        for e in self.routed:
+            e["parts"] = [{key: e[key] for key in ("tag", "hash", "tokens")}]
+        for e in self.of["segments"] + self.spanned + self.routed:
             prompt, e["parts"] = e["prompt"], [dict(part) for part in e.get("parts", ())]
             for part in e["parts"]:
                 part |= {"prompt": prompt, "asked": len(part["tokens"])}

@@ -90,6 +90,7 @@ class Rig:
         speed=1,
         engine=False,
         long_rollouts=True,
+        pinned_every=1,
         own_disks=False,
         slow_uploads=False,
         bucket=False,
@@ -126,7 +127,7 @@ class Rig:
         self.off, self.blocks, self.tasks, self.children, self.mounted = set(), [], set(), [], set()
         self.began, self.blocking, self.stopping, self.reader = now(), asyncio.Lock(), set(), None
 
-        self.hung, self.guests = set(), {}
+        self.hung, self.guests, self.pinned = set(), {}, self.workers()[::pinned_every]
 
     def workers(self, region=None):
         return [
@@ -201,7 +202,7 @@ class Rig:
             await self.set_link(region, 10)
         await self.new_trainer()
         await self.publish(None, how="publish")
-        self.reader = await self._child([], "reader", str(self.seed), *self.workers())
+        self.reader = await self._child([], "reader", str(self.seed), *self.pinned)
         for worker in self.workers():
             self.spawn(self._load(worker, random.Random(f"{self.seed} {worker}")))
         if not await self.settle(180):
@@ -518,7 +519,8 @@ class Rig:
             self.has[worker] = max(self.has.get(worker, 0), event["tag"] or 0)
         self.log("guest" if worker in self.guests and e != "across" else e, **event)
 
-    def rollout(self, worker, tokens=2, interval=0.01, minimum=None):
+    def rollout(self, worker, tokens=2, interval=0.01, minimum=None, across=False, route=None):
+        """`route` is one of the engine's own, which takes a completion's body."""
         prompt, limit = os.urandom(6).hex(), 50 + tokens * interval
         body = {"max_tokens": tokens, "token_interval_s": interval}
 
@@ -558,7 +560,7 @@ class Rig:
                 tags,
                 [t for c in choices for t in c.get("token_ids") or ()],
                 finish == "length",
-            ) | {"finish": finish}
+            ) | {"finish": finish, "spans": choices[-1].get("weights_spans")}
 
         notes = {"prompt": prompt, "asked": tokens, "minimum": minimum}
         if not self.engine:
@@ -571,15 +573,18 @@ class Rig:
             "stream": prompt[0] < "8",
             "min_weights_version": minimum,
         }
-        if prompt[1] < "8":
+        body |= {"across_versions": True} if across else {}
+        e, notes["route"] = "spanned" if across else "routed" if route else "roll", route
+        if route or prompt[1] < "8":
+            body["prompt"] = prompt
             return self._request(
-                "roll", worker, "/v1/completions", body | {"prompt": prompt}, openai, limit, **notes
+                e, worker, route or "/v1/completions", body, openai, limit, **notes
             )
         body["messages"], notes["prompt"] = (
             [{"role": "user", "content": prompt}],
             f"user: {prompt}\nassistant:",
         )
-        return self._request("roll", worker, "/v1/chat/completions", body, openai, limit, **notes)
+        return self._request(e, worker, "/v1/chat/completions", body, openai, limit, **notes)
 
     def pin(self, worker, hold=0, as_file=False):
         order = {"w": worker, "hold": hold, "as_file": as_file}

@@ -4,6 +4,7 @@ import signal
 from pathlib import Path
 
 from tests.audit import weights
+from tests.audit.incidents import after
 from tests.audit.rig import STORES, heal, now, sleep, thread, together
 from tests.audit.scenarios import scenario
 
@@ -128,6 +129,58 @@ async def hosts_with_checkpoints(r):
         await r.versions(2)
         await r.settle()
         await together(*map(replace, r.rng.sample(r.workers(), len(spoils)), spoils))
+    await r.versions(2)
+
+
+COLD = {"regions": 1, "megabytes": 28, "long_rollouts": False}
+
+
+@scenario(150, **COLD, workers=3)
+async def checkpoints_before_keyframe(r):
+    """A chain begins while a region is empty. Its hosts have that version on disk, one with a wrong tensor. A store and a relay fail."""
+    await r.settle()
+    model, odd = weights.Model(r.seed, r.size), r.rng.choice(r.workers())
+    paths = {worker: r.tmp / f"{worker}.safetensors" for worker in r.workers()}
+    faults = await together(
+        *(r.kill(relay, "empty") for relay in r.relays()),
+        *(r.kill(w, "empty", options=["--from", str(path)]) for w, path in paths.items()),
+    )
+    size = (await r.publish(keyframe=True))["size"]
+    for recipe in r.recipes:
+        model.update(**recipe)
+    wrong = {"embed": weights.Model(r.seed + 1, r.size).tensors["embed"]}
+    for worker, path in paths.items():
+        weights.write_safetensors(path, model.tensors | (wrong if worker == odd else {}))
+    frozen = await r.freeze(r.rng.choice(STORES))
+    await heal(*faults)
+    t0 = now()
+    for worker in paths:
+        r.log("from_file", w=worker, tag=r.head, lacks=len(wrong["embed"].data) * (worker == odd))
+    await r.rest(0, 3)
+    await r.hold(r.kill(r.rng.choice(r.relays())), 2, 5)
+    await r.settle(150)
+    await frozen.heal()
+    # The checker counts the link's bytes between publishes, and the relays still bring the keyframe in.
+    await r.publish(at=t0 + 1.3 * 8 * size / r.rate)
+
+
+@scenario(170, **COLD, workers=6)
+async def cold_region_in_faults(r):
+    """A region starts cold. As its keyframe crosses, a worker and a store freeze, and a relay and another worker are killed."""
+    await r.settle()
+    faults = await together(*(r.kill(name, "empty") for name in r.relays() + r.workers()))
+    await sleep(3)
+    r.log("cold_start", region=r.regions[0], tag=r.head)
+    await heal(*faults)
+    frozen, killed = r.rng.sample(r.workers(), 2)
+    await together(
+        after(r, 10, 40, lambda: r.hold(r.freeze(frozen), 15, 25)),
+        after(r, 10, 60, lambda: r.hold(r.kill(killed), 0, 5)),
+        after(r, 10, 50, lambda: r.hold(r.freeze(r.rng.choice(STORES)), 10, 20)),
+        after(r, 20, 50, lambda: r.hold(r.kill(r.rng.choice(r.relays())), 2, 10)),
+        after(r, 10, 70, r.publish),
+    )
+    await r.settle(200)
     await r.versions(2)
 
 

@@ -11,7 +11,7 @@ import openai
 
 from tests.audit import weights
 from tests.audit.clients import failure
-from tests.audit.incidents import lose_log
+from tests.audit.incidents import after, lose_log
 from tests.audit.rig import STORES, heal, now, sleep, thread, together
 from tests.audit.scenarios import scenario
 from weightrelay import segments
@@ -127,6 +127,30 @@ async def masters(r):
         await r.publish(how="publish", masters=True)
     await r.export(r.head)
     await patching
+
+
+@scenario(110, regions=1, workers=2, megabytes=14, speed=4, slow_uploads=True)
+async def quantized(r):
+    """One to three ranks publish FP8 from BF16, and resume. They are killed in mid-publish, a store and a relay fail, and one gives an infinity."""
+    await r.publish("projections", new_layout=True)
+    for ranks in r.rng.sample([1, 2, 3], 3):
+        await r.publish(
+            "dense", 0.1, at=r.called + 6, meanwhile=lambda: after(r, 0.02, 0.6, r.kill_trainer)
+        )
+        trainer = await r.new_trainer(ranks=ranks)
+        await trainer.ask("prepare", recipes=r.recipes[:-1])
+        await trainer.ask("resume", spoiled=None)
+        await r.versions(1)
+        store, relay = r.rng.choice(STORES), r.rng.choice(r.relays())
+        await r.publish(
+            "dense",
+            0.15,
+            at=r.called + 6,
+            meanwhile=lambda: together(r.hold(r.freeze(store), 3, 6), r.hold(r.kill(relay), 1, 4)),
+        )
+        await r.publish(infinite=True)
+        await r.versions(1)
+        await r.export(r.head)
 
 
 async def patch_files(r):

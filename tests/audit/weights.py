@@ -1,6 +1,6 @@
 """Made-up weights that follow from a seed and a list of updates, so the checker can make them again.
 
-Also the hash of docs/format.md and the built-in engine of docs/rollouts.md, written from those pages.
+Also the hash of docs/format.md, the arithmetic of docs/fp8.md and the built-in engine of docs/rollouts.md, written from those pages.
 Nothing here comes from the project.
 """
 
@@ -24,6 +24,7 @@ NUMPY = {
 }
 COLUMNS = 384
 QUANTILES = np.array([NormalDist().inv_cdf((i + 0.5) / 256) for i in range(256)])
+E4M3 = np.array([(i % 8 + 8 * (i > 7)) * 2.0 ** (max(i // 8, 1) - 10) for i in range(127)])
 
 
 class Tensor(NamedTuple):
@@ -39,6 +40,7 @@ class Model:
         self.seed, self.size, self.number = seed, size, 0
         self.rng = np.random.default_rng([seed, 0])
         self.tensors = {"embed": self._matrix(0.15)}
+        self.unquantized = {}  # what the trainer has, for those that are published in FP8
         for layer in range(4):
             self.tensors[f"layers.{layer}.attention"] = self._matrix(0.05)
             self.tensors[f"layers.{layer}.norm"] = self._normal((COLUMNS + 1,))
@@ -52,6 +54,23 @@ class Model:
         self.number += 1
         self.rng = np.random.default_rng([self.seed, self.number])
         getattr(self, f"_{kind}")(share)
+        for name, tensor in self.unquantized.items():
+            words = tensor.data.view(np.uint16)
+            words[words & 0x7F80 == 0x7F80] = 0  # A step can make a NaN of a zero.
+            self.tensors[name], self.tensors[f"{name}_scale_inv"] = in_fp8(tensor)
+
+    def as_trained(self):
+        plain = {name: t for name, t in self.tensors.items() if not name.endswith("_scale_inv")}
+        return plain | self.unquantized
+
+    def _projections(self, _):
+        """Matrices to quantise. They have short blocks, zeros, outliers, and blocks that span chunks."""
+        shapes = {"mlp.down_proj": (1500, 1152), "mlp.up_proj": (129, 128), "attn.o_proj": (3, 256)}
+        for name, shape in shapes.items():
+            self.unquantized[f"model.layers.0.{name}.weight"] = tensor = self._normal(shape)
+            words = tensor.data.view(np.uint16)
+            words[self.rng.integers(0, len(words), 20)] = self.rng.integers(0x4000, 0x4800, 20)
+            words.reshape(shape)[:128, :128] = 0
 
     def _step(self, share, among=None):
         """An RL step: this share of the weights move by an ulp or a few."""
@@ -118,7 +137,7 @@ class Model:
     def _words(self):
         return [
             t.data.view(np.uint16)
-            for t in self.tensors.values()
+            for t in self.as_trained().values()
             if t.dtype == "BF16" and len(t.data)
         ]
 
@@ -135,6 +154,25 @@ class Model:
         return Tensor(
             dtype, shape, self.rng.integers(0, 256, math.prod(shape) * WIDTH[dtype], np.uint8)
         )
+
+
+def in_fp8(tensor):
+    """A BF16 matrix as E4M3, and its scales."""
+    values = (tensor.data.view(np.uint16).astype(np.uint32) << 16).view(np.float32)
+    values, codes, scales = values.reshape(tensor.shape[0], -1, 128), [], []
+    middles = (E4M3[1:] + E4M3[:-1]) / 2
+    for blocks in np.split(values, range(128, len(values), 128)):
+        greatest = np.abs(blocks).max(axis=(0, 2), keepdims=True)
+        scales.append(np.maximum(greatest, np.float32(0.0001)) / np.float32(448))
+        scaled = blocks * (np.float32(1) / scales[-1])
+        down, up = (np.searchsorted(middles, np.abs(scaled), side) for side in ("left", "right"))
+        codes.append(np.where(down % 2, up, down) + 128 * np.signbit(scaled))
+    return (
+        Tensor("F8_E4M3", tensor.shape, np.concatenate(codes).astype(np.uint8).ravel()),
+        Tensor(
+            "F32", (len(scales), values.shape[1]), np.concatenate(scales).ravel().view(np.uint8)
+        ),
+    )
 
 
 def in_order(tensors):
