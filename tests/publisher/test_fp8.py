@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -173,6 +174,27 @@ def test_the_configuration_lists_every_matrix_that_is_kept() -> None:
     assert with_quantization(files, layout) == files  # or each version would have new files
     with pytest.raises(BadWeights, match="not a JSON object"):
         with_quantization({"config.json": b"[]"}, layout)
+
+
+@pytest.mark.parametrize(
+    ("module", "rest", "shape"),
+    [
+        ("block_sparse_moe", "input_linear.weight", (2, 128, 128)),  # Granite
+        ("moe", "up_proj.weight", (2, 128, 128)),  # Step-3
+        ("block_sparse_moe", "experts.0.w2.weight", (128, 128)),  # MiniMax-M2
+    ],
+)
+def test_experts_that_are_kept_are_listed_as_engines_name_them(
+    module: str, rest: str, shape: tuple[int, ...]
+) -> None:
+    shapes = {f"{LAYER}o_proj.weight": (128, 128), f"{LAYER}{module}.{rest}": shape}
+    how = {f"*.{module}.*": None, "*": "fp8_block"}
+    if len(shape) > 2:
+        with pytest.raises(BadWeights, match=re.escape(f"keep them with quantize={how}")):
+            layout_from(shapes)
+    files = with_quantization({"config.json": b"{}"}, layout_from(shapes, how=how))
+    listed = json.loads(files["config.json"])["quantization_config"]["ignored_layers"]
+    assert set(listed) == {"lm_head", f"{LAYER}{module}.experts", f"{LAYER}mlp.experts"}
 
 
 def test_integers_that_are_no_weights_do_not_pass_for_quantised_ones() -> None:

@@ -40,7 +40,8 @@ _JOINED = (
 )
 _LAST_OF = {name: line[-1] for line in _JOINED for name in line}
 _PROJECTION = re.compile(rf"((?:.*\.)?[0-9]+\.(?:.*\.)?)({'|'.join(_LAST_OF)})\.weight")
-_EXPERTS = re.compile(r".*\.experts\.")  # An engine joins all of a layer's.
+_EXPERTS = re.compile(r".*\.experts(?=\.)")  # An engine joins all of a layer's.
+_MIXTURE = re.compile(r"(.*\.[0-9]+\.)\w*moe(?=\.)")  # It may hold stacks of them itself.
 _TOWER = re.compile(r"vis(ual|ion)|image|audio|speech|projector|connector|resampler|(^|\.)vpm\.")
 
 
@@ -69,12 +70,12 @@ def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
         if len(tensor.shape) < 2 or is_adapter(name):
             continue
         pattern, is_wanted = next((it for it in scheme if fnmatchcase(name, it[0])), ("*", False))
-        if is_wanted and len(tensor.shape) > 2 and _EXPERTS.match(name):
+        if is_wanted and len(tensor.shape) > 2 and (holder := _holder_of_experts(tensor)):
+            advice = {f"*.{holder.rpartition('.')[2]}.*": None, "*": FP8_BLOCK}
             raise BadWeights(
                 f"{name!r} holds several experts, for which engines have no common layout in FP8:"
                 " publish a matrix for each expert, as a transformers model gives if its checkpoint"
-                " has those, or keep them with quantize={'*.experts.*': None, '*': 'fp8_block'}"
-                " (--unquantized)"
+                f" has those, or keep them with quantize={advice} (--unquantized)"
             )
         if found := _group_of(tensor):
             groups[name], fits = found
@@ -104,6 +105,10 @@ def with_quantization(files: dict[str, bytes], layout: Layout) -> dict[str, byte
     except (ValueError, TypeError) as error:
         raise BadWeights(f"config.json is not a JSON object ({error}): check it") from None
     return files | {"config.json": json.dumps(config, indent=2).encode()}
+
+
+def has_scales(layout: Layout) -> bool:
+    return any(it.name.endswith(SCALE_SUFFIX) for it in layout.tensors)
 
 
 def _group_of(tensor: Tensor) -> tuple[str, bool] | None:
@@ -136,10 +141,19 @@ def _unquantized_layers(layout: Layout) -> list[str]:
                 " None, '*': 'fp8_block'}"
             )
     # A head that is tied has no tensor, and would be taken for FP8.
-    return sorted({"lm_head", *map(_layer_of, plain)})
+    return sorted({"lm_head"}.union(*map(_layer_names, plain)))
 
 
-def _layer_of(tensor: Tensor) -> str:
+def _layer_names(tensor: Tensor) -> list[str]:
     """Some engines take a listed name for a prefix, so a bare parameter's module is not listed."""
-    experts = _EXPERTS.match(tensor.name)
-    return experts[0].removesuffix(".") if experts else tensor.name.removesuffix(".weight")
+    if not (holder := _holder_of_experts(tensor)):
+        return [tensor.name.removesuffix(".weight")]
+    own = holder.removesuffix(".experts") + ".experts"
+    # Some models look theirs up under `mlp`, whatever the checkpoint calls it.
+    return [own, f"{found[1]}mlp.experts"] if (found := _MIXTURE.match(own)) else [own]
+
+
+def _holder_of_experts(tensor: Tensor) -> str | None:
+    """The module that has all of a layer's experts, if this is a part of them."""
+    found = _EXPERTS.match(tensor.name) or (len(tensor.shape) > 2 and _MIXTURE.match(tensor.name))
+    return found[0] if found else None
