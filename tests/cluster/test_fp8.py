@@ -121,3 +121,16 @@ def test_a_folder_gets_its_configuration_and_a_refusal_fences_nobody(
     )
     claim = json.loads((tmp_path / "fp8/config.json").read_text())["quantization_config"]
     assert claim["ignored_layers"] == ["head", "lm_head", REPLICATED.removesuffix(".weight")]
+
+
+def test_files_that_are_kept_claim_fp8_only_while_the_weights_are(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local = launch(settings=QUICK)
+    with Publisher(local.config_path) as publisher:
+        publisher.publish(model(1), files={"config.json": b'{"a": 1}'})
+        for how, keys in [("fp8_block", {"a", "quantization_config"}), (None, {"a"})]:
+            publisher.publish(model(1), quantize=how, new_layout=True, keep_files=True)
+            folder = tmp_path / str(how)
+            cli("export", "--folder", "-o", folder, "--config", local.config_path)
+            assert set(json.loads((folder / "config.json").read_text())) == keys

@@ -1,10 +1,12 @@
 """The model's small files, which travel with a version as byte tensors. See `weights.layout`."""
 
+import json
 import os
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -72,6 +74,18 @@ def contents_of(files: SmallFiles | None) -> dict[str, bytes] | None:
     return dict(files)
 
 
+def without_quantization(files: dict[str, bytes]) -> dict[str, bytes]:
+    """The files of a quantised release, as they would be for its dequantised weights."""
+    files = {name: data for name, data in files.items() if name not in QUANTIZATION_FILES}
+    if b'"quantization_config"' in files.get("config.json", b""):
+        try:
+            config = json.loads(files["config.json"], object_hook=_without_the_claim)
+        except ValueError as error:
+            raise BadWeights(f"config.json is not JSON ({error}): check it") from None
+        files["config.json"] = json.dumps(config, indent=2).encode()
+    return files
+
+
 class WithFiles(Tensors):
     def __init__(self, weights: Tensors, contents: dict[str, bytes]) -> None:
         self._weights, self.contents = weights, contents
@@ -91,6 +105,10 @@ class WithFiles(Tensors):
     def release(self) -> None:
         self._weights.release()
         super().release()
+
+
+def _without_the_claim(part: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in part.items() if key != "quantization_config"}
 
 
 def _read_finished(path: Path) -> bytes:

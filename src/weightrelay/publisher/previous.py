@@ -11,8 +11,9 @@ from weightrelay.errors import BadWeights, Corrupt, Missing, Unavailable
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.publisher.files import without_quantization
 from weightrelay.publisher.fp8.quantized import Quantized
-from weightrelay.publisher.fp8.scheme import Scheme, with_quantization
+from weightrelay.publisher.fp8.scheme import Scheme, has_scales, with_quantization
 from weightrelay.publisher.ranks.ownership import layout_of
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.runtime.logging import logger
@@ -105,7 +106,7 @@ class Previous:
             if given and "config.json" in last.layout.files.keys() - given.keys():
                 logger.warning("the files given lack config.json, unlike version %d", last.version)
             return given
-        if last.layout.weights != layout and not options.keep_files:
+        if (differs := last.layout.weights != layout) and not options.keep_files:
             names = f"the files of version {last.version} ({some_of(list(last.layout.files))})"
             if not _keeps_files(last, layout, options):
                 logger.warning(
@@ -117,6 +118,8 @@ class Previous:
             logger.warning("keeping %s, though tensors were added: give files= to replace", names)
         if self._files is None:
             self._files = await self._fetch_files(last)
+        if differs and has_scales(last.layout.weights) and not has_scales(layout):
+            return without_quantization(self._files)
         return self._files
 
     async def check_files(self, layout: Layout, options: Options) -> None:

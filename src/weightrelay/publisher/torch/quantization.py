@@ -3,14 +3,12 @@
 Rollouts would then come from other numbers than the trainer's, with every bit in its place.
 """
 
-import json
 import re
 from typing import Any
 
 from torch.nn.utils import parametrize, prune
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.files import QUANTIZATION_FILES
 
 # What compressed-tensors keeps on a layer beside its weight and bias.
 _OF_A_SCHEME = re.compile(r"(_scale|_zero_point|_g_idx|weight_shape)$")
@@ -73,22 +71,6 @@ def unused_scales(layers: dict[str, Any]) -> set[str]:
         for name, _ in layer.named_parameters(recurse=False)
         if _OF_A_SCHEME.search(name)
     }
-
-
-def without_quantization(files: dict[str, bytes]) -> dict[str, bytes]:
-    """The files of a quantised release, as they would be for its dequantised weights."""
-    files = {name: data for name, data in files.items() if name not in QUANTIZATION_FILES}
-    if b'"quantization_config"' in files.get("config.json", b""):
-        try:
-            config = json.loads(files["config.json"], object_hook=_without_the_claim)
-        except ValueError as error:
-            raise BadWeights(f"config.json is not JSON ({error}): check it") from None
-        files["config.json"] = json.dumps(config, indent=2).encode()
-    return files
-
-
-def _without_the_claim(part: dict[str, Any]) -> dict[str, Any]:
-    return {key: value for key, value in part.items() if key != "quantization_config"}
 
 
 def _rounds_by_scheme(layer: Any) -> bool:

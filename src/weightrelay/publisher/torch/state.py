@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import torch
 
 from weightrelay.errors import BadWeights
+from weightrelay.publisher.files import without_quantization
 from weightrelay.publisher.tensors import InMemory, Rows
 from weightrelay.publisher.torch.devices import (
     PLAIN,
@@ -35,7 +36,6 @@ from weightrelay.publisher.torch.quantization import (
     check_computes_with_its_state,
     is_quantised,
     unused_scales,
-    without_quantization,
 )
 from weightrelay.publisher.torch.shards import check_cut, is_sharded, own_part
 
