@@ -64,3 +64,22 @@ And 70,272 tiny experts took 0.85 s a version against 0.24 s, with twice as many
 
 `python -m tests.faults --quantize` struck 9 faults: a rank killed and frozen, a trainer killed in mid-publish, two stores down, a worker killed, rot in memory and on the wire, a rollback and a burst.
 Two runs checked 5,828 rollouts against numpy's FP8, and found no violation. The simulation has a tier `fp8`.
+
+## What an independent try found
+
+Small models of 33 architectures went to a running cluster. Five were refused, for stacked experts or GPT-2's names. The bits and scales of the other 28 equalled those of a separate quantiser in torch.
+So did those of FP16, FP32 and FP64 weights, subnormals, odd views, merged LoRA, the callback, and three ranks with random cuts. Under FSDP2, three models had the hash of one process.
+The kernels agreed with each other on 6,000 codings and 119,000 damaged ones, and with a search of E4M3's values on 10 million near ties, also under ASan and UBSan.
+
+Every fault was in `config.json`. We had vLLM and SGLang build each model from it, with all layers quantised and with one left alone, and looked for scales that a load left unfilled.
+An engine that doesn't find a layer in the list makes it FP8, and rounds the BF16 weights into it without a scale or a word.
+
+| Fault | Now |
+|---|---|
+| Granite stacks its experts as `input_linear` and `output_linear`, which were listed under those names. A stock vLLM served them rounded, and our loader refused the version. | They are refused like other stacks, and listed as `experts` if a pattern keeps them. |
+| vLLM looks up MiniMax-M2's unquantised experts under `mlp`. | Both names are listed. |
+| SGLang made FP8 of the attention in the image towers of Qwen2.5-VL and Gemma 3, which no text prompt would show. It looks up a joined matrix by its parts, and calls the output `proj`. | Those names are listed too. |
+| Turning `quantize` off with `keep_files` kept the `quantization_config`. | It goes when the scales do. |
+
+With plain torch for the kernels, vLLM's logprobs after our load were those of the dequantised weights for 7 dense models, and within 0.004 of them for 7 mixtures of experts.
+DeepSeek-V3 and the multimodal models were only built and loaded there. vLLM's Mistral 3 and SGLang's Phi-3 can't take this layout's scales at all.

@@ -197,6 +197,24 @@ def test_experts_that_are_kept_are_listed_as_engines_name_them(
     assert set(listed) == {"lm_head", f"{LAYER}{module}.experts", f"{LAYER}mlp.experts"}
 
 
+@pytest.mark.parametrize(
+    ("module", "names"),
+    [
+        ("visual.blocks.0.attn", ["qkv", "q_proj", "k_proj", "v_proj"]),  # Qwen2.5-VL
+        ("vision_tower.layers.0.self_attn", ["out_proj", "proj"]),  # Gemma 3
+        ("model.layers.1.self_attn", ["qkv_proj", "q_proj", "k_proj", "v_proj"]),
+        ("model.layers.1.mlp", ["gate_up_proj", "gate_proj", "up_proj"]),
+    ],
+)
+def test_a_matrix_that_is_kept_is_listed_as_sglang_looks_it_up(
+    module: str, names: list[str]
+) -> None:
+    shapes: Any = {DOWN: (128, 128), f"{module}.{names[0]}.weight": (128, 128)}
+    files = with_quantization({"config.json": b"{}"}, layout_from(shapes, how={DOWN: "fp8_block"}))
+    listed = json.loads(files["config.json"])["quantization_config"]["ignored_layers"]
+    assert set(listed) == {"lm_head", *(f"{module}.{it}" for it in names)}
+
+
 def test_integers_that_are_no_weights_do_not_pass_for_quantised_ones() -> None:
     weights = {"seed": np.ones(9, "u1"), "attn.bias": np.ones((2, 2), "u1"), DOWN: matrix(9, 9)}
     weights["routes"] = np.ones((2, 2), np.int64)

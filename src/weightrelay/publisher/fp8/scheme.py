@@ -43,6 +43,11 @@ _PROJECTION = re.compile(rf"((?:.*\.)?[0-9]+\.(?:.*\.)?)({'|'.join(_LAST_OF)})\.
 _EXPERTS = re.compile(r".*\.experts(?=\.)")  # An engine joins all of a layer's.
 _MIXTURE = re.compile(r"(.*\.[0-9]+\.)\w*moe(?=\.)")  # It may hold stacks of them itself.
 _TOWER = re.compile(r"vis(ual|ion)|image|audio|speech|projector|connector|resampler|(^|\.)vpm\.")
+# SGLang looks these up only by their parts' names, even if the checkpoint has them joined.
+_PARTS_OF = {
+    **dict.fromkeys(("qkv", "qkv_proj"), ("q_proj", "k_proj", "v_proj")),
+    "gate_up_proj": ("gate_proj", "up_proj"),
+}
 
 
 def scheme_of(quantize: Quantize) -> Scheme:
@@ -146,11 +151,15 @@ def _unquantized_layers(layout: Layout) -> list[str]:
 
 def _layer_names(tensor: Tensor) -> list[str]:
     """Some engines take a listed name for a prefix, so a bare parameter's module is not listed."""
-    if not (holder := _holder_of_experts(tensor)):
-        return [tensor.name.removesuffix(".weight")]
-    own = holder.removesuffix(".experts") + ".experts"
-    # Some models look theirs up under `mlp`, whatever the checkpoint calls it.
-    return [own, f"{found[1]}mlp.experts"] if (found := _MIXTURE.match(own)) else [own]
+    if holder := _holder_of_experts(tensor):
+        own = holder.removesuffix(".experts") + ".experts"
+        # Some models look theirs up under `mlp`, whatever the checkpoint calls it.
+        return [own, f"{found[1]}mlp.experts"] if (found := _MIXTURE.match(own)) else [own]
+    module, dot, last = tensor.name.removesuffix(".weight").rpartition(".")
+    names = [last, *_PARTS_OF.get(last, ())]
+    if last in ("o_proj", "out_proj") and _TOWER.search(module):
+        names.append("proj")  # as SGLang calls it in every tower
+    return [module + dot + it for it in names]
 
 
 def _holder_of_experts(tensor: Tensor) -> str | None:
