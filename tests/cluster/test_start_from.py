@@ -1,6 +1,7 @@
 """`weightrelay worker --from`, with checkpoints as people have them."""
 
 import json
+import os
 import re
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -88,6 +89,22 @@ def test_only_what_a_base_model_lacks_is_fetched(local: LocalCluster, tmp_path: 
     saved |= {name: BASE[EMBEDDING][:2090].copy() for name in ("embed_tokens.weight", HEAD)}
     save_file(saved, path := tmp_path / "base.safetensors")
     assert _start_from(local, path)[0] == 7
+
+
+def test_shards_that_are_missing_or_cut_short_cost_only_themselves(
+    local: LocalCluster, tmp_path: Path
+) -> None:
+    """A replica's host may have downloaded only the shards of its own part."""
+    shards = {name: f"{number}.safetensors" for number, name in enumerate(FIRST)}
+    for name, shard in shards.items():
+        save_file({name: FIRST[name]}, tmp_path / shard)
+    (tmp_path / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
+    for name, content in FILES.items():
+        (tmp_path / name).write_bytes(content)
+    (tmp_path / "0.safetensors").unlink()
+    os.truncate(tmp_path / "9.safetensors", 5000)
+    pieces, log = _start_from(local, tmp_path)
+    assert pieces == 2 and "without 2 of its shards" in log
 
 
 def _in_float32(path: Path) -> None:

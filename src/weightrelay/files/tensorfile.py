@@ -82,7 +82,8 @@ class InputFile:
 class TensorFiles:
     """The weights in a safetensors file, or in the files that `find_checkpoint` chooses."""
 
-    def __init__(self, path: str | os.PathLike[str]) -> None:
+    def __init__(self, path: str | os.PathLike[str], *, may_lack_shards: bool = False) -> None:
+        """`may_lack_shards` is for a reader to whom any part of the model is of use."""
         self.path = Path(path)
         self._places: dict[str, tuple[InputFile, int]] = {}
         checkpoint = find_checkpoint(self.path)
@@ -94,12 +95,12 @@ class TensorFiles:
         self._index_status = self.index.stat() if self.index else None
         self.has_known_hash = False  # Set by whoever has checked it. Times then prove nothing more.
         with ExitStack() as files:
-            self._shards = [files.enter_context(closing(InputFile(it))) for it in self.shards]
-            self._opened = list(self._shards)
-            headers = [without_collections(self._add, file) for file in self._shards]
+            opened = self._open_shards(files, may_lack_shards)
+            self._shards, self._opened, headers = [*opened], [*opened], [*opened.values()]
             tensors = [tensor for header in headers for tensor in header.layout.tensors]
-            check_lists(checkpoint, self._places)
-            _check_whole_tensors(checkpoint, headers)
+            if not may_lack_shards:
+                check_lists(checkpoint, self._places)
+            _check_whole_tensors(checkpoint, opened)
             if checkpoint.adapter:
                 tensors += self._add_adapter(checkpoint.adapter, files)
             self.layout = Layout(tensors)
@@ -178,6 +179,24 @@ class TensorFiles:
                 " or prove it by --hash, with what `weightrelay hash` prints for the original"
             )
 
+    def _open_shards(self, files: ExitStack, may_lack_some: bool) -> dict[InputFile, Header]:
+        opened, errors = {}, []
+        for path in self.shards:
+            try:
+                file = files.enter_context(closing(InputFile(path)))
+                opened[file] = without_collections(self._add, file)
+            except (BadConfig, Corrupt) as error:
+                if not may_lack_some:
+                    raise
+                errors.append(error)
+        if not opened:
+            raise errors[0]
+        if errors:
+            logger.warning(
+                "%s is read without %d of its shards: %s", self.path, len(errors), errors[0]
+            )
+        return opened
+
     def _add_adapter(self, path: Path, files: ExitStack) -> list[Tensor]:
         """As `weights/adapter.py` lays it out, so a folder has the hash of the trainer's model."""
         self.paths.append(config_path := path.with_name(adapter.CONFIG_FILE))
@@ -205,16 +224,16 @@ class TensorFiles:
         return header
 
 
-def _check_whole_tensors(checkpoint: Checkpoint, headers: list[Header]) -> None:
+def _check_whole_tensors(checkpoint: Checkpoint, headers: dict[InputFile, Header]) -> None:
     """torch.distributed.checkpoint marks its files, whatever they are called later. The first
     rank's looks like a whole model, so only an index that counts every rank's bytes tells."""
     facts = checkpoint.index.metadata if checkpoint.index else None
-    if (facts or {}).get("total_size") == sum(it.layout.size_bytes for it in headers):
+    if (facts or {}).get("total_size") == sum(it.layout.size_bytes for it in headers.values()):
         return
-    for shard, header in zip(checkpoint.shards, headers, strict=True):
+    for shard, header in headers.items():
         if b'"DCP_SHARDING_INFO"' in header.encoded:
             raise BadConfig(
-                f"{shard} is one rank's shard of a distributed checkpoint, by its metadata:"
+                f"{shard.path} is one rank's shard of a distributed checkpoint, by its metadata:"
                 f" {JOIN_ADVICE}"
             )
 

@@ -29,7 +29,9 @@ async def read_checkpoint(path: Path, passes: Passes, standby: Buffer, rows: Col
     began_s = now_s()
     try:
         with ExitStack() as stack:
-            files = await in_thread(None, lambda: stack.enter_context(TensorFiles(path)))
+            files = await in_thread(
+                None, lambda: stack.enter_context(TensorFiles(path, may_lack_shards=True))
+            )
             await _copy_weights(files, passes, standby, rows)
             await in_thread(None, _copy_small_files, files.shards[0].parent, standby, rows)
     except (BadConfig, BadWeights, Corrupt, OSError) as error:
