@@ -3,19 +3,30 @@
 That is with nothing, from its relays or from peers; on its old buffers; and with `--from` the
 first version, ten versions later. The checkpoint is in the page cache. The model and the checks of
 every byte are those of `benchmarks.worker`. Run it at two sizes to tell the fixed part of a time
-from the part that grows.
+from the part that grows. The goals are multiples of the times that it prints first.
 """
 
 import os
 import re
 import tempfile
 import time
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
 import weightrelay
 from benchmarks.command import run
-from benchmarks.worker import NEWCOMER, WORKER, Model, has_all_pages, publish, until_served, wait
+from benchmarks.worker import (
+    NEWCOMER,
+    WORKER,
+    BareKernel,
+    Model,
+    has_all_pages,
+    publish,
+    until_served,
+    wait,
+)
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.dtypes import DTYPES
@@ -23,6 +34,7 @@ from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import Layout, Tensor
 
 _SECOND_PEER = "us-worker-3"
+_READ_BYTES = 16 << 20
 
 
 def _save(model: Model, path: Path) -> None:
@@ -30,6 +42,27 @@ def _save(model: Model, path: Path) -> None:
     with path.open("wb") as file:
         file.write(encode_header(layout))
         file.writelines(model.tensors[tensor.name].view("u1").data for tensor in layout.tensors)
+
+
+def _read_s(path: Path, cores: list[int]) -> float:
+    starts = range(0, path.stat().st_size, _READ_BYTES)
+
+    def read(first: int) -> None:
+        block = bytearray(_READ_BYTES)
+        for start in starts[first :: len(cores)]:
+            os.preadv(file.fileno(), [block], start)
+
+    with (
+        path.open("rb") as file,
+        ThreadPoolExecutor(len(cores), "read", os.sched_setaffinity, (0, cores)) as pool,
+    ):
+        began_s = time.monotonic()
+        list(pool.map(read, range(len(cores))))
+        return time.monotonic() - began_s
+
+
+def _print_alone(what: str, times_s: Iterable[float]) -> None:
+    print(f"{what} alone: {', '.join(f'{it:.2f}' for it in times_s)} s", flush=True)
 
 
 def _stages(log: Path, began_s: float) -> str:
@@ -47,7 +80,7 @@ def main(
     deltas: int = 10,
     folder: Path = Path("/var/tmp"),
 ) -> None:
-    """It needs three times the size in memory, and five times on disk."""
+    """It needs six times the size in memory, and five times on disk."""
     model, every_core = Model(int(size_gb * 1e9), tensors), sorted(os.sched_getaffinity(0))
     cores, others = every_core[:threads], every_core[threads:] or every_core
     os.sched_setaffinity(0, others)
@@ -59,6 +92,10 @@ def main(
         print(f"{what}: {took} {_stages(local.log_path(name), began_s)}", flush=True)
 
     print(f"{model.size_bytes / 1e9:.1f} GB, {threads} threads")
+    bare = BareKernel(model, tiles=1 + threads // 2)
+    _print_alone("applying a delta", (bare.apply_s(cores) for _ in range(repeats)))
+    _print_alone("hashing", (bare.hash_s(cores) for _ in range(repeats)))
+    del bare
     with (
         tempfile.TemporaryDirectory(dir=folder) as root,
         LocalCluster(Path(root, "cluster"), 1, 3, settings, cpus=cpus) as local,
@@ -68,6 +105,7 @@ def main(
         with weightrelay.Publisher(local.config_path) as publisher:
             version = publish(local, publisher, model)
             _save(model, checkpoint := Path(root, "first.safetensors"))
+            _print_alone("reading the file", (_read_s(checkpoint, cores) for _ in range(repeats)))
             for _ in range(repeats):
                 report("from relays")
                 local.stop(WORKER)
@@ -80,6 +118,9 @@ def main(
         for _ in range(repeats):
             local.kill(WORKER)
             report("a restart")
+        checkpoint.unlink()  # `folder` may be in memory, which three workers now need.
+        for name in ("store-3", "us-relay-2"):
+            local.wipe(name)
         cores[:] = others
         local.kill(WORKER)
         for peer, what in ((WORKER, "from a peer"), (_SECOND_PEER, "from two")):

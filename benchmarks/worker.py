@@ -105,11 +105,14 @@ class BareKernel:
         ]
 
     def version_s(self, cores: list[int]) -> float:
+        return self.apply_s(cores) + self._pass_s(cores, lambda it: check_rows(it.out))
+
+    def apply_s(self, cores: list[int]) -> float:
         def decode(call: _Call) -> None:
             made = decode_rows([call.delta], call.base, call.out, self._dtypes)
             assert np.array_equal(made.hashes, call.hashes)
 
-        return self._pass_s(cores, decode) + self._pass_s(cores, lambda it: check_rows(it.out))
+        return self._pass_s(cores, decode)
 
     def hash_s(self, cores: list[int]) -> float:
         return self._pass_s(cores, lambda it: hash_rows(it.out))
