@@ -143,6 +143,25 @@ def test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back(site: Site) ->
     assert traffic.refusals == refusals
 
 
+def test_a_worker_starts_from_a_checkpoint_on_its_host(site: Site) -> None:
+    host, log = site.hosts("worker")[0], site.desk / "worker.log"
+    log.touch()
+    names = {
+        "cluster.toml": site.config_of(host),
+        "eu-worker-7": site.cluster.workers[0].name,
+        "/models/Llama-3.1-70B": f"model >{log.name} 2>&1 3>&- 4<&- &",
+    }
+    with under_load(site) as traffic:
+        # The trainer rests, so that the version stays kept however slow the machine is.
+        site.run(f"ssh {site.trainer} systemctl stop trainer; ssh {host} systemctl stop worker")
+        site.run("weightrelay export --folder -o model --config cluster.toml")
+        site.follow("Starting from a checkpoint on the host", names)
+        wait_until(lambda: "model has 100% of version" in log.read_text(), "it to be matched")
+        site.start(site.trainer)
+        traffic.await_a_new_version()
+    assert traffic.refusals.keys() <= {site.cluster.workers[0].address}
+
+
 def test_an_upgrade_stops_only_one_worker_at_a_time(tmp_path: Path) -> None:
     program("curl")
     with open_site(tmp_path, OLD_RELEASE) as site, under_load(site) as traffic:
