@@ -21,3 +21,8 @@ Seven of its 14 cases ran with a CPU in the device's place. The others have neve
 There are four candidates: one copy for each run of a tensor's chunks, copying straight into the coding thread's buffer, pinning that buffer, and a stream for each thread.
 A CPU can't rank them. The first takes up to 16 MiB of the GPU's memory for each thread, where 1 is taken now, and the last two are code that only CUDA can run. So none is in the package.
 They would be judged by how long `submit` blocks, beside the same weights in the host's memory.
+
+## What an independent try found
+
+It found no fault, on a CPU. `torch_tensors` gave the right bits in 20 dtypes, scalars and empty tensors included. A write reached no other pin, and 2,000 pins leaked no mapping of a buffer and no descriptor.
+Tensors could be read and written after their pin had ended, or had been revoked for a smaller model. 6,000 small tensors of mixed dtypes and strides were cast to the bits that torch gives.
