@@ -225,6 +225,10 @@ def test_an_engine_that_cannot_pause_is_asked_again_without_that() -> None:
 class Pausing(Worker):
     """Each of its tokens comes from another version."""
 
+    async def post(self, route: str, body: Json, cast_to: object) -> Json:
+        reply = await super().post(route, body, cast_to)
+        return {name: reply[name] for name in ("choices", "weights_files_hash")}
+
     def _generate(self, body: Json) -> Json:
         assert body["across_versions"]
         first, choice = self._version, super()._generate(body)
@@ -255,6 +259,16 @@ def test_each_span_of_a_paused_rollout_is_a_segment(asked: Json) -> None:
 def test_a_rollout_may_be_both_paused_and_cut() -> None:
     made = [(it.version, it.text) for it in Pausing(b"abcd", cuts=[2]).chat().segments]
     assert made == [(1, "a"), (2, "b"), (4, "c"), (5, "d"), (6, "")]
+
+
+def test_a_reply_with_no_token_and_so_no_version_adds_no_segment() -> None:
+    made = [(it.version, it.text) for it in Pausing(b"ab", cuts=[0, 1, 1]).chat().segments]
+    assert made == [(2, "a"), (5, "b"), (6, "")]
+
+
+def test_a_text_that_no_token_ids_could_divide_is_of_one_version() -> None:
+    (worker := Worker(b"abc")).chat(return_token_ids=False)
+    assert [body.get("across_versions") for _, body in worker.asked] == [None]
 
 
 def test_a_paused_rollout_is_kept_if_its_text_cannot_be_divided() -> None:

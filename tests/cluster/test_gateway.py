@@ -338,7 +338,10 @@ def test_no_drain_waits_for_a_rollout_across_versions_nor_holds_up_a_short_one(
         lab.ask(min_weights_version=2, token_interval_s=0.02)
         with lab.fault("fail-load"):
             lab.publish()
-            choices = [chunk.choices[0] for chunk in stream]
+            chunks = list(stream)
+        names = [*stream.response.headers, *(name for it in chunks for name in it.to_dict())]
+        assert not [name for name in names if "weights" in name]
+        choices = [chunk.choices[0] for chunk in chunks]
         ids, (old, new) = [i for it in choices for i in it.token_ids], choices[-1].weights_spans
         assert (choices[-1].finish_reason, old["hash"], new["hash"]) == (
             "abort",

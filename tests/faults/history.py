@@ -167,7 +167,7 @@ class Rollout(Record, frozen=True):
     sample: str = ""
     logprobs: tuple[float, ...] = ()
     stages: tuple[Stage, ...] = ()  # from a replica of several hosts
-    spans: tuple[Span, ...] | None = None  # if it asked to go on across versions
+    spans: tuple[Span, ...] | None = None  # if it asked for them. `version` is then the first's.
 
 
 class Scored(Record, frozen=True):

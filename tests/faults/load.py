@@ -191,13 +191,20 @@ class GatewayCaller(Caller):
             if is_refusal or (reply.status == 200 and "error" in parts[-1]):
                 reason = parts[-1]["error"]["message"]
                 return Rollout(start, self._worker, "http", "refused", reason=reason)
-            version, hash = int(reply.headers["X-Weights-Version"]), reply.headers["X-Weights-Hash"]
-            tags = {(part["weights_version"], part["weights_hash"]) for part in parts}
+            version = int(reply.headers.get("X-Weights-Version", 0))
+            hash = reply.headers.get("X-Weights-Hash", "")
+            tags = {(it.get("weights_version", 0), it.get("weights_hash", "")) for it in parts}
             choices = [choice for part in parts for choice in part["choices"]]
             tokens = tuple(token for choice in choices for token in choice.get("token_ids", ()))
             finished = {"length": True, "abort": False}[choices[-1]["finish_reason"]]
-            if reply.status == 200 and tags == {(version, hash)}:
-                spans = msgspec.convert(choices[-1].get("weights_spans"), tuple[Span, ...] | None)
+            spans = msgspec.convert(choices[-1].get("weights_spans"), tuple[Span, ...] | None)
+            has_tag_or_spans = bool(version) == bool(hash) == (spans is None)
+            if reply.status == 200 and tags == {(version, hash)} and has_tag_or_spans:
+                if spans == tokens == () and not finished:  # So it names no version.
+                    cut = Rollout(start, self._worker, "http", "refused", finished=False, spans=())
+                    return replace(cut, reason="cut before its first token")
+                if spans:
+                    version, hash = spans[0].version, spans[0].hash
                 answer = Answer(self._worker, version, hash, tokens, finished, spans=spans)
                 return _answered(start, ask, answer)
         reason = f"{reply.status} {dict(reply.headers)} {body[-200:]!r}"

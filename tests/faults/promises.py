@@ -376,7 +376,7 @@ def _unanswered(t: Timeline, rollout: Rollout) -> Verdict:
 
 def pinned(t: Timeline) -> Verdicts:
     """A pin is revoked neither before its time nor never."""
-    for answer in t.answers:
+    for answer in t.answers + [it for it in t.history.of(Rollout) if it.spans == ()]:
         if not t.excused(answer.worker, answer.start, answer.at):
             yield from _given_its_time(t, answer)
 
@@ -430,7 +430,7 @@ def _seen_through(t: Timeline, rollout: Rollout, stop: Stopped) -> Verdicts:
     wrong = f"{stop.node} hung up on a rollout as it stopped: {rollout.reason}"
     yield hold("running_at_stop", rollout.at, rollout.outcome != "silent", wrong)
     is_in_time = rollout.at < stop.start + t.run.stop_timeout_s / CLOCK_RATE
-    if rollout.outcome == "answered" and is_in_time:
+    if (rollout.outcome == "answered" or rollout.spans == ()) and is_in_time:
         yield from _given_its_time(t, rollout)
 
 

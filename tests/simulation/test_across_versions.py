@@ -103,7 +103,7 @@ class Worker:
 
     async def ask(self, **options: Any) -> Json:
         """Gives the choice, with its tag and its time, once each of its tokens is found right."""
-        began_s = self.world.now_s
+        began_s, oldest = self.world.now_s, self.loader.version
         sent = json.dumps({"prompt": "hi", "return_token_ids": True} | options).encode()
         reply: Any
         reply, failure = await self.gateway._answer(
@@ -112,18 +112,19 @@ class Worker:
         if failure:
             raise failure
         whole = json.loads(reply.response.body)
-        [choice], version, made = whole["choices"], whole["weights_version"], list[int]()
+        [choice], made = whole["choices"], list[int]()
         ids = choice["token_ids"]
         assert ("weights_spans" in choice) == options.get("across_versions", False)
-        one = {"version": version, "hash": whole["weights_hash"], "start": 0, "end": len(ids)}
-        spans = choice.get("weights_spans", [one | {"run": whole["weights_run"]}])
+        assert ("weights_spans" in choice) != ("weights_version" in whole)
+        tag = {name: whole.get(f"weights_{name}") for name in ("version", "hash", "run")}
+        spans = choice.get("weights_spans", [tag | {"start": 0, "end": len(ids)}])
         for span in spans:
             at = span["version"]
             assert (span["start"], span["hash"], span["run"]) == (len(made), f"h{at}", at // 3)
             made += islice(generate(weights_of(at), "hi" + text_of(made)), span["end"] - len(made))
         assert ids == made
         versions = [span["version"] for span in spans]
-        assert [version, *versions] == sorted([version, *versions])
+        assert [oldest, *versions] == sorted([oldest, *versions])
         assert choice["finish_reason"] == "abort" or len(ids) == options["max_tokens"]
         return {**choice, "versions": versions, "took_s": self.world.now_s - began_s}
 

@@ -20,13 +20,14 @@ LOAD = Mock(version=1, hash="h", step=5, run=2, files_hash="f")
 TAG = {"weights_version": 1, "weights_hash": "h", "weights_step": 5, "weights_run": 2}
 
 
-def streamed(choice_count: int, *answers: Json) -> list[Json]:
+def streamed(choice_count: int, *answers: Json, across_versions: bool = False) -> list[Json]:
     async def run() -> None:
         for answer in answers:
             await reply.add(answer)
         await reply.end(None)
 
-    request = Request("", "chat/completions", {"model": "m", "stream": True})
+    body = {"model": "m", "stream": True}
+    request = Request("", "chat/completions", body, across_versions=across_versions)
     reply = Stream(Mock(), LOAD, request, choice_count, wants_usage=False)
     reply.response = response = AsyncMock()
     asyncio.run(run())
@@ -40,6 +41,17 @@ def test_a_whole_reply_gets_the_tag_and_nothing_else() -> None:
     reply: Any = Whole(Mock(), LOAD, Request("", "completions", {}))
     asyncio.run(reply.add(own))
     assert json.loads(reply.response.body) == own | TAG | {"weights_files_hash": "f"}
+
+
+def test_only_its_spans_name_the_versions_of_a_reply_across_versions() -> None:
+    choice = {"index": 0, "finish_reason": "stop", "weights_spans": [{"version": 2}]}
+    own = {"choices": [choice]}
+    reply: Any = Whole(Mock(), LOAD, Request("", "completions", {}, across_versions=True))
+    asyncio.run(reply.add(own))
+    assert json.loads(reply.response.body) == own | {"weights_files_hash": "f"}
+    assert not [name for name in reply.response.headers if name.startswith("X-Weights")]
+    first, last = streamed(2, own, across_versions=True)
+    assert first == own and not last.keys() & TAG
 
 
 def test_a_stream_marks_unfinished_the_choices_that_its_engine_left_open() -> None:

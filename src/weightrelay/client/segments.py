@@ -105,7 +105,8 @@ async def _roll_out(
 ) -> Rollout:
     asked = {"return_token_ids": True} | (asked.pop("extra_body", None) or {}) | asked
     asked = {name: value for name, value in asked.items() if value is not None}
-    if max_segments is None:  # An engine would not count them.
+    # An engine would not count segments, and only token ids can divide a text among spans.
+    if max_segments is None and asked.get("return_token_ids"):
         asked.setdefault(_ACROSS, True)
     if asked.get("stream") or asked.get("echo") or asked.get("n", 1) != 1:
         raise ValueError("segments are of one choice, neither streamed nor echoed: call once each")

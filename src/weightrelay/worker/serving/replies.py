@@ -1,4 +1,8 @@
-"""An engine's answer on its way to the client, whole or as a stream, with the tag added."""
+"""An engine's answer on its way to the client, whole or as a stream, with the tag added.
+
+A reply across versions has tags in its spans alone. One beside them would be taken for that of all
+its tokens, and even a single chunk may have the tokens, or the held-back text, of two versions.
+"""
 
 import asyncio
 
@@ -26,10 +30,11 @@ def tag_of(load: Load, prefix: str = "weights_") -> Json:
 class Whole:
     def __init__(self, http: web.Request, load: Load, request: Request) -> None:
         self._http, self._request = http, request
-        self._tag = tag_of(load) | {"weights_files_hash": load.files_hash}
+        tag, headers = _labels(load, "application/json", request.across_versions)
+        self._tag = tag | {"weights_files_hash": load.files_hash}
         self.is_complete = False
         self.token_count = 0  # of all choices
-        self.response = web.Response(headers=_headers(load, "application/json"))
+        self.response = web.Response(headers=headers)
 
     async def add(self, reply: Json) -> None:
         self.response.body = msgspec.json.encode(_as_asked(self._request, reply) | self._tag)
@@ -45,11 +50,12 @@ class Whole:
 
 
 class _Events:
-    def __init__(self, http: web.Request, load: Load) -> None:
-        self._http, self._tag = http, tag_of(load)
+    def __init__(self, http: web.Request, load: Load, has_spans: bool = False) -> None:
+        self._http = http
+        self._tag, headers = _labels(load, "text/event-stream", has_spans)
         self._unsent = bytearray()
         self._writing: asyncio.Timeout | None = None
-        self.response = web.StreamResponse(headers=_headers(load, "text/event-stream"))
+        self.response = web.StreamResponse(headers=headers)
 
     def stop_waiting(self) -> None:
         """A write that is interrupted loses nothing: its bytes are with the transport."""
@@ -85,7 +91,7 @@ class Stream(_Events):
         wants_usage: bool,
         holds_back: bool = False,
     ) -> None:
-        super().__init__(http, load)
+        super().__init__(http, load, request.across_versions)
         self._holds_back = holds_back
         self.token_count = 0  # of all choices. Until the usage comes, a chunk counts for one.
         self._request, self._wants_usage = request, wants_usage
@@ -188,6 +194,9 @@ def _event(message: Json) -> bytes:
     return b"data: %b\n\n" % data
 
 
-def _headers(load: Load, content_type: str) -> dict[str, str]:
-    tag = tag_headers(load.version, load.hash, load.step, load.run)
-    return {"Content-Type": content_type, "Cache-Control": "no-store"} | tag
+def _labels(load: Load, content_type: str, has_spans: bool) -> tuple[Json, dict[str, str]]:
+    """The fields to add to a reply or to each of its chunks, and its headers."""
+    headers = {"Content-Type": content_type, "Cache-Control": "no-store"}
+    if has_spans:
+        return {}, headers
+    return tag_of(load), headers | tag_headers(load.version, load.hash, load.step, load.run)
