@@ -27,7 +27,7 @@ class FrailEngine(StandinEngine):
     def __init__(self, setup: Setup) -> None:
         super().__init__(setup)
         self._folder = setup.data_dir
-        self._running = 0
+        self._running = self._running_across = 0
         self._count(0)
 
     async def check(self, load: Load) -> None:
@@ -36,7 +36,7 @@ class FrailEngine(StandinEngine):
             raise BadWeights("it lacks a tensor")
 
     async def load(self, load: Load) -> None:
-        assert load.follows or not self._running
+        assert self._running == (self._running_across if load.follows else 0)
         self._load = None
         self._say("loading", load.version)
         await self.check(load)
@@ -57,11 +57,13 @@ class FrailEngine(StandinEngine):
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         self._count(1)
+        self._running_across += request.across_versions
         try:
             await self._suffer()
             async for answer in super().generate(request):
                 yield answer
         finally:
+            self._running_across -= request.across_versions
             self._count(-1)
 
     async def _pace(self, request: Request, interval_s: float) -> bool:
