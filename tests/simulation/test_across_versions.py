@@ -186,6 +186,21 @@ async def test_a_request_that_only_seemed_short_is_run_again_and_not_cut(worker:
 
 
 @story
+async def test_nor_does_the_swap_wait_for_it_once_the_others_have_ended(worker: Worker) -> None:
+    draining = await worker.begin(max_tokens=600, token_interval_s=0.01)
+    await worker.publish()
+    await asyncio.sleep(0.5)
+    slow, short, newer = await asyncio.gather(
+        worker.ask(max_tokens=8, token_interval_s=2),
+        worker.ask(max_tokens=8, token_interval_s=0.09),
+        worker.ask(max_tokens=1, min_weights_version=2),
+    )
+    assert end_of(await draining) == end_of(short) == ("length", [1])
+    assert end_of(slow) == ("length", [2])
+    assert newer["took_s"] < 1 + LOAD_S
+
+
+@story
 async def test_short_requests_do_not_keep_a_drain_going(worker: Worker) -> None:
     draining = await worker.begin(max_tokens=600, token_interval_s=0.01)
     await worker.publish()

@@ -67,6 +67,7 @@ class _Drain:
     ends_at_s: float = -math.inf  # at the latest
     can_pause: bool = False  # The next version is one that a request can go on with.
     admits: bool = False  # It still waits for requests that began before it.
+    shorts_end_at_s: float = -math.inf  # when those that it has let in should have ended
 
 
 class Loader:
@@ -199,9 +200,11 @@ class Loader:
     def _fits_in_drain(self, demand: Demand) -> bool:
         drain = self._drain
         return drain.admits and (
-            (demand.across_versions and drain.can_pause)
-            or now_s() + self.pace.longest_s(demand.max_tokens) < drain.ends_at_s
+            (demand.across_versions and drain.can_pause) or self._end_s(demand) < drain.ends_at_s
         )
+
+    def _end_s(self, demand: Demand) -> float:
+        return now_s() + self.pace.longest_s(demand.max_tokens)
 
     async def _take_turn(self, arrived_at_s: float, demand: Demand) -> Turn | None:
         """First the turn, and then the proof that it is fresh, which may take a round trip: with
@@ -211,6 +214,8 @@ class Loader:
         self._turns.add(turn := Turn(held.load, self._end_turn))
         goes_on = demand.across_versions and self._drain.can_pause
         turn.began_in_drain = self._closed_at_s is not None and not goes_on
+        if turn.began_in_drain:
+            self._drain.shorts_end_at_s = max(self._drain.shorts_end_at_s, self._end_s(demand))
         try:
             await self._admission.confirm(arrived_at_s, held.load.version)
         except BaseException:
@@ -384,19 +389,20 @@ class Loader:
         can_pause = self._can_go_on_with(self._preflight.approved)
         self._drain = drain = _Drain(now_s() + self._drain_limit_s(), can_pause, admits=True)
         try:
-            await self._until_drained()
+            await self._until_drained(drain.ends_at_s)
         finally:
             drain.admits = False
-        await self._finish_drain()
+        # Everyone now waits for the short ones, and one that is cut only runs again.
+        await self._finish_drain(min(drain.shorts_end_at_s, drain.ends_at_s))
         metrics.ENGINE_DRAINS.observe(now_s() - began_s)
         self._pinned_drain_s = now_s() - began_s if self._engine.maps_buffer else 0.0
 
     async def _end_every_turn(self) -> None:
         self._drain.can_pause = False
-        await self._finish_drain()
+        await self._finish_drain(self._drain.ends_at_s)
 
-    async def _finish_drain(self) -> None:
-        await self._until_drained()
+    async def _finish_drain(self, by_s: float) -> None:
+        await self._until_drained(by_s)
         patience_s = self._cut(self._turns_to_end())
         if stuck := await self._until_ended(patience_s + _LET_GO_S):
             logger.warning("the engine has not let go of %d requests", len(stuck))
@@ -405,8 +411,8 @@ class Loader:
     def _turns_to_end(self) -> set[Turn]:
         return {it for it in self._turns if not (it.across_versions and self._drain.can_pause)}
 
-    async def _until_drained(self) -> None:
-        await self._until_ended(self._drain.ends_at_s - now_s(), lambda: self._trouble)
+    async def _until_drained(self, by_s: float) -> None:
+        await self._until_ended(by_s - now_s(), lambda: self._trouble)
 
     async def _until_ended(
         self, timeout_s: float, gives_up: Callable[[], object] = lambda: False
