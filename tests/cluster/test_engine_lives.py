@@ -9,6 +9,7 @@ import pytest
 from tests.cluster.kit import Trainer, http
 from tests.cluster.test_gateway import ENDLESS, WORKER, running
 from tests.conftest import Launch
+from tests.faults.engine import ROUTED
 from tests.faults.lasting_server import LASTING, PID
 from tests.waiting import wait_until
 from weightrelay.codec import packing
@@ -70,7 +71,7 @@ def test_a_region_restarts_its_engines_in_two_waves(launch: Launch) -> None:
 
 
 def test_an_engines_own_routes_are_tagged_and_cut(tmp_path_factory: pytest.TempPathFactory) -> None:
-    with running(tmp_path_factory, EngineSettings("tests.faults.engine:RoutedEngine")) as lab:
+    with running(tmp_path_factory, EngineSettings(ROUTED)) as lab:
         version = lab.advance()
         client = lab.client.with_options(base_url=lab.local.url(WORKER))
 

@@ -14,7 +14,7 @@ import pytest
 
 import weightrelay
 from tests.cluster.kit import Trainer, flip_byte, http, openai_options
-from tests.faults.engine import FRAIL, FRAIL_MAPPING
+from tests.faults.engine import FRAIL, FRAIL_MAPPING, ROUTED
 from tests.faults.reference import text_of
 from tests.waiting import wait_until
 from weightrelay import segments
@@ -329,12 +329,15 @@ def test_a_swap_drains_to_a_deadline_while_new_requests_wait(
 def test_no_drain_waits_for_a_rollout_across_versions_nor_holds_up_a_short_one(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(FRAIL, wait_s=3600), drain_s=3600) as lab:
+    with running(tmp_path_factory, EngineSettings(ROUTED, wait_s=3600), drain_s=3600) as lab:
         stream = lab.ask(stream=True, across_versions=True, **ENDLESS)
         with lab.ask(stream=True, **ENDLESS):
             lab.publish()
             wait_until(lambda: "for 1 rollouts" in str(lab.status()["delay"]), "the drain")
             assert lab.assert_sound([lab.ask()]) == lab.assert_sound([*lab.ask(stream=True)]) == 1
+            url, body = f"{lab.local.url(WORKER)}/generate", {"prompt": "hi", "max_tokens": 4}
+            own: Any = lab.client.post(url, cast_to=object, body=body)
+            assert own["weights_version"] == 1
         lab.ask(min_weights_version=2, token_interval_s=0.02)
         with lab.fault("fail-load"):
             lab.publish()

@@ -12,6 +12,7 @@ from weightrelay.worker.passing import Call, Kind
 from weightrelay.worker.standin_engine import StandinEngine
 
 FRAIL = "tests.faults.engine:FrailEngine"
+ROUTED = "tests.faults.engine:RoutedEngine"
 FRAIL_MAPPING = "tests.faults.engine:FrailMappingEngine"
 OPENING = "tests.faults.engine:OpeningEngine"
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 from collections.abc import AsyncGenerator
 from typing import Any
 from unittest.mock import AsyncMock, Mock
@@ -12,8 +13,10 @@ from tests.simulation.loop import Loop
 from tests.simulation.world import World
 from weightrelay.errors import Unavailable
 from weightrelay.worker.engine import Json, Request
+from weightrelay.worker.passing import Call, Event
+from weightrelay.worker.serving.asked import own_max_tokens_of
 from weightrelay.worker.serving.gateway import Gateway
-from weightrelay.worker.serving.replies import Stream, Whole
+from weightrelay.worker.serving.replies import Passed, Stream, Whole
 from weightrelay.worker.serving.turns import Turn
 
 LOAD = Mock(version=1, hash="h", step=5, run=2, files_hash="f")
@@ -52,6 +55,24 @@ def test_only_its_spans_name_the_versions_of_a_reply_across_versions() -> None:
     assert not [name for name in reply.response.headers if name.startswith("X-Weights")]
     first, last = streamed(2, own, across_versions=True)
     assert first == own and not last.keys() & TAG
+
+
+@pytest.mark.parametrize("holds_back", [False, True])
+def test_an_engines_own_stream_is_not_sent_while_it_may_be_run_again(holds_back: bool) -> None:
+    reply = Passed(Mock(), LOAD, Call("", "/generate", {}, asyncio.Event()), holds_back)
+    reply.response = response = AsyncMock()
+    asyncio.run(reply.add(Event(None, None)))
+    assert response.write.called != holds_back
+    asyncio.run(reply.end(None))
+    assert b"".join(it.args[0] for it in response.write.call_args_list) == b"data: [DONE]\n\n"
+
+
+def test_each_of_an_engines_own_routes_may_be_short() -> None:
+    bodies: list[Json] = [{"sampling_params": {it: 4}} for it in ("max_tokens", "max_new_tokens")]
+    bodies += [{it: 4} for it in ("max_tokens", "max_completion_tokens", "max_output_tokens")]
+    assert set(map(own_max_tokens_of, bodies)) == {4}
+    bodies = [{}, {"max_tokens": "4"}, {"max_tokens": 4, "sampling_params": {}}]
+    assert set(map(own_max_tokens_of, bodies)) == {math.inf}
 
 
 def test_a_stream_marks_unfinished_the_choices_that_its_engine_left_open() -> None:

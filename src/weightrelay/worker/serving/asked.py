@@ -103,10 +103,20 @@ def take_decoding(route: Route, body: Json) -> Decoding:
 
 
 def max_tokens_of(route: Route, body: Json) -> float:
+    if route == "completions":
+        return _as_limit(body.get("max_tokens", _COMPLETION_TOKENS))
+    return _as_limit(body.get("max_completion_tokens") or body.get("max_tokens"))
+
+
+def own_max_tokens_of(body: Json) -> float:
+    """An engine's own routes have other names and places for it."""
+    given = it if isinstance(it := body.get("sampling_params"), dict) else body
+    names = ("max_completion_tokens", "max_output_tokens", "max_new_tokens", "max_tokens")
+    return _as_limit(next(filter(None, map(given.get, names)), None))
+
+
+def _as_limit(limit: object) -> float:
     """The engine judges a limit that makes no sense."""
-    limit = body.get("max_tokens", _COMPLETION_TOKENS)
-    if route != "completions":
-        limit = body.get("max_completion_tokens") or body.get("max_tokens")
     return limit if isinstance(limit, int) and 0 <= limit < 1 << 32 else math.inf
 
 

@@ -10,7 +10,7 @@ import contextlib
 import math
 import re
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import replace
 from functools import partial
 from typing import Any, NoReturn, get_args
@@ -40,6 +40,7 @@ from weightrelay.worker.serving.asked import (
     count_own_choices,
     max_tokens_of,
     min_version_of,
+    own_max_tokens_of,
     parse,
     parsing_bytes,
     read,
@@ -56,6 +57,8 @@ _SILENCE_S = LEAST_CUT_S
 _METRICS = "/metrics"
 _STATE_S = 2.0  # A scrape of the worker must succeed while its engine hangs.
 _BUSY_SHARE = 0.1  # of a processor. An engine that uses less is not at work on any answer.
+
+_Outcome = tuple[Whole | Stream | Passed, WeightRelayError | None]
 
 
 class Gateway:
@@ -134,27 +137,47 @@ class Gateway:
             return await _end(http, reply, failure)
 
     async def _call(self, path: str, kind: Kind, http: web.Request) -> web.StreamResponse:
-        assert self._passing is not None
+        passing = self._passing
+        assert passing is not None
         with self._room() as take_room:
             body, asked = await self._take_body(http, take_room)
             if asked.across_versions:
                 raise Rejected("across_versions is for /v1/completions and /v1/chat/completions")
             count_own_choices(body, asked)
-            with contextlib.nullcontext() if kind == "reading" else counted():
-                demand = Demand(max_tokens=0) if kind == "reading" else Demand()
-                turn = await self._admit(http, asked, demand)
+
+            async def run(turn: Turn) -> _Outcome:
+                call = Call(turn.load.token, path, body, asyncio.Event())
+                reply = Passed(http, turn.load, call, turn.began_in_drain)
+                answers, can_end_early = passing.pass_on(call), kind != "uncuttable"
+                failure = await self._pass_on(turn, call, answers, reply, can_end_early)
+                if isinstance(failure, Unavailable) and turn.is_cut and not can_end_early:
+                    why = f"a swap has cut this reply, and {path} has no partial ones"
+                    failure = Unavailable(why)
+                return reply, failure
+
+            is_rollout = kind != "reading"
+            demand = Demand(own_max_tokens_of(body) if is_rollout else 0)
+            return await _end(http, *await self._in_turn(http, asked, demand, run, is_rollout))
+
+    async def _in_turn(
+        self,
+        http: web.Request,
+        asked: Asked,
+        demand: Demand,
+        run: Callable[[Turn], Awaitable[_Outcome]],
+        is_rollout: bool = True,
+    ) -> _Outcome:
+        """A request that a drain has let in must not fare worse than if it had waited. So if the
+        swap cuts it, it runs again after the load."""
+        while True:
+            with counted() if is_rollout else contextlib.nullcontext():
+                turn = await self._loader.admit(min_version_of(http, asked), demand)
             with turn:
                 check_files(turn.load, asked)
-                call = Call(turn.load.token, path, body, asyncio.Event())
-                reply, can_end_early = Passed(http, turn.load, call), kind != "uncuttable"
-                answers = self._passing.pass_on(call)
-                failure = await self._pass_on(turn, call, answers, reply, can_end_early)
-            if isinstance(failure, Unavailable) and turn.is_cut and not can_end_early:
-                failure = Unavailable(f"a swap has cut this reply, and {path} has no partial ones")
-            return await _end(http, reply, failure)
-
-    async def _admit(self, http: web.Request, asked: Asked, demand: Demand) -> Turn:
-        return await self._loader.admit(min_version_of(http, asked), demand)
+                outcome = await run(turn)
+            if not (turn.began_in_drain and turn.is_cut):
+                return outcome
+            demand = replace(demand, max_tokens=math.inf)  # It was not so short after all.
 
     async def _take_body(
         self, http: web.Request, take_room: Callable[[int], None]
@@ -167,31 +190,26 @@ class Gateway:
 
     async def _answer(
         self, http: web.Request, route: Route, body: Json, asked: Asked, decoding: Decoding | None
-    ) -> tuple[Whole | Stream, WeightRelayError | None]:
-        """A request that a drain has let in must not fare worse than if it had waited. So if the
-        swap cuts it, it runs again after the load."""
+    ) -> _Outcome:
         choice_count = count_choices(route, body, asked)
-        demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
-        while True:
-            with counted():
-                turn = await self._admit(http, asked, demand)
-            with turn:
-                check_files(turn.load, asked)
-                body["model"] = self._settings.model
-                request = Request(
-                    *(turn.load.token, route, body, asked.return_text is not False),
-                    across_versions=turn.across_versions,
-                )
-                reply, began_s = _reply_to(http, turn, request, asked, choice_count), now_s()
-                answers = (
-                    self._decode(request, decoding) if decoding else self._engine.generate(request)
-                )
-                failure = await self._pass_on(turn, request, answers, reply)
+        body["model"] = self._settings.model
+
+        async def run(turn: Turn) -> _Outcome:
+            request = Request(
+                *(turn.load.token, route, body, asked.return_text is not False),
+                across_versions=turn.across_versions,
+            )
+            reply, began_s = _reply_to(http, turn, request, asked, choice_count), now_s()
+            answers = (
+                self._decode(request, decoding) if decoding else self._engine.generate(request)
+            )
+            failure = await self._pass_on(turn, request, answers, reply)
             if not (failure or decoding):
                 self._loader.pace.note(reply.token_count / choice_count, now_s() - began_s)
-            if not (turn.began_in_drain and turn.is_cut):
-                return reply, failure
-            demand = replace(demand, max_tokens=math.inf)  # It was not so short after all.
+            return reply, failure
+
+        demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
+        return await self._in_turn(http, asked, demand, run)
 
     def _demand(self, route: Route, body: Json, asked: Asked) -> Demand:
         if asked.across_versions and not isinstance(self._engine, PausingEngine):

@@ -134,16 +134,16 @@ class Stream(_Events):
 class Passed(_Events):
     """From one of the engine's own routes, whose first answer shows whether it is a stream."""
 
-    def __init__(self, http: web.Request, load: Load, call: Call) -> None:
+    def __init__(self, http: web.Request, load: Load, call: Call, holds_back: bool) -> None:
         super().__init__(http, load)
-        self._load, self._cut = load, call.cut
+        self._load, self._cut, self._holds_back = load, call.cut, holds_back
         self.is_complete = False
 
     async def add(self, answer: Json | Event) -> None:
         if isinstance(answer, Event):
             self._unsent += b"event: %b\n" % answer.name.encode() if answer.name else b""
             self._unsent += _DONE if answer.data is None else _event(answer.data | self._tag)
-            if not self._cut.is_set():
+            if not (self._holds_back or self._cut.is_set()):
                 await self._flush_until(self._cut)
             return
         tag = self._tag | {"weights_files_hash": self._load.files_hash}
