@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import json
 import math
 import shutil
 import threading
+import weakref
 from collections import Counter
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -151,6 +154,24 @@ def test_experts_that_transformers_joins_are_swapped_too(start: Start, tmp_path:
         version = save(tiny_model(seed, "mixtral", num_local_experts=2), tmp_path / str(seed))
         chunks = driver.ask(driver.load(version), prompt=PROMPT, logprobs=0)
         assert (ids(chunks), logprobs(chunks)) == fresh_answer(version, 8)
+
+
+def test_a_paused_request_keeps_no_earlier_copy_of_them(start: Start, tmp_path: Path) -> None:
+    driver, version = start(), save(tiny_model(1, "mixtral", num_local_experts=2), tmp_path / "m")
+    assert isinstance(engine := driver.engine, TransformersEngine)
+    request = driver.request(driver.load(version), prompt=PROMPT, stream=True)
+    chunks = engine.generate(replace(request, across_versions=True))
+    earlier = weakref.ref(model_in(driver))
+
+    async def swap_under_it() -> None:
+        first = await anext(chunks)
+        await engine.pause()
+        await engine.load(replace(driver.offer(version), follows=request.token))
+        gc.collect()
+        assert earlier() is None
+        assert len(ids([first, *[it async for it in chunks]])) == 8
+
+    driver.run(swap_under_it())
 
 
 def test_a_head_that_parts_from_its_tied_embedding_is_not_ignored(

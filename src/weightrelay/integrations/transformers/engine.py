@@ -74,13 +74,8 @@ class TransformersEngine:
         self.policy = None
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        asked, policy = parse(request), self._policy_for(request)
-        prompts_ids = []
-        for index in range(1 if isinstance(asked, Chat) else len(asked.prompts)):
-            async with self._tokenizing:  # So a step, a load or a cut waits for one prompt at most.
-                prompts_ids.append(await in_thread(self._thread, policy.tokenize, asked, index))
+        reply = await self._tokenize(request)
         self._check_token(request)  # A load may have begun meanwhile.
-        reply = Reply(request, asked, prompts_ids, policy.vocabulary)
         inbox = self._inboxes[reply] = asyncio.Queue()
         self._waiting.append(deque(reply.prompts))
         self._wake()
@@ -115,6 +110,14 @@ class TransformersEngine:
             some = map(speller.add, ids[at : at + _DECODED_AT_ONCE])
             await in_thread(self._thread, texts.extend, some)
         return request.text_field("".join(texts) + speller.pending)
+
+    async def _tokenize(self, request: Request) -> Reply:
+        asked, policy = parse(request), self._policy_for(request)
+        prompts_ids = []
+        for index in range(1 if isinstance(asked, Chat) else len(asked.prompts)):
+            async with self._tokenizing:  # So a step, a load or a cut waits for one prompt at most.
+                prompts_ids.append(await in_thread(self._thread, policy.tokenize, asked, index))
+        return Reply(request, asked, prompts_ids, policy.vocabulary)
 
     def _policy_for(self, request: Request) -> "Policy":
         self._check_token(request)

@@ -71,8 +71,9 @@ class Policy:
             logger.warning("transformers converts these weights, so each load may make a copy")
         text = self.model.config.get_text_config()
         self._size: int = text.vocab_size
+        tokenizer = self._tokenizer  # A paused request keeps this, and must not keep the model.
         self.vocabulary = Vocabulary(
-            lambda ids, skip: self._tokenizer.decode(ids, skip, clean_up_tokenization_spaces=False),
+            lambda ids, skip: tokenizer.decode(ids, skip, clean_up_tokenization_spaces=False),
             _eos_ids(folder, text, self._tokenizer),
             getattr(text, "max_position_embeddings", _DEFAULT_CONTEXT_TOKENS),
         )
