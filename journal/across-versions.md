@@ -22,7 +22,7 @@ The question was where to count. We read vLLM's code for the first two options, 
 | **vLLM's own labels** | Its core stamps each step with the label from `update_weight_version`, and a choice's last output has the runs. That is exact by construction. |
 
 vLLM's OpenAI routes drop the runs. So the gate gives their two handlers an engine that notes them, and sends them with the reply. That leans on the handlers'
-`engine_client`, and needs no flag. The runs come only with a choice's end, so **a chunk of a stream can't name its own version**. It has the tag of the version that admitted the request.
+`engine_client`, and needs no flag. The runs come only with a choice's end, so **a chunk of a stream can't name its own version**. At first it had the tag of the version that admitted the request, and [now has none](#what-an-independent-try-found).
 
 The label is the load's token, and not the version. vLLM goes on as soon as it has loaded, but the worker may still reject that load: another host's copy
 may turn out damaged. The worker gives a token its tag only once the load counts, and a reply that has any other token is a 503.
@@ -86,3 +86,35 @@ engines, workers and trainers gave no violation in 11,730 rollouts, of which 173
 - Our first grammar test passed with no grammar at work. With a reasoning parser, vLLM applies one only after `</think>`, which that completion never said.
 - Seeded requests killed a stock `vllm serve` on a CPU, though their prompts had only 40 tokens. It can't read a seeded prompt in two steps, and a pause makes every rollout a long prompt. Our `--worker-cls` prevents that.
 - Our first frozen rank never met a paused request. We froze it before the publish, so the swap did not begin until it woke.
+
+## What an independent try found
+
+A model that had not seen the code tried it from the manual, with the official client. Its versions were unrelated random models of 3 or 4 layers, and it
+compared each token's logprob with transformers' on the version that its span named, within 0.002 in FP32. Fifteen clients mixed chats, several prompts and choices, streams, seeds,
+penalties, stop strings, grammars, strict tools, shared prefixes, `segments` and hang-ups. vLLM had 16 slots and read 256 tokens in a step, so that requests would queue and prompts be read in parts.
+
+| Engine | Swaps | Choices with several spans | Tokens with a wrong span |
+|---|---|---|---|
+| transformers | 6 | 63 | 0 |
+| The worker's vLLM | 9 | 111 | 0 |
+| The same with asynchronous scheduling, and a version every 0.8 s | 49 | 504 | 0 |
+| Two data-parallel cores, with versions back to back | 14 or more | 299 | 0 |
+| A user's `vllm serve`, with experts | 14 | 126 | 0 |
+| Linear attention, in BF16 and within 0.25 | 10 | 44 | 0 |
+
+Eleven stop strings lay across a swap. A stream that was not read for five swaps lost nothing, and nor did running and queued choices that a new configuration cut.
+A longer BF16 run had one token off by 0.27 inside a span before its check ran out of time. We take that for rounding.
+
+| What was wrong | Now |
+|---|---|
+| The reply, its chunks and its headers had the admitting version's tag. That was false of 10 to 12% of all tokens on vLLM with a version every 5 s, and of 64% at 0.8 s. | Only the spans name versions. |
+| A request of 4 tokens and 1,024 choices counted as short. When the last older request ended after 0.5 s, the door stayed shut for the whole drain of 3 s, and the request was then cut and run again. | The swap waits only until short requests should have ended. It took 1.1 s against 3.1 s, in one run each. |
+| A `/generate` of 4 tokens waited 2.7 s for the drain, where a completion took 0.08 s. | An engine's own routes may be short too. It took 0.07 s. |
+| On transformers, a paused request kept the model that it began with. With joined experts, that is a copy for each version that has a request left. | It keeps only the tokenizer. |
+| The manual said that logprobs come before every option. Under a grammar, vLLM's are among the allowed tokens, up to 9 nats from the model's own, with or without a swap. | The manual says so. They do describe how the tokens were drawn. |
+
+We weighed two other ways to mend the tag, and built neither. Keeping it on the chunks before the first pause is true of each, but clients take a stream's tag from its first chunk.
+Keeping it on a whole reply of one version is true too, but a program that reads it would pass every trial and fail at its first swap.
+
+Not tried: speculative decoding, which is refused on a CPU; experts under data parallelism, which vLLM lacks on a CPU; and routed experts in replies, which need vLLM's other model runner.
+Our first tool calls broke their schema with no swap at fault: vLLM holds only a strict tool to it.
