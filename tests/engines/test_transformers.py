@@ -158,7 +158,8 @@ def test_experts_that_transformers_joins_are_swapped_too(start: Start, tmp_path:
 
 def test_a_paused_request_keeps_no_earlier_copy_of_them(start: Start, tmp_path: Path) -> None:
     driver, version = start(), save(tiny_model(1, "mixtral", num_local_experts=2), tmp_path / "m")
-    assert isinstance(engine := driver.engine, TransformersEngine)
+    engine = driver.engine
+    assert isinstance(engine, TransformersEngine)
     request = driver.request(driver.load(version), prompt=PROMPT, stream=True)
     chunks = engine.generate(replace(request, across_versions=True))
     earlier = weakref.ref(model_in(driver))
