@@ -1562,12 +1562,13 @@ class Checker(History):
     def flaws_of(self, e):
         """Of a rollout in parts, by the rules for any other."""
         cuts = self.spans_of(self.maybe, lambda net: not net.connected(e["w"]))
+        least = max(e["minimum"] or 0, self.had(e["w"], e["t0"]))
         flaws = {
             "wrong tokens": not all(map(self.is_exact, e["parts"])),
-            "a wrong tag": e["other_tags"]
-            or not any((v["tag"], v["hash"]) == (e["tag"], e["hash"]) for v in self.versions),
-            "too old a version": e["tag"] < max(e["minimum"] or 0, self.had(e["w"], e["t0"]))
-            or self.behind(e["tag"], e["t0"]) > 3,
+            "other tags": e["other_tags"],
+            "too old a version": any(
+                part["tag"] < least or self.behind(part["tag"], e["t0"]) > 3 for part in e["parts"]
+            ),
             "a worker that was cut off": any(a + LEASE_S < e["t0"] < e["t1"] < b for a, b in cuts),
             "a wrong end": e["finish"] != ("length" if len(e["tokens"]) == e["asked"] else "abort"),
         }
@@ -1577,7 +1578,7 @@ class Checker(History):
         steps = {v["tag"]: v["model"] for v in self.versions if "how" in v}
         for e in self.spanned:
             spans, flaws = e["spans"] or [], self.flaws_of(e)
-            tags = [e["tag"], *(s["version"] for s in spans)]
+            tags = [s["version"] for s in spans]
             self.expect(
                 "spans",
                 not flaws
@@ -1587,7 +1588,7 @@ class Checker(History):
                 and all(s["step"] == steps.get(s["version"], s["step"]) for s in spans),
                 e["t0"],
                 e["w"],
-                f"{len(e['tokens'])} tokens tagged {e['tag']} had {flaws or spans}",
+                f"{len(e['tokens'])} tokens had {flaws or spans}",
             )
             self.facts["most spans"] = max(self.facts.get("most spans", 0), len(spans))
 

@@ -342,6 +342,9 @@ class History:
                 }
                 for s in e["spans"] or ()
             ]
+            e["other_tags"] = e["other_tags"] + [it for it in (e["tag"], e["hash"]) if it]
+            # No tag may name its version, so it counts as admitted by its first span's.
+            e["tag"] = e["parts"][0]["tag"] if e["parts"] else None
         for e in self.routed:
             e["parts"] = [{key: e[key] for key in ("tag", "hash", "tokens")}]
         for e in self.of["segments"] + self.spanned + self.routed:

@@ -154,13 +154,18 @@ async def restart_waves(r):
     await r.versions(1)
 
 
-@scenario(100, **WAVES)
+@scenario(190, **WAVES)
 async def waves_beside_parted_relays(r):
-    """The first relay is restarted. Later the two can't reach each other, and a version needs new servers."""
+    """A version needs new servers while the relays can't reach each other. So does another, after the first has been restarted."""
+
+    async def part():
+        parted = await r.block([first], [second])
+        await r.versions(2, every=10)
+        await wave(r, lambda: sleep(0))
+        await parted.heal()
+
     first, second = r.relays()
+    await part()
     await r.hold(r.stop(first), 2, 3)
     await r.versions(1)
-    parted = await r.block([first], [second])
-    await r.versions(2, every=10)
-    await wave(r, lambda: sleep(0))
-    await parted.heal()
+    await part()
