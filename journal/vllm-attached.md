@@ -47,7 +47,7 @@ from another process than the one that is checked. No single start can give that
 | **Load halved weights, and name each tensor that has not moved** | Chosen. Layers without weights, and tensors of one value, are left out. It found a planted copy in Qwen2 and in DeepSeek-V3, and no constant in either. |
 
 It can't see a number in a Python attribute, or a copy inside a kernel. A model with such a number did pass after a start on real weights,
-and was refused after the start on dummies, with logprobs off by 1.23. The documents say so.
+and was refused after the start on dummies, with logprobs off by 1.23. At first only the documents said so. [Now it is refused](#what-an-independent-try-found).
 
 The check uses the server's own folder, and not a version. A server that starts in the middle of a run has weights that no worker holds any more.
 
@@ -87,3 +87,28 @@ For files that really differ we weighed three orders.
 
 More waves don't fit. A worker may serve for three more steps, or about 270 s, which we expect to be about one start on GPUs. The price is that the second
 wave misses the 30 s. If a start takes longer than three steps, the second wave goes anyway and the region has a gap.
+
+## What an independent try found
+
+The try ran its own `vllm serve` on a tiny Qwen3, with adapters of three ranks that came and went, and five clients on all seven ways to generate. It killed, stopped and froze
+the worker, and froze and replaced the server. All 1,073 replies had the right tag. Mean logprobs were within 0.03 of transformers in FP32, where the version
+before was off by at least 0.33. The routes without logprobs were compared only by the start of their greedy text. Every other route of the server was shut or only read,
+and nine mistakes in the setup were each refused with their cause.
+
+| What broke | Now |
+|---|---|
+| One request killed the server. `/render` leaves `skip_reading_prefix_cache` false, and with that and `prompt_logprobs`, `/generate` read unwritten memory for a cached prompt. | vLLM decides that option anew. |
+| A model that keeps a number from its start passed the self-check, and was served with logprobs off by 1.04. | It is refused: see below. |
+| Files passed for the same though their key order numbered two added tokens the other way round, or turned GPTQ's rules round. | Order counts until transformers has written both sets, and among those rules. |
+| SGLang puts back a `pre_tokenizer` and an `add_bos_token` that transformers overrides. It gives other tokens for SmolLM2's own files than for a trainer's copy, which passed for the same. | Those count for SGLang, so that pair needs a restart there. |
+| `true` passed for `1`. | It doesn't. `1.0` still does. |
+| A pad token that a trainer gave to GPT-2, or only to the tokenizer or the configuration, needed a restart. | It doesn't. |
+| The tests took 125 s, much of it in the publisher's wait of 5 s between versions. | They skip that wait, and take 79 to 88 s on a busy machine, and once 142 s on a swamped one. |
+
+**The self-check.** We found no check within one start that sees every stale value. A search of all Python objects would miss numbers and kernels' handles, and
+a symmetry of the weights would differ for each model. So the start on dummies is now demanded, and its verdict is kept for the setup. Three dense
+architectures in the tested release are excused. This is the tested list that [we once rejected](vllm-self-check.md), but a model that is not on it now costs one restart, and is not shut out.
+The stale model was then refused at both starts. A Qwen3 with experts was refused, passed on dummies, and was served at once after a start on another step's weights.
+That the three keep nothing on a GPU either is a guess.
+
+**The filtered traceback.** Without the filter, three planted failures of a load left 25 tracebacks, and each was the planted error.

@@ -75,6 +75,7 @@ class TestTheUsersServer:
                 weightrelay.Publisher(local.config_path) as publisher,
                 kit.gateway_client(local, WORKER) as http,
             ):
+                server.wait()
                 (lab := Lab(server, local, publisher, http)).assert_serves(lab.publish())
                 yield lab
 

@@ -105,6 +105,10 @@ class UsersServer:
         _end(self._process)
         self._command += more
         self.__enter__()
+        self.wait()
+
+    def wait(self) -> None:
+        """Fails at once if it has died."""
         wait_until(lambda: _is_up(self._process, self.http), "the server", START_TIMEOUT_S)
 
     def processes(self) -> dict[str, Any]:
