@@ -45,7 +45,9 @@ the background install was killed.
 `test` is the next limit. All three lanes are now within a minute of each other, so a new minute of tests costs CI a minute.
 
 In that first idle run, a paused reader in `test_a_layout_shrinks_no_file_under_a_reader_that_is_paused_in_a_pin` died of SIGHUP, and nothing else in its process group did. We found no sender, and 72 more runs of its cases passed.
-Process ids wrap at 32,768, and faster with three lanes, so a signal to a stale id is our guess.
+We guessed at a signal to a stale id, and were wrong. Later a frozen rank died in the same way, and both had been *paused*. The sender is the kernel, which hangs up on an orphaned
+process group that has a paused member. Our vLLM launcher left one child in the caller's group and moved to a group of its own, so each server that ended in the engines' lane
+counted as orphaning CI's group. It now takes a session of its own. A worker under systemd or Slurm had the same exposure.
 
 The second run failed in a drill of `restore`, which had committed and then reported "the log is being restored". By reading, a store that had just started gave the confirmation the result of
 a check that it had begun earlier. A refusal from shared work that began before the call is now checked again. A test shows that order of events.

@@ -17,7 +17,9 @@ from typing import Any
 def main() -> None:
     # It stays outside the group, to remove the shared memory that a killed server leaves behind.
     resource_tracker.ensure_running()
-    os.setpgid(0, 0)
+    # Within one session, that child would have the kernel take this process's end for the orphaning
+    # of the worker's group, and hang up on it if any member is paused.
+    os.setsid()
     if os.fork() == 0:
         os.read(0, 1)
         os.killpg(0, signal.SIGKILL)

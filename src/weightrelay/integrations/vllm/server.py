@@ -179,7 +179,7 @@ class Server(Connection):
     def kill(self) -> None:
         if self._process is not None and not self._killed:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(self._process.pid, signal.SIGKILL)  # It may not have made its group yet.
+                self._process.kill()  # It may not have made its group yet.
                 os.killpg(self._process.pid, signal.SIGKILL)
         self._killed = True
 
