@@ -102,3 +102,22 @@ the fetcher's tick (6%) and rollouts (6%).
 
 An idle link carries about 16,000 of those bytes in that time. Headers and an acknowledgement for every second packet are 1.07 already. There were 191 to 225 acknowledgements,
 where [an earlier capture](link.md#where-the-bytes-go-on-2-mbits) had 133, which is 0.012 to 0.018 of the ratio. We don't know why, and three ways to thin them failed then.
+
+## What an independent try found
+
+Four workers and two relays started cold behind 20 Mbit/s, with one fault 8 s later and a new version after it. Each case ran once, on a busy machine, and every worker's bytes were right.
+The chain was 48 to 53 MB, since it grew from case to case.
+
+| Fault | All serve after | Over the link |
+|---|---|---|
+| None | 26.6 s | 48 MB |
+| A relay is killed, emptied or frozen | 26.8, 25.9, 28.3 s | 50, 49, 52 MB |
+| Both relays restart | 37.5 s | 54 MB |
+| A store is frozen | 28.6 s | 52 MB |
+| The link is cut for 4 s | 33.6 s | 54 MB |
+| Every worker restarts | 33.4 s | 53 MB |
+| A worker is frozen | 37.2 s | 50 MB |
+
+So one frozen worker cost the others about 10 s, probably because a relay shows a piece to nobody else for 15 s. That is within a new worker's 90 s, but over the 3 s that one bad peer may cost. It is not fixed.
+
+A rotten chunk was repaired within 2.6 s, also when one peer had the same rot and the other was frozen, and when every worker had it.

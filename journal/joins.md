@@ -29,7 +29,7 @@ It holds up to 8 pieces in memory on each. The third change may hold 96 MiB more
 
 **The aim is missed.** At 8 GB, before the third change, a GB took 0.61 s from two relays and 0.90 s from one peer, once the worker listened. That is 2.2 and 3.2 times the aim, and projects to 86 and 127 s.
 At 4 GB the third change took 15% off both, which would give about 75 and 110 s. One connection alone needs 94 s on this processor, so [T11](bugs/t11-full-size.md) stays open.
-Two peers were hardly quicker than one, and we have not found why. The next things to try are a second connection to a lone peer, and less work on the loop for each span.
+Two peers were hardly quicker than one, which [the last section](#what-an-independent-try-found) explains. The next things to try are a second connection to a lone peer, and less work on the loop for each span.
 
 ## The engine starts meanwhile
 
@@ -60,3 +60,25 @@ and the simulation's ledger objected to a swap without that pass. It is not wort
 With the first version of 8 GB in memory, ten versions later, a worker served after 4.99, 4.30 and 4.68 s. Of that, 0.7 to 0.8 s were imports, 0.9 to 1.5 s were the first read of the head and
 reading and hashing the file, and 2.7 to 2.9 s were fetching and applying the deltas. One version later it took 2.7 to 3.0 s.
 The aim is 1.5 times the reading and the deltas, and 3 s. We did not time those two alone, but the aim holds if they need 1.4 s, where the worker took 3.6 to 4.2.
+
+## What an independent try found
+
+[At 12 GB](../docs/benchmarks.md#starting-a-worker), a restart and `--from` meet their aims, and a join takes 2.5 to 3.4 times its aim. It projects to 88 s from two relays and 125 s from one peer,
+so the 75 and 110 s above were too hopeful. Two peers project to 96 s.
+
+**Why two peers give so little.** They share the pieces about evenly, so the scheduler is not at fault. We timed only the filling of a buffer of 4 GB, with the variants in turn, in three rounds. Two runs on memory that the VM had never touched (6.6 s from one peer and 4.2 from two) are not in the table.
+
+| Variant | One peer | Two peers |
+|---|---|---|
+| As built: a span takes its pages once its piece has come | 3.2 to 3.6 s | 2.8 to 3.6 s |
+| All pages are taken first, which needs 0.3 to 0.4 s more | 3.0 to 3.6 s | 2.0 to 2.2 s |
+| A span takes its pages before it asks for its piece | 3.2 to 3.9 s | 2.4 to 2.9 s |
+| 40 spans at once, not 23 | | 2.7 to 3.2 s |
+| The last two together | | 2.4 to 2.8 s |
+| No huge pages | | 3.2 to 3.8 s |
+
+One peer gives about 0.8 GB/s whatever the new worker does. With two, taking pages while the pieces arrive costs most of what the second could give: the threads spend 5.2 to 6.3 s in those calls, and only 1 s of it on a processor.
+With one peer they spend 1.5 to 1.8 s. They probably wait for each other in the kernel, which we did not trace. The event loop comes next, with 3.6 of the 8.9 s at 12 GB.
+
+Nothing was changed. Taking all pages first gains about a fifth from two peers, but costs a tenth from one, which is the slowest case. Where the NIC is the limit it would add 10 s at 140 GB.
+On a busy machine at 1.2 GB, neither a sweep that takes pages beside the fetching nor keeping freed memory showed a gain above the noise.

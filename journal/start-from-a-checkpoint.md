@@ -38,3 +38,13 @@ A worker with a checkpoint and no serving peer now asks for those at once too. T
 - A worker with `--from` takes no piece of version 1 before its commit, since only the manifest says what it lacks. With a useless checkpoint it loses that overlap, and the time to read the files.
 - Version 2 still crosses behind the keyframe. The relays need that for their compactions, and for hosts with no checkpoint.
 - A checkpoint from after the first step of an unpublished run differs in every chunk, and is of no use.
+
+## What an independent try found
+
+No wrong byte was served in about 30 starts from checkpoints of 138 MB: shards, the Hub's cache, FP32, FP8, another model, one that was too old, and files that were changed, cut or deleted as the worker started.
+Nor was one in 8 restarts with either buffer whole, deleted, cut short or rotten, or in 30 rounds of deletions and kills under a publisher and readers.
+
+- One missing or short shard made the worker drop the whole checkpoint, so a replica's host with only its own shards fetched everything. It now uses the shards that it can read.
+- The manual said that `pin()` always waits for a repair. If the whole folder has gone, it raises `Stale` until that is back. Waiting would delay every refusal on a host with no worker, so the manual was corrected.
+- A BF16 checkpoint for an FP8 version gives no warning, since its embeddings match. The manual now says so.
+- Shards without their index are still not used, and the worker says why.
