@@ -306,9 +306,57 @@ All 69 scenarios ran on one commit, with seed 215938, 20 at once on 32 idle core
 | `slow_relay` | B13 | One version cost 1.22 copies, where 1.19 were allowed. That fits T14. |
 | `swept_memory` | D14 | A worker whose buffers had been deleted said for 3.8 s that it was repairing one, which broke the check 9 times. The repair itself took 0.04 s. We suspect a wait for a pin on the other buffer, and have not shown it. |
 
+## Runs 35 to 38: engines, FP8 and cold starts
+
+Nine rows were drawn from the documents: E1 to E6, D57, U6 and U7. Seven new scenarios check them. All ran on 20 cores with a load average of 40 to 70, and nothing was unsure.
+
+| Run | Package | Seed | Scenarios | Counts | Broken |
+|---|---|---|---|---|---|
+| 35 | 8914c31 | 183314 | the new ones but the next | 65, 67, 7,693, 804 | none |
+| 36 | 8914c31 to c516fda | 548970 | `waves_beside_parted_relays`, with only its second wave | | No verdict: the machine's disk filled, and tore the record. |
+| 37 | c516fda | 548970 | the same, with both waves | 16, 12, 1,967, 163 | none |
+| 38 | 96115dd | 607261 | `paused_rollouts`, `lasting_servers`, `long_rollouts` | 16, 37, 3,783, 307 | D14, once |
+
+Before run 38, replies across versions lost their own tag, so E1 now demands that they have none. Runs 35 and 38 caught all their lies. Run 37 missed B8's.
+
+**Run 38's D14 was the checker's mistake.** A stream began at 64.9 s, the scenario froze its server at 66.4, and after a cut it ended with an error at 78.7, as D32 says it must.
+The check dated that error by the stream's headers, and so took it for a refusal with no fault. It now passes over a failure only if the scenario struck that worker's server while the stream ran. No older scenario has such a fault.
+The same record then holds. It fails again if that fault is said to be of another kind, or to begin after the stream's end.
+
+Bugs were also planted in a copy of the package:
+
+| Planted | Caught by |
+|---|---|
+| Every span has the first one's tag | E1, in 38 of 143 cases |
+| Every second version cuts what it should pause | E2, in 34 of 114 |
+| No request counts as short | E3, in 31 of 31 |
+| Every worker is in the first wave | E5, in 93 of 106 |
+| A route with no partial reply gives one | E6, in 14 of 63 |
+| A store keeps 16 kB for each read of a piece | `test_a_read_of_one_piece_costs_little` |
+
+What the runs showed beside their verdicts:
+
+- In a drain, a short request took up to 1.2 s. On a worker with a reader it took up to 9.8 s, since after a pin of the new version B6 makes it wait. The manual now says so.
+- With `--from`, workers served a new chain's keyframe 0.1 s after the last had started, and 2.7 s after with a wrong tensor. The whole keyframe needs 74 s of the link.
+- A cold region served after 93 s, though a relay, a store and two workers failed meanwhile.
+- With a start of 18 s, the second wave served after up to 43.8 s, and refused 27 pins in five waves while it was connected and at most 2 behind. The scenarios excuse both, as the manual does. B8 and D14 as worded don't.
+
+The manual now has these exceptions to rows that are still worded without them:
+
+| Rows | Exception |
+|---|---|
+| B5, B7, D16, D32 | A request with `across_versions` has several versions, its chunks have no tag, and `pin_limit_s` doesn't end it. |
+| B8 | A worker in the second wave misses the 30 s. So does one whose server, started by the user, needs other files. |
+| D14 | A worker in the second wave refuses pins. |
+| D15 | A cold region takes 98 to 106 s. The checker's ideal link carries the chain again, though the promises' own carries each version once. A server that the user starts may need a second start by hand. |
+| D39 | `/health` needs no key, and nor do the metrics and the tokenizer of a server that the user starts. |
+| D40 | Whoever has that server's key can load other weights. |
+
+No scenario here runs real vLLM, a replica's paused rollouts, or `--from` before the very first version.
+
 ## How long it takes
 
-In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
+In seconds, with the cluster's start: 204 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
 
 | Scenario | s | Scenario | s | Scenario | s | Scenario | s |
 |---|---|---|---|---|---|---|---|
@@ -328,4 +376,5 @@ In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slo
 | `masters` | 50 | `moves` | 105 | `small_files` | 106 | | |
 | `upheavals` | 276 | `bucket_upheavals` | 286 | `blackouts` | 209 | `diverging_run` | 156 |
 | `overtaken_delta` | 125 | `drain_before_dense` | 92 | `rot_beside_empty_relays` | 161 | `swept_disks` | 356 |
-| `swept_memory` | 76 | | | | | | |
+| `swept_memory` | 76 | `paused_rollouts` | 183 | `lasting_servers` | 141 | `restart_waves` | 178 |
+| `waves_beside_parted_relays` | 177 | `quantized` | 132 | `cold_region_in_faults` | 153 | `checkpoints_before_keyframe` | 151 |

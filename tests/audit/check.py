@@ -321,6 +321,7 @@ class Checker(History):
     def check_available(self):
         for worker in self.workers:
             rots, span, has_served = self.faults_of(worker, "memory_rot"), None, False
+            servers = [f for f in self.faults_of(worker) if "server" in f]
             for e in self.admissions[worker]:
                 if span != (span := self.span_at(worker, e["t0"])):
                     has_served = False
@@ -335,6 +336,8 @@ class Checker(History):
                     is_settled
                     and not e.get("minimum")
                     and not self.faults_in(e["t0"] - 45, e["t1"], rots)
+                    # A stream that has begun may lose its server, and then ends with an error.
+                    and (e["code"] == 200 or not self.faults_in(e["t1"], e["t"], servers))
                 ):
                     if self.highest_possible(e["t1"]) - self.had(worker, e["t0"]) <= 3:
                         self.expect(
