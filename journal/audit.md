@@ -306,7 +306,7 @@ All 69 scenarios ran on one commit, with seed 215938, 20 at once on 32 idle core
 | `slow_relay` | B13 | One version cost 1.22 copies, where 1.19 were allowed. That fits T14. |
 | `swept_memory` | D14 | A worker whose buffers had been deleted said for 3.8 s that it was repairing one, which broke the check 9 times. The repair itself took 0.04 s. We suspect a wait for a pin on the other buffer, and have not shown it. |
 
-## Runs 35 to 38: engines, FP8 and cold starts
+## Runs 35 to 39: engines, FP8 and cold starts
 
 Nine rows were drawn from the documents: E1 to E6, D57, U6 and U7. Seven new scenarios check them. All ran on 20 cores with a load average of 40 to 70, and nothing was unsure.
 
@@ -316,8 +316,10 @@ Nine rows were drawn from the documents: E1 to E6, D57, U6 and U7. Seven new sce
 | 36 | 8914c31 to c516fda | 548970 | `waves_beside_parted_relays`, with only its second wave | | No verdict: the machine's disk filled, and tore the record. |
 | 37 | c516fda | 548970 | the same, with both waves | 16, 12, 1,967, 163 | none |
 | 38 | 96115dd | 607261 | `paused_rollouts`, `lasting_servers`, `long_rollouts` | 16, 37, 3,783, 307 | D14, once |
+| 39 | c48049a | 183314 | `checkpoints_before_keyframe`, made harder | 6, 5, 979, 159 | none |
 
-Before run 38, replies across versions lost their own tag, so E1 now demands that they have none. Runs 35 and 38 caught all their lies. Run 37 missed B8's.
+Before run 38, replies across versions lost their own tag, so E1 now demands that they have none. Runs 35, 38 and 39 caught all their lies. Run 37 missed B8's.
+D15's lie at first crashed on run 39's record, which has events with no start.
 
 **Run 38's D14 was the checker's mistake.** A stream began at 64.9 s, the scenario froze its server at 66.4, and after a cut it ended with an error at 78.7, as D32 says it must.
 The check dated that error by the stream's headers, and so took it for a refusal with no fault. It now passes over a failure only if the scenario struck that worker's server while the stream ran. No older scenario has such a fault.
@@ -337,7 +339,8 @@ Bugs were also planted in a copy of the package:
 What the runs showed beside their verdicts:
 
 - In a drain, a short request took up to 1.2 s. On a worker with a reader it took up to 9.8 s, since after a pin of the new version B6 makes it wait. The manual now says so.
-- With `--from`, workers served a new chain's keyframe 0.1 s after the last had started, and 2.7 s after with a wrong tensor. The whole keyframe needs 74 s of the link.
+- With `--from`, workers served a new chain's keyframe within about 3 s, and within 19 s if their whole region had a wrong tensor and lost a relay. The keyframe needs 74 s of the link.
+  Run 35's draft of that scenario proved little: peers had the tensor, and the keyframe never began to cross.
 - A cold region served after 93 s, though a relay, a store and two workers failed meanwhile.
 - With a start of 18 s, the second wave served after up to 43.8 s, and refused 27 pins in five waves while it was connected and at most 2 behind. The scenarios excuse both, as the manual does. B8 and D14 as worded don't.
 

@@ -110,7 +110,7 @@ def _(h):
         late[0]
         if e["e"] == "end"
         else None
-        if e.get("w") == worker and e["t0"] > h.spans[worker][-1][0] - 1
+        if e.get("w") == worker and e.get("t0", e["t"]) > h.spans[worker][-1][0] - 1
         else e
     )
 

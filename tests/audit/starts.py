@@ -135,29 +135,28 @@ async def hosts_with_checkpoints(r):
 COLD = {"regions": 1, "megabytes": 28, "long_rollouts": False}
 
 
-@scenario(150, **COLD, workers=3)
+@scenario(150, **COLD | {"regions": 2}, workers=2)
 async def checkpoints_before_keyframe(r):
-    """A chain begins while a region is empty. Its hosts have that version on disk, one with a wrong tensor. A store and a relay fail."""
+    """As a chain's keyframe crosses, all workers start with that version on disk. One region's have a wrong tensor. A store and a relay fail."""
     await r.settle()
-    model, odd = weights.Model(r.seed, r.size), r.rng.choice(r.workers())
+    model, odd = weights.Model(r.seed, r.size), r.rng.choice(r.regions)
     paths = {worker: r.tmp / f"{worker}.safetensors" for worker in r.workers()}
     faults = await together(
-        *(r.kill(relay, "empty") for relay in r.relays()),
-        *(r.kill(w, "empty", options=["--from", str(path)]) for w, path in paths.items()),
+        *(r.kill(w, "empty", options=["--from", str(path)]) for w, path in paths.items())
     )
     size = (await r.publish(keyframe=True))["size"]
     for recipe in r.recipes:
         model.update(**recipe)
-    wrong = {"embed": weights.Model(r.seed + 1, r.size).tensors["embed"]}
-    for worker, path in paths.items():
-        weights.write_safetensors(path, model.tensors | (wrong if worker == odd else {}))
+    wrong, lacking = weights.Model(r.seed + 1, r.size).tensors["embed"], r.workers(odd)
+    for w, path in paths.items():
+        weights.write_safetensors(path, model.tensors | ({"embed": wrong} if w in lacking else {}))
     frozen = await r.freeze(r.rng.choice(STORES))
     await heal(*faults)
     t0 = now()
-    for worker in paths:
-        r.log("from_file", w=worker, tag=r.head, lacks=len(wrong["embed"].data) * (worker == odd))
+    for w in paths:
+        r.log("from_file", w=w, tag=r.head, lacks=len(wrong.data) * (w in lacking))
     await r.rest(0, 3)
-    await r.hold(r.kill(r.rng.choice(r.relays())), 2, 5)
+    await r.hold(r.kill(r.rng.choice(r.relays(odd))), 2, 5)
     await r.settle(150)
     await frozen.heal()
     # The checker counts the link's bytes between publishes, and the relays still bring the keyframe in.
