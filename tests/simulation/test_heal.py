@@ -62,3 +62,8 @@ def test_workers_do_not_wait_for_each_other_after_a_cut(
 ) -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
         assert pool.apply(cut, [seed]) is None
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a stall gets it from a relay")
+def test_nor_for_a_delta_that_no_peer_offers() -> None:
+    test_workers_do_not_wait_for_each_other_after_a_cut(_long_cut, 33)
