@@ -554,3 +554,8 @@ Both broke promise 6 in the simulation, and neither gave a wrong answer. Both we
   draws another run whenever the code changes, so `test_scenarios.py` plays the bug itself, with each relay asked first.
 - **A worker that was parted from all its peers but one feeder fell behind** when versions came every 1.3 s, in 4 seeds of 9. Each feeder
   carried only its own stripes. In the mesh any one peer has every piece, and `test_partitioned.py` has the case.
+
+## A piece that was held and still awaited
+
+A node checks several replies of one source at once, and hands them over in order. If it dropped that source meanwhile, a piece that had passed its check stayed in the cache, but whoever waited for it never heard.
+Usually another source sent it again. In the simulation every peer had moved on from that snapshot, so a worker waited a whole stall (`tests/simulation/test_heal.py`, seed 26). Such a piece is now handed over as the subscription ends.

@@ -76,3 +76,40 @@ A link carried 1.082 times a delta towards its region and 1.154 both ways, again
 
 **The question.** On 8 cores the link has finished after 1.8 s, and the relays' copies to each other end up to 1.5 s later. Is that the code, or the want of cores?
 Separate machines can't tell, as two of them exchange those bytes in 3 s at best. One idle machine of 32 cores can.
+
+**It is mostly the code.** Each row is one run of `benchmarks.link.delta` there, without the delta on new connections. A relay spent 7 to 10 s of CPU on a delta, a third of it on first touches of a virtual machine's memory.
+
+| | Files | Seconds | Copies sent |
+|---|---|---|---|
+| Before (d2aefb6) | in memory | 2.59, 3.23, 3.95 | 1.50, 1.36, 1.41 |
+| | on disk | 3.04, 2.63, 3.61 | 1.14, 1.05, 1.05 |
+| Writers name their files side by side, and other changes of that day | in memory | 2.66, 2.33, 2.90 | 1.50, 1.05, 1.05 |
+| | on disk | 3.04, 2.26, 2.25 | 1.45, 1.53, 1.05 |
+| That, and a sibling may owe 0.4 s of pieces, not 0.1 | in memory | 2.39, 2.58, 2.50 | 1.05 |
+| That, with 1 GB kept in memory for it, not 256 MB | in memory | 2.48, 1.90, 2.61 | 1.40, 1.05, 1.05 |
+| The 0.4 s, with 4 threads for checks and writes | on disk | 2.21, 2.22, 2.12 | 1.36, 1.29, 1.05 |
+| With 8 | on disk | 2.08, 2.19, 2.06 | 1.50, 1.43, 1.42 |
+| With the usual 32 | on disk | 2.22, 2.20, 2.19 | 1.05 |
+| **Side by side, and a cap from a rate that swings** (two runs) | on disk | 2.24, 2.98, 2.48, 2.01, 2.10; 2.33, 2.18, 2.77 | 1.05 |
+
+- **The shared disk was a wrong guess:** files in memory are no quicker. The number of threads doesn't matter either.
+- **The extra copies were deltas with no cap.** One needed three ticks within 15% of each other, which an overflowing queue seldom gives. The mean of four ticks within a factor of two now serves too.
+  All three runs since were capped from the second delta on. It costs about 0.1 s, since that mean is below the link's rate.
+- **We left the deeper queue and the larger memory out.** Their gains are within the runs' spread. The first would let every worker queue more at a relay, and the second triples a relay's memory.
+- **What is left.** A relay takes in about 550 pieces a second, and 1.8 s needs 750. The link's three connections get theirs first. With 0.1% loss a delta took 2.9 to 4.0 s, and we did not trace that.
+
+**A first cap that is far too low.** In [the run of 141 GB](three-stores.md), the stores fed the keyframe slowly, and its bursts lost packets. That set a cap of 110 to 230 MB/s, where the path could carry about 500.
+These are the first deltas' times-to-fleet on the same machines, one run each.
+
+| | Seconds |
+|---|---|
+| As it was | 9.5, 8.6, 9.4, 8.1, 5.6, 6.2 |
+| A store reports congestion only if it never ran out of pieces | 9.0, 9.0, 7.6, 5.8, 5.8, 5.6 |
+| The cap rises fourfold every 0.6 s, not twofold every 5 | 8.4, 6.0, 5.4, 5.5, 6.6, 6.9 |
+
+The keyframe set the cap under both. And in all three it was a trial that put it right: the quicker rises had gained 18% by then. But a trial began only after 5 s, so a delta usually ended before it had measured much.
+So we kept neither. **The first trial now begins after 2 s, and counts both relays' rates.** A delta at a right cap has ended by then. In the next run, on other machines, the cap went from 110 to 490 MB/s within the first delta.
+
+With no cap at all, noise crossed on separate machines in 6.5 to 8.2 s with 1.06 to 1.31 copies, against 6.9 to 7.3 s with 1.01 to 1.05. So the cap stays.
+
+**Still open.** A trial comes in every delta that takes over 5 s, even if the stores and not the cap are what is slow. Such a delta is sent 1.1 to 1.3 times.

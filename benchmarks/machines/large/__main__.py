@@ -14,7 +14,14 @@ from typer import Argument, Option
 from benchmarks.machines import large
 from benchmarks.machines.large import noise
 from benchmarks.machines.large.members import KINDS, Folders
-from benchmarks.machines.large.plan import PROFILES, Plan, read_machines, read_plan, write_plan
+from benchmarks.machines.large.plan import (
+    PROFILES,
+    Fault,
+    Plan,
+    read_machines,
+    read_plan,
+    write_plan,
+)
 from benchmarks.machines.large.report import Run, read_events
 from benchmarks.machines.records import read_all
 from weightrelay.config import load_cluster
@@ -37,6 +44,10 @@ def plan(
     seed: Annotated[int, Option(min=0, default_factory=lambda: secrets.randbits(32))],
     layers: Annotated[int | None, Option(min=1, help="20 for a quarter of `full`.")] = None,
     replicas: Annotated[int | None, Option(min=1, help="The workers are divided.")] = None,
+    regions: Annotated[int, Option(min=1, help="Relays and replicas are dealt in turn.")] = 1,
+    fault: Annotated[
+        list[str] | None, Option(help="As 'destroy|freeze NAME STEP AFTER_S FOR_S'.")
+    ] = None,
     narrowed: Annotated[int, Option(min=1, help="Divides every dimension, to rehearse.")] = 1,
     changed: float = 0.03,
     flat: Annotated[bool, Option(help="Weights with a small keyframe, for small disks.")] = False,
@@ -64,6 +75,8 @@ def plan(
         every_s=every_s,
         bare_rounds=bare_rounds,
         replicas=replicas or PROFILES[profile].replicas,
+        regions=regions,
+        faults=list(map(Fault.parse, fault or [])),
         lent_bytes=parse_size(lent),
         members=read_machines(machines.read_text(), first_port),
     )

@@ -5,13 +5,15 @@ prepare | publish, and wait until it is served | check, and prepare again | ... 
 
 import asyncio
 import os
+import shutil
+import signal
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from dataclasses import asdict, dataclass
 from functools import partial
 from itertools import count, product
@@ -25,7 +27,7 @@ from benchmarks.machines.gauges import Connections, resolved
 from benchmarks.machines.large import bare_link, digests, disks, flat_store
 from benchmarks.machines.large.barrier import Barrier, connect_when_up, serve_barrier
 from benchmarks.machines.large.llama import Shard
-from benchmarks.machines.large.plan import Member, Plan, read_plan
+from benchmarks.machines.large.plan import Fault, Member, Plan, read_plan
 from benchmarks.machines.records import Digested, Marked, append
 from benchmarks.machines.watcher import SPELL_S, Load
 from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
@@ -65,6 +67,7 @@ class Node:
         self.cluster = load_cluster(self.config, folders.data)
         self.record = folders.records / f"{self.name}.jsonl"
         self.pid, self.offset_s = 0, 0.0
+        self._life = ExitStack()  # of its present process
 
     def run(self) -> None:
         plan, conductor = self.plan, self.plan.conductor
@@ -94,6 +97,9 @@ class Node:
             self._sleep_until(start_at - _NOTICE_S)
             self.mark(step, "before", offset=offset, **self.gauges())
             self._sleep_until(start_at)
+            for fault in plan.faults:
+                if (fault.name, fault.step) == (self.name, step):
+                    self._suffer(fault, start_at)
             facts = barrier.meet(**self.take_part(step))
             self.mark(step, "after", **self.gauges(), disk_bytes=self._disk_bytes())
             self.check(step, facts["version"])
@@ -107,10 +113,15 @@ class Node:
         """The first turn of each is on new connections, and is not to be counted."""
         takes, role = {}, self.member.role
         for name, hop in bare_link.HOPS.items():
-            senders = [it.address(2) for it in self.plan.having(hop.senders) if it != self.member]
+            senders = [
+                it.address(2)
+                for it in self.plan.having(hop.senders)
+                if it != self.member
+                and self.plan.region_of(it) in (None, self.plan.region_of(self.member))
+            ]
             if hop.receivers == role and senders:
                 receiver = bare_link.Receiver(senders * -(-_BARE_CONNECTIONS // len(senders)))
-                sharers = len(self.plan.having(role)) if hop.is_divided else 1
+                sharers = len(self.plan.having(role)) // self.plan.regions if hop.is_divided else 1
                 takes[name] = partial(receiver.take, size_bytes // sharers)
         for (trial, hops), turn in product(bare_link.TRIALS.items(), range(self.plan.bare_rounds)):
             self._sleep_until(start_at := barrier.meet()["now"] + self.plan.every_s / 10)
@@ -122,8 +133,22 @@ class Node:
     def lending(self) -> AbstractContextManager[None]:
         return nullcontext()
 
-    def running(self) -> AbstractContextManager[None]:
-        return self._process()
+    def running(self) -> AbstractContextManager[object]:
+        self._life.enter_context(self._process())
+        return self._life
+
+    def _suffer(self, fault: Fault, start_at: float) -> None:
+        self._sleep_until(start_at + fault.after_s)
+        if fault.kind == "freeze":
+            os.kill(self.pid, signal.SIGSTOP)
+            time.sleep(fault.for_s)
+            os.kill(self.pid, signal.SIGCONT)
+        else:
+            self._life.close()
+            for folder in (self.folders.data / self.name, self.cluster.shm_dir(self.name)):
+                shutil.rmtree(folder, ignore_errors=True)
+            time.sleep(fault.for_s)
+            self._life.enter_context(self._process())
 
     @contextmanager
     def _process(self) -> Iterator[None]:
@@ -255,14 +280,14 @@ class Counted(Node):
         self._counting = threading.Lock()
 
     @contextmanager
-    def running(self) -> Iterator[None]:
+    def _process(self) -> Iterator[None]:
         def count_often() -> None:
             with suppress(FileNotFoundError):  # The process has ended.
                 while True:
                     time.sleep(1)
                     self._count()
 
-        with super().running():
+        with super()._process():
             self._connections = Connections(self.pid)
             _in_background(count_often)
             yield

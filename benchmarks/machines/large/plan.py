@@ -17,7 +17,6 @@ from weightrelay.net.authority import Authority
 
 Role = Literal["trainer", "etcd", "store", "relay", "worker", "disk"]
 
-REGION = "far"
 _PORTS_EACH = 3
 
 
@@ -48,6 +47,20 @@ class Member(msgspec.Struct, frozen=True):
         return f"{self.host if is_loopback(self.host) else '0.0.0.0'}:{self.port + offset}"
 
 
+class Fault(msgspec.Struct, frozen=True, array_like=True):
+    """A node that is destroyed is killed, and comes back with no files and no buffers."""
+
+    kind: Literal["destroy", "freeze"]
+    name: str
+    step: int
+    after_s: float  # the call of `publish`
+    for_s: float
+
+    @classmethod
+    def parse(cls, text: str) -> "Fault":
+        return msgspec.convert(text.split(), cls, strict=False)
+
+
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     layers: int
     narrowed: int
@@ -60,6 +73,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     every_s: float  # at least, from one call of `publish` to the next
     bare_rounds: int
     replicas: int
+    regions: int = 1  # to which the relays and the replicas are dealt in turn
+    faults: list[Fault] = []
     lent_bytes: int  # by each member whose role is `disk`
     members: list[Member]
 
@@ -85,6 +100,17 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         if member not in borrowers:
             return []
         return self.having("disk")[borrowers.index(member) :: len(borrowers)]
+
+    def region_of(self, member: Member) -> str | None:
+        if member.role not in ("relay", "worker"):
+            return None
+        turn = member.number // (self.hosts_per_replica if member.role == "worker" else 1)
+        return f"far-{turn % self.regions + 1}"
+
+    def is_struck(self, worker: Member, step: int) -> bool:
+        """Whether its replica loses a host in this step, and so may refuse rollouts."""
+        names = [host.name for host in self.replica_of(worker)]
+        return any(fault.name in names and fault.step == step for fault in self.faults)
 
     def replica_of(self, worker: Member) -> list[Member]:
         first = worker.number - worker.number % self.hosts_per_replica
@@ -114,6 +140,9 @@ def write_plan(plan: Plan, settings: dict[str, Any], folder: Path) -> None:
     stores, workers = plan.having("store"), plan.having("worker")
     if len(workers) % plan.replicas:
         raise BadConfig(f"list workers for {plan.replicas} equal replicas")
+    nodes = {it.name for it in (*stores, *plan.having("relay"), *workers)}
+    if unknown := {fault.name for fault in plan.faults} - nodes:
+        raise BadConfig(f"name a store, a relay or a worker in place of {unknown.pop()}")
 
     def node(member: Member) -> dict[str, Any]:
         return {"name": member.name, "address": member.address(), "listen": member.listen()}
@@ -130,8 +159,8 @@ def write_plan(plan: Plan, settings: dict[str, Any], folder: Path) -> None:
             "settings": settings,
             "security": {"keys_dir": "keys"},
             "stores": [node(it) | {"machine": it.host} for it in stores],
-            "relays": [node(it) | {"region": REGION} for it in plan.having("relay")],
-            "workers": [node(it) | {"region": REGION} | part(it) for it in workers],
+            "relays": [node(it) | {"region": plan.region_of(it)} for it in plan.having("relay")],
+            "workers": [node(it) | {"region": plan.region_of(it)} | part(it) for it in workers],
         }
     )
     Authority(parse_cluster(text, folder / "cluster.toml")).create()

@@ -123,10 +123,16 @@ class Run:
     def _outcomes(self) -> Counter[str]:
         """From each replica's first answer until the end of the last step."""
         outcomes = Counter[str]()
-        for name in (first.name for first in self._first_hosts):
+        for first in self._first_hosts:
+            name = first.name
             since = min((it.at for it in self._rollouts.answers[name]), default=-math.inf)
-            end = self._marks["before", len(self._steps)].get(name, {"at": math.inf})
-            outcomes += self._rollouts.rollouts([name], since, end["at"] - self._offset_s(name))
+            for step in self._steps:
+                end = self._marks["before", step + 1].get(name, {"at": math.inf})
+                until = end["at"] - self._offset_s(name)
+                excuse = ", with a host lost" if self._plan.is_struck(first, step) else ""
+                for outcome, count in self._rollouts.rollouts([name], since, until).items():
+                    outcomes[outcome + excuse] += count
+                since = until
         return outcomes
 
     def _elements(self) -> int:
@@ -146,7 +152,11 @@ class Run:
             "first rank has coded": min(call["coded_at"] for call in calls),
             "last rank has coded": max(call["coded_at"] for call in calls),
             "publish returns": max(call["at"] for call in calls),
-            "rollouts get it": max(self._served_at(it.name, step) for it in self._first_hosts),
+            "rollouts get it": max(
+                self._served_at(it.name, step)
+                for it in self._first_hosts
+                if not self._plan.is_struck(it, step)
+            ),
         }
         for history in self._marks["history", step].values():
             stages = (it for it in history["stages"] if it["node"] == "publisher")
@@ -169,8 +179,8 @@ class Run:
             "made_in_s": max(rank["took_s"] for rank in made),
             "publish_s": ends["publish returns"] - called_at,
             "time_to_fleet_s": ends["rollouts get it"] - called_at,
-            "link_copies": sum(copies("link_bytes", "relay", "worker")),
-            "sent_copies": sum(copies("sent_bytes", "store")),
+            "link_copies": sum(copies("link_bytes", "relay", "worker")) / self._plan.regions,
+            "sent_copies": sum(copies("sent_bytes", "store")) / self._plan.regions,
             "busiest_host_copies": max(copies("received_bytes", "worker"), default=0),
             "ended_s": {name: at - called_at for name, at in ends.items()},
         }
