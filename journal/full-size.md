@@ -2,6 +2,7 @@
 
 The user's model is 140 GB, and nothing larger than 12 GB had run. Each doubling had found something that broke, so we
 worked up to the real size on separate machines. These runs are of commit 8faebc0 and its ancestors, which had [groups of stores](groups.md).
+[The runs with three stores](three-stores.md) came later.
 
 ## The harness
 
@@ -190,12 +191,3 @@ So 16 machines publish 16 times the weights in **2.8 times** the time of one, wh
 4. **The start.** The first piece crosses after 0.42 s, and the link is then fed no faster than the ranks code.
 5. **The first keyframe** takes 106 s where the link needs 75. Hosts wait for the commit, at 56 s, before they allocate their buffers, which takes 12 s more. Five of the
    keyframe's 8,600 pieces crossed twice, and in the second run 12 did. No piece of a delta did.
-
-## With three stores and two relays
-
-**The question.** The runs above spread a delta over 42 stores and 16 relays. Now each of three stores takes in all 1.6 GB, and so does each of two relays.
-One machine can't hold 141 GB four times, and on it five nodes share one disk and one memory bus. So only separate machines can tell
-**whether those five keep up with a link of 10 Gbit/s, and where each second goes.** The weights need 16 trainers and 12 hosts of 32 GiB, so 33 machines of 8 cores are the fewest, with three of one core for etcd.
-
-**The next question**, after a first run of 11.6 s: was it the stores' and relays' code, their machines' fresh memory, or the way that we shaped the link?
-On one machine those five nodes are simply short of cores. So they get five machines, and eight small ones upload noise (`noise.py`).

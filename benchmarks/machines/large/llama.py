@@ -8,7 +8,7 @@ masters lie evenly in their intervals, as they do late in a long run.
 
 Such a model's keyframe is 94 GB, and a store needs room for two. For machines with small disks
 there are *flat* weights, whose keyframe is no larger than a delta: nearly all have one value. As
-many change in a step, and the delta has the same size and coding. See journal/full-size.md.
+many change in a step, and the delta has the same size and coding. See journal/three-stores.md.
 """
 
 import ctypes
