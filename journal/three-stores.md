@@ -40,7 +40,7 @@ No digest or tag was wrong in any, and no rollout was refused.
 **The stopped run was shaped wrongly.** We had capped the trainer's whole site, and the connections lost a fifth of their packets at about 450 Mbit/s, which is a 22nd of the link. We infer that the cap was divided among all 22 machines.
 The relays' count showed 1.00 copies all the same, so the harness now counts at the stores too.
 
-**Run 2 has the newer code, and is slower.** Other tenants took 5.3 s from a store's machine during the median delta, and 6.4 s from a relay's, against 0.7 and 0.5 in run 1. Plain TCP was slower by more than we were.
+**Run 2 has the newer code, and is slower.** Other tenants took 5.3 s from a store's machine during the median delta, and 6.4 s from a relay's, against 0.7 and 0.5 in run 1. Plain TCP over all the hops was slower by more than we were.
 So the two runs can't say what the code gained.
 
 ## What we changed
@@ -57,7 +57,7 @@ Each row is one run of four deltas after the first, on the same machines.
 | Those two, with all memory touched beforehand | 3.9 to 4.7 | 6.5 to 7.3 | 7.1 to 11.5 |
 | Plain TCP: the upload alone; the relays' exchange alone | 2.2 to 2.9 | 4.0 to 5.4 | |
 
-The machines' noise is as large as any of these gains. We kept the first two for what the stopped run's profile showed. A store sent the relays only 15 MB/s while uploads lasted, since each read queued behind the writes.
+The machines' noise is as large as any of these gains. We kept the first two for what the stopped run's profile showed. Two stores sent the relays only 15 MB/s while uploads lasted, we think since each read queued behind the writes.
 And its writers waited for one lock almost as long as for their fsyncs.
 
 - **`O_DIRECT` lost.** Alone it writes a delta with 0.5 to 2.3 s of CPU, where the page cache takes 4.5 to 9.6. But most of that is the first touch of a virtual machine's memory, and in a store it saved only about 1 s.
