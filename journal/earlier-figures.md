@@ -329,3 +329,41 @@ The publisher's pass copies, checks, hashes and codes each chunk. The worker's d
 
 Projected to 140 GB on 16 threads with AVX2, the publisher's pass takes **9.5 to 10.7 s** and the worker's 6.9 to 8.0 s. The goal for a host that holds it all is 8 s from end to end.
 The worker's figure leaves out the transfer and the hash before the swap, so expect it to miss that too.
+
+## The stand-in before the quicker hash
+
+`make bench-fleet PROFILE=standin ARGS="--versions 5 --seed 1 --compare stages,xor_zstd"`
+
+These three runs are of d2aefb6's code. [Later ones](last-piece.md#old-and-new-on-one-vm) time it in turn with what followed.
+The last release ran once, between runs 1 and 2. The comparisons ran once, with run 1. XOR + zstd through nginx, with no TLS, took 10.01 s at the median of three deltas, and 10.06 s at worst.
+
+| | Run 1 | Run 2 | Run 3 | The last release | Goal |
+|---|---|---|---|---|---|
+| Time-to-fleet, median | **3.10 s** | **2.85 s** | **2.82 s** | **5.13 s** | 2.42 s: 1.3 times the slowest stage, plus two round trips |
+| Each delta, s | 3.15, 2.82, 3.38, 3.05 | 3.16, 2.62, 2.75, 2.94 | 3.18, 2.73, 2.87, 2.77 | 5.06, 4.83, 5.19, 5.22 | 1.5 times the median |
+| Times faster than XOR + zstd | **3.2** | **3.5** | **3.5** | **2.0** | 4 |
+| Times faster than the full weights | 36 | 39 | 40 | **22** | 25 |
+| Copies of a delta on a link | 1.00 | 1.00 | 1.00 | 1.00 | 1 |
+| A link's bytes over a delta's, both ways and with headers, at worst | 1.060 | 1.061 | 1.060 | 1.063 | 1.1 |
+| Copies that a relay sends, at worst | 1.72 | 1.73 | 1.76 | 1.55 | 4 |
+| The first version, 1.9 GB over links ten times as fast | 33 s | 22 s | 22 s | 35 s | |
+| Peak memory, MB: a worker | 5,842 | 5,839 | 5,865 | 5,926 | 6,080 |
+| The publisher, beside the model | 3,050 | 3,237 | **3,316** | 2,988 | 3,280 |
+| A store; a relay | 316; 389 | 429; 311 | 428; 323 | 171; 152 | 500 |
+
+Every worker's bytes were right. Of 47,204 rollouts none was wrong, failed or refused. A swap cut 15 of the 583 long ones short. The longest swap took 0.4 ms, with a stand-in for the engine.
+
+### Where its time went
+
+These are medians from the same runs, in seconds since the call. Coding, sending and applying overlap.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Coding has ended | 2.23 | 2.05 | 2.09 |
+| `publish` returns | 2.28 | 2.10 | 2.15 |
+| The workers have the last piece | 2.31 | 2.14 | 2.20 |
+| The last worker has swapped | 3.06 | 2.83 | 2.80 |
+
+Alone, encoding takes 1.63 s, the link 1.50 s and applying 1.47 s. Encoding takes 2.12 s while nine workers apply on the same machine, so sharing the machine explains most of the trainer's loss.
+The last worker swaps 0.5 to 1.0 s after the last piece. [It waits for nothing in that time](last-piece.md): it has 0.1 to 0.6 s of decoding left, and then reads every byte again in 0.2 s.
+The same decoding takes 1.45 s on one of this VM's cores and 2.06 s on another, and the fleet waits for the slowest.

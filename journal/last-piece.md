@@ -39,14 +39,34 @@ So the fleet's time is a first piece, 2.0 s of first pass, 0.48 of plumbing and 
 
 Both loops' profiles are flat, at about 1,400 calls for a piece.
 
-**Afterwards the stand-in shows no gain.** The run above had a median of 2.87 s. These are the later ones, each on another VM:
+**At first the stand-in showed no gain.** The run above had a median of 2.87 s. These are the later ones, each on another VM:
 
 | Deltas | The host's wait | Time-to-fleet: median; worst | |
 |---|---|---|---|
 | 5 | 42 s | 3.55; 3.98 s | In the two quietest spread deltas, the trainer's pass took 1.58 and 1.63 s, and the workers' 1.43 to 2.38. |
 | 4 | 166 s | 3.57; 3.75 s | Every pass of every process took 2.0 to 2.3 s. |
 | 25 | 204 s | 3.39; 4.78 s | The best was 2.62 s. |
-| 4 | 3 s | 3.19; 3.31 s | XOR + zstd took 10.44 s. |
+| 4 | 3 s | 3.19; 3.31 s | XOR + zstd took 10.44 s. The publisher peaked at 3,040 MB, a store at 330 and a relay at 413. |
+
+## Old and new on one VM
+
+d2aefb6 had taken [2.82 to 3.10 s](earlier-figures.md#the-stand-in-before-the-quicker-hash), so those runs looked like a regression. We ran d2aefb6 and c9fa6fff in turn on one VM, with the new seed 7919 and no warm-up.
+The host's wait was under 2 s in each run. The stages are medians, in seconds since the call.
+
+| In order | Median | Each delta | Coded | The last piece | Swapped | The publisher, MB |
+|---|---|---|---|---|---|---|
+| Old | 3.20 | 3.26, 3.14, 3.02, 3.38 | 2.29 | 2.40 | 3.16 | 3,054 |
+| New | 3.13 | **7.65**, 2.81, 2.97, 3.30 | 2.33 | 2.45 | 3.10 | 3,216 |
+| Old | 3.20 | **6.03**, 3.10, 2.88, 3.31 | 2.33 | 2.46 | 3.18 | 3,230 |
+| New | 2.68 | 2.61, 2.96, 2.76, 2.59 | 1.99 | 2.09 | 2.66 | 3,213 |
+| Old | 3.24 | 3.17, 2.80, 3.31, 3.41 | 2.28 | 2.38 | 3.21 | 3,232 |
+| New | 3.07 | 3.09, 3.04, 3.33, 2.63 | 2.21 | 2.33 | 3.03 | 3,227 |
+
+**There is no regression: the VMs differed.** The new code had the lower median in each pair, and 2.97 s against 3.22 over all twelve deltas. But its own runs differ by more than that, so the size of the gain is uncertain.
+Every byte and rollout was right. The publisher's memory shows no gain here.
+
+**In one run of each, the first delta was slow on a link.** It was committed after 2.79 s and had crossed after 7.28 in the new code, and after 2.67 and 5.67 s in the old. The worst link carried 1.068 times a delta in those runs, and 1.060 or 1.061 in the others.
+The benchmark slows its links tenfold after the keyframe. We suspect that the connections start at their old rate, with [no cap yet](pacing.md), and lose many packets. We did not trace it, so it may also happen on a link whose rate never changes.
 
 ## `publish` on 16 threads
 
