@@ -63,3 +63,5 @@ With two cores each, and [a worker keeping its place in a read](failover.md#an-e
 The campaign now runs after the other lanes, on 24 cores. Its seed, clusters, workload and limits are the same. `test-known` waits much, so it runs beside it.
 
 The short campaign with `--lasting` showed the same before it joined CI: three clusters on four cores of a busy machine refused once, before any fault. In CI they have eleven.
+
+The first run of these lanes took 1,211 s. With `lint` and one short campaign moved to the engines' lane, the next took **1,118 s**, and passed whole. The campaign passed in both, in 208 and 216 s.

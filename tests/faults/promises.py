@@ -303,7 +303,8 @@ def _claims_to_serve(t: Timeline) -> Iterator[tuple[str, Rollout | Status, float
 
 def cut_off(t: Timeline) -> Verdicts:
     """Nor does one that has been cut off for as long as the lease."""
-    claims = sorted(_claims_to_serve(t), key=lambda claim: claim[1].start)
+    unspanned = [("rollout", r, r.at) for r in t.history.of(Rollout) if r.spans == ()]
+    claims = sorted([*_claims_to_serve(t), *unspanned], key=lambda claim: claim[1].start)
     claim_starts = [record.start for _, record, _ in claims]
     refusals = sorted((r.start, r.worker) for r in t.history.of(Rollout) if r.outcome == "refused")
     for outage in (o for o in t.outages if o.fault.cut_off):
@@ -421,7 +422,8 @@ def graceful(t: Timeline) -> Verdicts:
         for rollout in t.rollouts.get(stop.node, ()):
             if stop.start + NOTICE_S + t.slack_s < rollout.start < stop.at - t.slack_s:
                 wrong = f"{stop.node} admitted a rollout while it was draining"
-                yield hold("asked_while_draining", rollout.at, not rollout.version, wrong)
+                is_refused = not rollout.version and rollout.spans is None
+                yield hold("asked_while_draining", rollout.at, is_refused, wrong)
             elif rollout.start + NOTICE_S + t.slack_s < stop.start < rollout.at:
                 yield from _seen_through(t, rollout, stop)
 
