@@ -357,6 +357,16 @@ The manual now has these exceptions to rows that are still worded without them:
 
 No scenario here runs real vLLM, a replica's paused rollouts, or `--from` before the very first version.
 
+## Run 40, at 52b866b
+
+All 78 scenarios ran on one commit, with seed 895786, 20 at once on 32 idle cores, in 11 minutes. They had 734 faults, 1,355 publishes, 80,880 rollouts and 12,856 pins.
+**It lost no version, and gave no wrong bits, wrong tag or step back.** Of 79 promises 77 held, and none was unsure. Those that run 34 broke all held, though nothing was done about T14.
+
+| Scenario | Promises | What happened |
+|---|---|---|
+| `cold_region` | B8 | Ten workers served a version after up to 34.3 s. It was published while their keyframe still crossed, and an ideal link needed 29.7 s, so it was just not excused. |
+| `small_tensors` | B17 | Known. One delta took 132,988 bytes, where 131,893 were allowed. |
+
 ## How long it takes
 
 In seconds, with the cluster's start: 204 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
