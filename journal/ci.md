@@ -65,3 +65,6 @@ The campaign now runs after the other lanes, on 24 cores. Its seed, clusters, wo
 The short campaign with `--lasting` showed the same before it joined CI: three clusters on four cores of a busy machine refused once, before any fault. In CI they have eleven.
 
 The first run of these lanes took 1,211 s. With `lint` and one short campaign moved to the engines' lane, the next took **1,118 s**, and passed whole. The campaign passed in both, in 208 and 216 s.
+
+The third failed in a drill of rollback, by a race in the drill. Workers served version 9 before its `publish` had returned, so the wait for a newer one ended at once, and the rollback had no later version to undo.
+That wait now counts from what workers have served too.

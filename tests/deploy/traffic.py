@@ -69,8 +69,9 @@ class Traffic:
         wait_until(lambda: all(map(has_served, self.outcomes.values())), f"version {version}")
 
     def await_a_new_version(self) -> None:
-        """One whose publish has not begun yet."""
-        self.await_version(max(self.published, default=0) + 2)
+        """One whose publish has not begun yet. Workers may serve one before its publish returns."""
+        served = [it[-1].reply.get("version", 0) for it in self.outcomes.values() if it]
+        self.await_version(max([0, *self.published, *served]) + 2)
 
     def audit(self) -> dict[int, int]:
         """Returns the step that each served version's answers show."""
