@@ -66,5 +66,5 @@ The short campaign with `--lasting` showed the same before it joined CI: three c
 
 The first run of these lanes took 1,211 s. With `lint` and one short campaign moved to the engines' lane, the next took **1,118 s**, and passed whole. The campaign passed in both, in 208 and 216 s.
 
-The third failed in a drill of rollback, by a race in the drill. Workers served version 9 before its `publish` had returned, so the wait for a newer one ended at once, and the rollback had no later version to undo.
-That wait now counts from what workers have served too.
+The next two failed in a drill of rollback, where two versions in a row had the same step. We first blamed a wait that could end too soon, and were wrong. The drill's trainer took its steps
+from its process id. When ids wrapped, a restarted trainer seemed to have resumed from an earlier step, and was rightly published several times. Its steps now come from a clock.

@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import os
 import sys
 import time
 
@@ -27,7 +26,8 @@ def _say(**event: object) -> None:
 
 def _train(config: str) -> None:
     with weightrelay.Publisher(config) as publisher:
-        for step in itertools.count(os.getpid() * 1000):
+        # A step that went back would count as a resume, and be published several times.
+        for step in itertools.count(time.monotonic_ns() // 1_000_000):
             _say(step=step)
             try:
                 _say(
