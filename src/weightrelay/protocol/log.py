@@ -76,6 +76,10 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     # rollbacks and exports, and for nodes that are still on their way to the last deltas.
     ended: tuple[Chain, ...] = ()
     skipped: Natural = 0  # at most so many of the kept numbers before `restored` are no versions
+    # Each version that stays until it is let go, with only the keyframe and deltas that make it.
+    # They are in order, and take no part in `chains` or `oldest_kept`. See `protocol/keeps.py`.
+    keeps: tuple[Chain, ...] = ()
+    keeps_revision: Natural = 0  # raised by each change of those, which no commit can make up
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -96,7 +100,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def chains(self) -> tuple[Chain, ...]:
-        """All that are kept, oldest first."""
+        """Those of the recent versions, oldest first."""
         return (*self.ended, Chain(self.keyframes, self.head)) if self.head else ()
 
     @property
@@ -105,7 +109,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def oldest_kept(self) -> int:
-        """The oldest version that can still be rebuilt."""
+        """Every version from this one on can still be rebuilt. Before it, only `keeps` can."""
         return self.ended[0].floor if self.ended else self.floor
 
     @property
@@ -117,6 +121,17 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         """A rollback has begun and not committed. It may have died."""
         return bool(self.hold) and self.pinned is not None
 
+    @property
+    def keep_versions(self) -> list[int]:
+        return [keep.head.version for keep in self.keeps]
+
+    def is_in_a_keep(self, version: int) -> bool:
+        return any(keep.floor <= version <= keep.head.version for keep in self.keeps)
+
+    def has_released(self, version: int) -> bool:
+        """Whether this version's files may be deleted. That is never taken back."""
+        return version < self.oldest_kept and not self.is_in_a_keep(version)
+
     def chains_before(self, version: int) -> tuple[Chain, ...]:
         return tuple(chain for chain in self.chains if chain.head.version < version)
 
@@ -126,7 +141,11 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
             for keyframe in reversed(chain.keyframes):
                 if keyframe.version <= version <= chain.head.version:
                     return chain, keyframe
-        kept = f"{self.oldest_kept} to {self.version}" if self.head else "none yet"
+        for keep in self.keeps:
+            if keep.head.version == version:
+                return keep, keep.keyframes[0]
+        older = "".join(f"{it}, " for it in self.keep_versions if it < self.oldest_kept)
+        kept = f"{older}{self.oldest_kept} to {self.version}" if self.head else "none yet"
         raise Missing(f"there is no version {version}: choose one that is kept ({kept})")
 
     def oldest_needed(self, versions: int) -> Keyframe:
@@ -359,14 +378,24 @@ def last_seen(seen: Sequence[LogState]) -> LogState:
     """By its head first: a log that has gone back makes up its revisions with new fences.
 
     Such a log may also keep versions again that another state has released, and stores deleted.
+    And it may have lost a keep, and have had one other change of the keeps in its place.
     """
     last = max(
         seen,
         key=lambda it: (it.head.attempt if it.head else Attempt(0, 0, 0), it.epoch, it.revision),
     )
     floor = max(it.oldest_kept for it in seen if it.epoch == last.epoch)
+    revision = max(it.keeps_revision for it in seen if it.epoch == last.epoch)
+    rivals = [it for it in seen if (it.epoch, it.keeps_revision) == (last.epoch, revision)]
+    keeps = in_order(keep for it in rivals for keep in it.keeps)
+    last = msgspec.structs.replace(last, keeps=keeps, keeps_revision=revision)
     released = [it for it in last.kept_keyframes if it.version <= floor]
     return _from(last, released[-1]) if released else last
+
+
+def in_order(keeps: Iterable[Chain]) -> tuple[Chain, ...]:
+    by_version = {keep.head.version: keep for keep in keeps}
+    return tuple(by_version[version] for version in sorted(by_version))
 
 
 def best_to_restore(attempts: Iterable[Attempt], seen: Iterable[LogState]) -> list[Attempt]:
@@ -388,6 +417,7 @@ def finish_restore(
     hold: int = 0,
     pinned: int | None = None,
     skipped: int = 0,
+    keeps: tuple[Chain, ...] = (),
 ) -> LogState:
     if state.head == entry:
         return state
@@ -396,6 +426,7 @@ def finish_restore(
     state = msgspec.structs.replace(
         state, restoring=False, restored=entry.version, pinned=pinned, skipped=skipped
     )
+    state = msgspec.structs.replace(state, keeps=keeps, keeps_revision=state.keeps_revision + 1)
     return _changed(state, head=entry, keyframes=keyframes, compacting=None, ended=ended, hold=hold)
 
 
@@ -422,6 +453,13 @@ def check_follows(state: LogState, seen: LogState) -> None:
         raise BadLog(
             f"the log has gone backwards (it keeps version {state.oldest_kept}, which has been"
             f" released): {RESTORE_ADVICE}"
+        )
+    has_the_keeps = (state.keeps_revision, state.keeps) == (seen.keeps_revision, seen.keeps)
+    if seen.epoch == state.epoch and not (
+        has_the_keeps or state.keeps_revision > seen.keeps_revision
+    ):
+        raise BadLog(
+            f"the log has gone backwards (it has lost a `weightrelay keep`): {RESTORE_ADVICE}"
         )
     if seen.prepared and seen.epoch == state.epoch:
         entry = seen.prepared.entry

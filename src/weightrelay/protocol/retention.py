@@ -11,14 +11,14 @@ def is_garbage(attempt: Attempt, state: LogState, chain: Container[Attempt] | No
     """`chain` holds the attempts of all the kept versions, or is None if they aren't known."""
     if attempt.version > state.version:
         return attempt.fence < state.fence  # It can no longer commit.
-    return attempt.version < state.oldest_kept or (chain is not None and attempt not in chain)
+    return state.has_released(attempt.version) or (chain is not None and attempt not in chain)
 
 
 def is_superseded(attempt: Attempt, state: LogState) -> bool:
     """Whether a keyframe compacted from this version is unrecorded, and can never be recorded."""
     named = [*(it.entry for it in state.kept_keyframes), *filter(None, [state.compacting])]
     is_named = any(entry.attempt == attempt for entry in named)
-    if is_named or not named:
+    if is_named or not named or any(it.keyframes[0].entry.attempt == attempt for it in state.keeps):
         return False
     return attempt.version < named[-1].version or attempt.version <= state.given_up
 

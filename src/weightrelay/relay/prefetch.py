@@ -103,7 +103,7 @@ class Prefetcher:
             state.version - MAX_BEHIND, self._watcher.first_version + 1, self._ended.given_up_before
         )
         ended = tuple(chain for chain in state.ended if chain.head.version >= oldest)
-        return self._keyframes.added_to(replace(state, ended=ended))
+        return self._keyframes.added_to(replace(state, ended=ended, keeps=()))
 
     def fetch_pending_version(self, pending: PendingVersion) -> bool:
         """Returns whether it is new. Every store tells a subscriber of its last pending version,

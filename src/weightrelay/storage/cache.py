@@ -135,7 +135,7 @@ class PieceCache:
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         if attempt not in self._manifests:
-            if attempt.version < self._state().oldest_kept:
+            if self._state().has_released(attempt.version):
                 raise Missing(f"version {attempt.version} is no longer kept")
             load = partial(self._load, attempt, partial(self._open_manifest, attempt))
             try:
@@ -279,7 +279,7 @@ class PieceCache:
         """A keyframe may have ended a chain because that was broken. If its manifests can't be had,
         all that may be of it stays."""
         kept, unknown = await self.chain(state) or set(), list[range]()
-        for chain in state.ended:
+        for chain in (*state.ended, *state.keeps):
             try:
                 kept.update(manifest.attempt for manifest in await manifests_of(self, chain))
             except (Missing, Corrupt, Unavailable):
