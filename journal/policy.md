@@ -74,8 +74,9 @@ This is tested with a fake of `torch.accelerator`, and has not run on a GPU.
 
 `model.to(torch.bfloat16)` rounds `inv_freq`, which no checkpoint holds, so the trainer and every engine differ by up to 5 radians at position 4,096. We could
 publish the frequencies (each engine builds its own tables, so each would need a patch), mend the trainer's model (a publish must not change it), or refuse. We refuse a
-buffer that is in 16 bits. We did not also refuse one that was cast back to FP32: that idiom mostly makes test models with BF16 values, and telling it needs the exact
-frequencies of each kind of rotary layer. It stays a known issue.
+buffer that is in 16 bits. At first we did not also refuse one that was cast back to FP32: that idiom mostly makes test models with BF16 values, and we thought that telling it needs the exact
+frequencies of each kind of rotary layer. That was wrong. A true frequency is a root of the base, so it fills FP32's mantissa unless it is a power of two, and a table whose other
+values all fit in 16 bits was rounded. It is now refused too. The cost is that `.bfloat16().float()` no longer makes a test model: round only the parameters.
 
 ## What an independent try found
 

@@ -32,7 +32,9 @@ def base_model(kind: str = "qwen2", seed: int = 1, **config: Any) -> Any:
     torch.manual_seed(seed)
     shape = {key: it for key, it in models.SHAPE.items() if key != "head_dim"}
     falcon = transformers.FalconForCausalLM(transformers.FalconConfig(**shape | config))
-    return falcon.bfloat16().float().eval()
+    for parameter in falcon.parameters():
+        parameter.data = parameter.data.bfloat16().float()
+    return falcon.eval()
 
 
 def with_lora(model: Any, size: float = 0.02, **options: Any) -> Any:

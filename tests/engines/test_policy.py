@@ -111,10 +111,18 @@ def test_a_model_whose_rotary_frequencies_are_rounded_is_refused(dtype: Any) -> 
     assert published(model) == bits_of(model.state_dict())
 
 
-@pytest.mark.xfail(strict=True, reason="W26: only the frequencies' dtype is looked at")
-def test_so_is_one_that_was_then_cast_back() -> None:
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_so_is_one_that_was_then_cast_back(dtype: Any) -> None:
     with pytest.raises(BadWeights, match="inv_freq"):
-        published(tiny_model().bfloat16().float())
+        published(tiny_model().to(dtype).float())
+
+
+def test_frequencies_that_need_no_more_than_16_bits_are_not_taken_for_rounded() -> None:
+    model = tiny_model(tie_word_embeddings=False)
+    frequencies = model.model.rotary_emb.inv_freq
+    frequencies.copy_(0.25 ** torch.arange(len(frequencies)))
+    frequencies[-2:] = 0  # As where only a part of each head turns.
+    assert published(model) == bits_of(model.state_dict())
 
 
 def test_a_policy_that_is_unclear_is_refused() -> None:

@@ -6,6 +6,7 @@ Rollouts would then come from other numbers than the trainer's, with every bit i
 import re
 from typing import Any
 
+import torch
 from torch.nn.utils import parametrize, prune
 
 from weightrelay.errors import BadWeights
@@ -54,7 +55,7 @@ def check_computes_with_its_state(model: Any) -> None:
                 " would not: publish a copy of the model in which that is made permanent"
             )
         for name, buffer in layer.named_buffers(path, recurse=False):
-            if name.endswith("inv_freq") and buffer.itemsize < 4:
+            if name.endswith("inv_freq") and _is_rounded(buffer):
                 raise BadWeights(
                     f"a cast has rounded {name!r}, which engines compute anew in FP32, so they"
                     " would see long texts otherwise: load the model with from_pretrained(dtype="
@@ -79,6 +80,17 @@ def _rounds_by_scheme(layer: Any) -> bool:
         return False
     rounds_weight = scheme.weights and layer.quantization_status != "decompressed"
     return bool(rounds_weight or scheme.input_activations or scheme.output_activations)
+
+
+def _is_rounded(frequencies: Any) -> bool:
+    """Also if they were cast back. Of true frequencies, 16 bits hold only powers of two."""
+    if frequencies.itemsize < 4 or frequencies.is_meta:
+        return bool(frequencies.itemsize < 4)
+    values = frequencies.cpu()
+    values = values[values.frexp().mantissa > 0.5]
+    return len(values) > 0 and any(
+        (values.to(narrow) == values).all() for narrow in (torch.bfloat16, torch.float16)
+    )
 
 
 def _is_derived(layer: Any) -> bool:
