@@ -101,6 +101,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [protocol-number](protocol-number.md): how two releases refuse each other
 - [metrics](metrics.md): metrics, alerts and logs
 - [page](page.md): the monitor's page
+- [one-command](one-command.md): a folder for each machine, `run`, and when a member of etcd may start
 - [deploy](deploy.md): joining, stopping and checking a host
 - [operations](operations.md): what the drills measured, and what they broke
 - [kept-versions](kept-versions.md): a rollback's hold, the versions that it needs, and a slow compaction

@@ -176,6 +176,12 @@ class ConfigFile(_Section, frozen=True):
 class Cluster(_Section, frozen=True, kw_only=True):
     cluster: Name  # Unique to this cluster: nodes refuse a log that has another name.
     etcd: list[Address]
+    # With it `weightrelay run` starts no etcd, which saves three servers if you have them already.
+    # It is off because you must then guard that etcd against empty disks yourself. Set it for an
+    # etcd that you run. See journal/one-command.md.
+    own_etcd: bool = False
+    # Where a worker that isn't listed listens, unless its --address has a port.
+    worker_port: Annotated[int, msgspec.Meta(gt=0, lt=65536)] = PORTS["worker"]
     settings: Settings = Settings()
     security: Security = Security()
     # With one, each worker runs a gateway in front of it, which loads each version and tags each

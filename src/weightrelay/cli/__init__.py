@@ -14,7 +14,7 @@ from weightrelay.errors import WeightRelayError
 from weightrelay.release import RELEASE
 
 VERBS = (
-    *("up", "demo", "store", "relay", "worker", "monitor"),
+    *("up", "demo", "run", "store", "relay", "worker", "monitor"),
     *("publish", "export", "status", "log", "explain", "wait", "forget"),
     *("rollback", "unhold", "prune", "restore", "init", "rotate", "doctor"),
     *("diff", "patch", "hash", "inspect", "synth"),
@@ -33,7 +33,8 @@ def main() -> None:
     )
     # A node imports only its own verb, which keeps it small and quick to start.
     for verb in [verb for verb in sys.argv[1:2] if verb in VERBS] or VERBS:
-        app.command(verb)(importlib.import_module(f"{__name__}.{verb}").run)
+        module = importlib.import_module(f"{__name__}.{verb}")
+        app.command(verb, context_settings=getattr(module, "PARSING", None))(module.run)
     try:
         app(prog_name="weightrelay")
     except (WeightRelayError, OSError) as error:

@@ -1,65 +1,173 @@
+import shlex
+import tomllib
 from collections import Counter
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
+from weightrelay.cli.worker import engine_path
 from weightrelay.config import (
     PORTS,
     Cluster,
+    EngineSettings,
     RegionNode,
     RegionNodeT,
     Security,
     StoreNode,
     WorkerNode,
+    addresses_of,
+    load_cluster,
     parse_cluster,
 )
 from weightrelay.errors import BadConfig
+from weightrelay.machine.folders import CONFIG, MACHINES, write_folders
 from weightrelay.net.authority import Authority
+
+Hosts = list[str] | None
 
 
 def run(
-    folder: Annotated[Path, typer.Option("--dir", help="For cluster.toml and keys/.")],
-    name: Annotated[str, typer.Option(help="A name that no other cluster has had.")],
-    etcd: Annotated[list[str], typer.Option(help="HOST[:PORT]. Give three.")],
-    store: Annotated[list[str], typer.Option(help="HOST[:PORT]. Give three.")],
-    relay: Annotated[list[str], typer.Option(help="REGION=HOST[:PORT]. Two for each region.")],
-    worker: Annotated[list[str] | None, typer.Option(help="REGION=HOST[:PORT].")] = None,
+    folder: Annotated[Path, typer.Option("--dir", help="For cluster.toml, keys/ and machines/.")],
+    name: Annotated[str | None, typer.Option(help="A name that no other cluster has had.")] = None,
+    etcd: Annotated[Hosts, typer.Option(help="HOST[:PORT]. Give three.")] = None,
+    store: Annotated[Hosts, typer.Option(help="HOST[:PORT]. Give three.")] = None,
+    relay: Annotated[Hosts, typer.Option(help="REGION=HOST[:PORT]. Two for each region.")] = None,
+    worker: Annotated[Hosts, typer.Option(help="REGION=HOST[:PORT]. None need be listed.")] = None,
     monitor: Annotated[str | None, typer.Option(help="HOST[:PORT], for the page.")] = None,
+    # config.py explains `engine` and `own_etcd`.
+    engine: Annotated[
+        str | None, typer.Option(help="vllm, sglang, transformers, standin or module:function.")
+    ] = None,
+    engine_option: Annotated[
+        list[str] | None, typer.Option(help="KEY=VALUE, like url=http://127.0.0.1:8000.")
+    ] = None,
+    own_etcd: Annotated[
+        bool, typer.Option("--own-etcd", help="You run the members, so `run` starts none.")
+    ] = False,
+    port_offset: Annotated[
+        int, typer.Option(min=0, help="Add this to each default port, for a second cluster.")
+    ] = 0,
+    # It lets a whole cluster run on one machine. It is off because one failure could then lose a
+    # published version. Turn it on only to try things out. See journal/one-command.md.
+    trial: Annotated[
+        bool, typer.Option("--trial", help="Count stores under one kernel as separate machines.")
+    ] = False,
+    update: Annotated[
+        bool, typer.Option("--update", help="Only bring an edited cluster.toml to the folders.")
+    ] = False,
 ) -> None:
-    """Write the configuration and the keys for a cluster on real machines."""
-    path = folder / "cluster.toml"
+    """Write a real cluster's configuration and keys, and a folder for each of its machines."""
+    path = folder.expanduser() / CONFIG
+    if update:
+        settings = (monitor, engine, engine_option, own_etcd, port_offset, trial)
+        if any((name, etcd, store, relay, worker, *settings)):
+            raise BadConfig(f"--update takes only --dir: make the change in {path}")
+        Authority(load_cluster(path)).name_new_hosts()
+        _write_folders(path)
+        print(
+            "Running nodes follow new stores, relays and etcd. For the rest, restart them in turn."
+        )
+        return
     if path.exists():
-        raise BadConfig(f"{path} exists: edit it, or choose another folder")
+        raise BadConfig(f"{path} exists: edit it and give only --update, or choose another folder")
+    if not (name and etcd and store and relay):
+        given = {"--name": name, "--etcd": etcd, "--store": store, "--relay": relay}
+        raise BadConfig(f"give {' and '.join(flag for flag in given if not given[flag])} too")
+    ports = {role: port + port_offset for role, port in PORTS.items()}
     text = Cluster(
         cluster=name,
-        etcd=[_address("etcd", host) for host in etcd],
+        etcd=_addresses(etcd, (PORTS if own_etcd else ports)["etcd"]),
+        own_etcd=own_etcd,
+        worker_port=ports["worker"],
         security=Security(keys_dir="keys"),
+        engine=_engine(engine, engine_option or []),
         stores=[
-            StoreNode(name=f"store-{number}", address=_address("store", host))
-            for number, host in enumerate(store, 1)
+            StoreNode(name=f"store-{n}", address=address, machine=f"trial-{n}" if trial else None)
+            for n, address in enumerate(_addresses(store, ports["store"]), 1)
         ],
-        relays=_in_regions(RegionNode, "relay", relay),
-        workers=_in_regions(WorkerNode, "worker", worker or []),
-        monitor=monitor and _address("monitor", monitor),
+        relays=_in_regions(RegionNode, "relay", relay, ports["relay"]),
+        workers=_in_regions(WorkerNode, "worker", worker or [], ports["worker"]),
+        monitor=_address(monitor, ports["monitor"]) if monitor else None,
     ).to_toml()
     Authority(parse_cluster(text, path)).create()
     path.write_text(text)
-    print(f"wrote {path} and {folder / 'keys'}")
-    print("give each machine cluster.toml, keys/trust and keys/ROLE; keep keys/authority offline")
+    _write_folders(path)
+    print(f"Keep {path.parent} to yourself: keys/authority in it can make any key.")
 
 
-def _address(role: str, host: str) -> str:
-    return host if host.rpartition(":")[2].isdigit() else f"{host}:{PORTS[role]}"
+def _write_folders(config: Path) -> None:
+    folders = write_folders(config)
+    print("Copy each folder to its machine, and run its command there, in any order:")
+    for folder in folders:
+        path = config.parent / MACHINES / folder.name
+        command = f"weightrelay run {shlex.quote(str(path))}"
+        if folder.machine.host:
+            place = f"{folder.machine.host} ({', '.join(folder.roles)})"
+        elif folder.machine.region:
+            place = f"every worker in {folder.machine.region}"
+        elif folder.name == "trainer":
+            place, command = "the trainer", f'weightrelay.Publisher("{path / CONFIG}")'
+        else:
+            place = "the operator"
+            command = f"weightrelay status --config {shlex.quote(str(path / CONFIG))}"
+        print(f"  {place + ':':<30} {command}")
 
 
-def _in_regions(kind: type[RegionNodeT], role: str, arguments: list[str]) -> list[RegionNodeT]:
+def _engine(kind: str | None, options: list[str]) -> EngineSettings | None:
+    if not kind:
+        if options:
+            raise BadConfig("--engine-option goes with --engine, such as --engine vllm")
+        return None
+    engine_path(kind)
+    return EngineSettings(kind=kind, options=dict(map(_option, options)))
+
+
+def _option(argument: str) -> tuple[str, Any]:
+    """The value is TOML, whose strings need no quotes here."""
+    key, _, value = map(str.strip, argument.partition("="))
+    if not (key and value):
+        raise BadConfig(f"write --engine-option {argument} as KEY=VALUE")
+    try:
+        return key, tomllib.loads(f"value = {value}")["value"]
+    except tomllib.TOMLDecodeError:
+        if value.startswith(("[", "{")):
+            like = f"""'{key}=["--max-model-len", "4096"]'"""
+            raise BadConfig(
+                f"--engine-option {argument} is not TOML: quote it like {like}"
+            ) from None
+        return key, value
+
+
+def _addresses(arguments: list[str], port: int) -> list[str]:
+    hosts = [host for argument in arguments for host in argument.replace(",", " ").split()]
+    return _distinct([_address(host, port) for host in hosts])
+
+
+def _distinct(addresses: list[str]) -> list[str]:
+    for address, count in Counter(addresses).items():
+        if count > 1:
+            raise BadConfig(f"the address {address} is given {count} times: give it once")
+    return addresses
+
+
+def _address(host: str, port: int) -> str:
+    if "/" in host or "=" in host:
+        raise BadConfig(f"write the address {host} as HOST or HOST:PORT")
+    return host if host.rpartition(":")[2].isdigit() else f"{host}:{port}"
+
+
+def _in_regions(
+    kind: type[RegionNodeT], role: str, arguments: list[str], port: int
+) -> list[RegionNodeT]:
     nodes, counts = [], Counter[str]()
     for argument in arguments:
-        region, _, host = argument.partition("=")
-        if not host:
+        region, _, hosts = map(str.strip, argument.partition("="))
+        if not hosts:
             raise BadConfig(f"write --{role} {argument} with its region: REGION=HOST")
-        counts[region] += 1
-        name = f"{region}-{role}-{counts[region]}"
-        nodes.append(kind(name=name, region=region, address=_address(role, host)))
+        for address in _addresses([hosts], port):
+            counts[region] += 1
+            name = f"{region}-{role}-{counts[region]}"
+            nodes.append(kind(name=name, region=region, address=address))
+    _distinct(addresses_of(nodes))
     return nodes

@@ -9,6 +9,7 @@ import typer
 from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, addresses_of, load_cluster
 from weightrelay.errors import BadConfig, WeightRelayError
+from weightrelay.machine.folders import MACHINES, write_folders
 from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.monitor.fleet import key_trouble
 from weightrelay.net.authority import Authority
@@ -44,12 +45,12 @@ def run(
     match stage:
         case Stage.TRUST:
             authority.add_generation()
-            print("copy keys/trust to every machine, restart etcd's members in turn, then switch")
+            changed, then = "keys/trust", "restart etcd's members in turn, then switch"
         case Stage.SWITCH:
             if authority.is_rotating and not force and _has_own_keys(cluster):
                 asyncio.run(_check_loaded(cluster))
             authority.issue()
-            print("copy each role's folder to its machines and the API key to clients, then retire")
+            changed, then = "its role's keys", "give clients the new API key, then retire"
         case Stage.RETIRE:
             authority.check_switched()
             asyncio.run(_check_chain(cluster, authority))
@@ -57,7 +58,11 @@ def run(
             if not force:
                 asyncio.run(_check_loaded(cluster))
             authority.retire()
-            print("copy keys/trust to every machine, and restart etcd's members in turn")
+            changed, then = "keys/trust", "and restart etcd's members in turn"
+    if (machines := config.parent / MACHINES).is_dir():
+        write_folders(config)
+        changed = f"its folder in {machines}"
+    print(f"give every machine {changed}, {then}")
 
 
 def _has_own_keys(cluster: Cluster) -> bool:

@@ -62,10 +62,15 @@ def run(
     run_node(node.name, run_worker(cluster, node, make_engine, checkpoint))
 
 
-def find_engine(kind: str) -> "MakeEngine":
+def engine_path(kind: str) -> tuple[str, str]:
     module, _, name = _KINDS.get(kind, kind).partition(":")
     if not (module and name):
         raise BadConfig(f"set the engine's kind to {', '.join(_KINDS)} or your own module:function")
+    return module, name
+
+
+def find_engine(kind: str) -> "MakeEngine":
+    module, name = engine_path(kind)
     try:
         make_engine: MakeEngine = getattr(importlib.import_module(module), name)
     except (ImportError, AttributeError) as error:

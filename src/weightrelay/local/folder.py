@@ -35,14 +35,14 @@ def write_config(path: Path, cluster: Cluster) -> None:
 
 
 @contextmanager
-def locked(folder: Path) -> Iterator[int]:
+def locked(folder: Path, refusal: str) -> Iterator[int]:
     """Gives the lock's descriptor. It is held until every process that has that has gone."""
     fd = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
     try:
         deadline = time.monotonic() + _LOCK_TIMEOUT_S
         while not _try_lock(fd):
             if time.monotonic() > deadline:
-                raise BadConfig(f"a cluster is running in {folder}: stop it, or use another folder")
+                raise BadConfig(refusal)
             time.sleep(_POLL_S)
         yield fd
     finally:

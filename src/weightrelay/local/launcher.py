@@ -84,7 +84,8 @@ class LocalCluster:
         etcd.find_etcd()
         self.dir.mkdir(parents=True, exist_ok=True)
         with ExitStack() as stack:
-            lock_fd = stack.enter_context(folder.locked(self.dir))
+            busy = f"a cluster is running in {self.dir}: stop it, or use another folder"
+            lock_fd = stack.enter_context(folder.locked(self.dir, busy))
             name = folder.cluster_name(self.config_path)
             self.placements = stack.enter_context(self.network.open(name, [*self.hosts.values()]))
             if self._bucket == "local":
@@ -306,13 +307,11 @@ class LocalCluster:
                 f"{name} needs {self.address(name)}, which is in use: stop what listens there"
             )
         command = self._etcd_command(name) if name in self._members else self.node_command(name)
-        # etcd takes its settings from these as well, and refuses any that a flag repeats.
-        env = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
         self._run(
             name,
             [*command, *options],
             self._cpus.get(name),
-            env | (s3.CREDENTIALS if self._s3 else {}),
+            etcd.environment() | (s3.CREDENTIALS if self._s3 else {}),
         )
 
     def _run(

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Protocol, Self
 
@@ -31,17 +31,19 @@ class Child(Protocol):
 class Processes:
     """Once the last of them has gone, the `scratch` folders are removed and `lock_fd` is let go.
 
-    If this process is killed, its janitor sees to all that.
+    If this process is killed, its janitor sees to all that. Without a `log_dir`, they write where
+    this process does.
     """
 
-    def __init__(self, log_dir: Path, scratch: Sequence[Path], lock_fd: int) -> None:
+    def __init__(self, log_dir: Path | None, scratch: Sequence[Path], lock_fd: int) -> None:
         self._log_dir = log_dir
         self._scratch = scratch
         self._lock_fd = lock_fd
         self._children: dict[str, Child] = {}
 
     def __enter__(self) -> Self:
-        self._log_dir.mkdir(exist_ok=True)
+        if self._log_dir:
+            self._log_dir.mkdir(exist_ok=True)
         self._janitor = subprocess.Popen(
             [sys.executable, "-I", "-S", janitor.__file__, *self._scratch],
             stdin=subprocess.PIPE,
@@ -65,7 +67,8 @@ class Processes:
         cpus: Collection[int] | None,
         env: Mapping[str, str],
     ) -> None:
-        with self.log_path(name).open("ab") as log, _pinned(cpus):
+        output = self.log_path(name).open("ab") if self._log_dir else nullcontext()
+        with output as log, _pinned(cpus):
             self._children[name] = subprocess.Popen(
                 command,
                 stdin=subprocess.DEVNULL,
@@ -110,7 +113,11 @@ class Processes:
     def pid(self, name: str) -> int:
         return self._children[name].pid
 
+    def exit_code(self, name: str) -> int:
+        return self._children[name].wait()
+
     def log_path(self, name: str) -> Path:
+        assert self._log_dir
         return self._log_dir / f"{name}.log"
 
     def last_words(self, name: str) -> str:

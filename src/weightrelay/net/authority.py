@@ -52,16 +52,36 @@ class Authority:
         self._check_present()
         draft = self._secrets / "draft"
         for name in _AUTHORITIES:
-            _write(draft / name, _Identity.authority(f"{name[:-4]} {secrets.token_hex(8)}").pem)
+            write_text(draft / name, _Identity.authority(f"{name[:-4]} {secrets.token_hex(8)}").pem)
         for name in (*(f"{signer}.key" for signer in SIGNERS), "api-key"):
-            _write(draft / name, secrets.token_hex(32) + "\n")
+            write_text(draft / name, secrets.token_hex(32) + "\n")
         draft.rename(self._secrets / str(number))
         self._write_trust()
 
     def issue(self) -> None:
         """Gives every role credentials of the newest generation, for the hosts now configured."""
-        newest, cluster = self._generations()[-1], self._cluster
+        newest = self._generations()[-1]
         ca, etcd_ca = (_Identity.read(newest / name) for name in _AUTHORITIES)
+        for role in Role:
+            issuer = etcd_ca if role is Role.ETCD else ca
+            write_text(self._folder / role / "tls.pem", issuer.issue(role, self._hosts(role)).pem)
+        for role in SIGNERS:
+            write_text(self._folder / role / "etcd.pem", etcd_ca.issue(role, []).pem)
+            write_text(self._folder / role / "signing.key", (newest / f"{role}.key").read_text())
+        write_text(self._folder / "client" / "api-key", (newest / "api-key").read_text())
+
+    def name_new_hosts(self) -> None:
+        """Issues again if a configured host is in no certificate. Only then are secrets needed."""
+        for role in Role:
+            for host in self._hosts(role):
+                if _Identity.read(self._folder / role / "tls.pem").names(host):
+                    continue
+                if self.is_rotating:
+                    raise BadConfig(f"{host} needs a certificate: finish the rotation first")
+                self.issue()
+
+    def _hosts(self, role: Role) -> list[str]:
+        cluster = self._cluster
         addresses = {
             Role.STORE: [node.address for node in cluster.stores],
             Role.RELAY: [node.address for node in cluster.relays],
@@ -69,14 +89,7 @@ class Authority:
             Role.OPERATOR: [cluster.monitor] if cluster.monitor else [],
             Role.ETCD: cluster.etcd,
         }
-        for role in Role:
-            hosts = [split_address(address)[0] for address in addresses.get(role, [])]
-            issuer = etcd_ca if role is Role.ETCD else ca
-            _write(self._folder / role / "tls.pem", issuer.issue(role, hosts).pem)
-        for role in SIGNERS:
-            _write(self._folder / role / "etcd.pem", etcd_ca.issue(role, []).pem)
-            _write(self._folder / role / "signing.key", (newest / f"{role}.key").read_text())
-        _write(self._folder / "client" / "api-key", (newest / "api-key").read_text())
+        return [split_address(address)[0] for address in addresses.get(role, [])]
 
     def retire(self) -> None:
         """Forgets every generation but the newest."""
@@ -99,7 +112,9 @@ class Authority:
 
     def _check_present(self) -> None:
         if not self._secrets.is_dir():
-            raise BadConfig(f"{self._secrets} is not here: run this where `init` ran")
+            raise BadConfig(
+                f"{self._secrets} is not here: bring it back, or run this where `init` ran"
+            )
 
     def _generations(self) -> list[Path]:
         self._check_present()
@@ -109,7 +124,7 @@ class Authority:
         generations = self._generations()
 
         def publish(name: str, parts: Iterable[str]) -> None:
-            _write(self._folder / "trust" / name, "".join(parts), public=True)
+            write_text(self._folder / "trust" / name, "".join(parts), public=True)
 
         for name in _AUTHORITIES:
             publish(name, (_Identity.read(each / name).certificate_pem for each in generations))
@@ -159,6 +174,10 @@ class _Identity:
         )
         return _Identity(key, draft.sign(self.key, hashes.SHA256()))
 
+    def names(self, host: str) -> bool:
+        names = self.certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+        return _host(host) in names.value
+
     @property
     def certificate_pem(self) -> str:
         return self.certificate.public_bytes(serialization.Encoding.PEM).decode()
@@ -207,7 +226,7 @@ def _public_key(generation: Path, signer: Role) -> Ed25519PublicKey:
     return Ed25519PrivateKey.from_private_bytes(seed).public_key()
 
 
-def _write(path: Path, text: str, *, public: bool = False) -> None:
+def write_text(path: Path, text: str, *, public: bool = False) -> None:
     path.parent.mkdir(0o755 if public else 0o700, exist_ok=True)
     with output_file(path) as fd:
         os.fchmod(fd, 0o644 if public else 0o600)

@@ -7,6 +7,7 @@ import fcntl
 import os
 import signal
 import threading
+from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
@@ -24,6 +25,9 @@ from weightrelay.runtime.stopping import Drains, run_and_drain
 from weightrelay.runtime.unexpected import report_loop_error
 
 N = TypeVar("N", bound=Node)
+# How `weightrelay run` passes on a signal to stop. Slurm signals every process of a job, and the
+# node must not take the two for a second request, which would cut its drain short.
+PASSED_ON = signal.SIGUSR2
 _WINDING_UP_S = 2.0
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # of glibc's `mallopt`
 
@@ -45,15 +49,18 @@ def run_node(name: str, main: Coroutine[Any, Any, None], drain_s: float | None =
 
     async def until_signalled() -> None:
         asyncio.get_running_loop().set_exception_handler(report_loop_error)
-        task = asyncio.create_task(main)
+        task, signals = asyncio.create_task(main), Counter[bool]()
 
-        def stop() -> None:
+        def stop(is_from_run: bool) -> None:
+            signals[is_from_run] += 1
+            if signals[is_from_run] <= signals[not is_from_run]:
+                return
             if drain_s is not None:
                 _exit_after(_WINDING_UP_S + (0.0 if task.cancelling() else drain_s))
             task.cancel()
 
-        for number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(number, stop)
+        for number in (signal.SIGTERM, signal.SIGINT, PASSED_ON):
+            asyncio.get_running_loop().add_signal_handler(number, stop, number == PASSED_ON)
         with contextlib.suppress(asyncio.CancelledError):
             await task
 

@@ -19,6 +19,8 @@ from typing import NamedTuple
 # Linux's values, which Python lacks.
 _F_SETOWN_EX, _F_OWNER_TID = 15, 0
 _NETWORK_FILE_SYSTEMS = {0x6969, 0xFF534D42, 0xFE534D42}  # NFS, CIFS and SMB2
+# Lustre, GPFS, Ceph and BeeGFS
+_CLUSTER_FILE_SYSTEMS = {0x0BD00BD0, 0x47504653, 0x00C36400, 0x19830326}
 _MEMORY_FILE_SYSTEMS = {0x01021994, 0x858458F6}  # tmpfs and ramfs
 # For each version of cgroups: the limit's file, and the lines of `memory.stat` that count what
 # can't be dropped to make room.
@@ -77,9 +79,17 @@ def _used_bytes(cgroup: Path, kinds: str) -> int:
 
 
 def is_in_memory(folder: Path) -> bool:
+    return _file_system_of(folder) in _MEMORY_FILE_SYSTEMS
+
+
+def is_on_network(folder: Path) -> bool:
+    return _file_system_of(folder) in _NETWORK_FILE_SYSTEMS | _CLUSTER_FILE_SYSTEMS
+
+
+def _file_system_of(folder: Path) -> int:
     fd = os.open(folder, os.O_RDONLY)
     try:
-        return _file_system(fd) in _MEMORY_FILE_SYSTEMS
+        return _file_system(fd)
     finally:
         os.close(fd)
 

@@ -6,7 +6,7 @@ import socket
 
 import msgspec
 
-from weightrelay.config import PORTS, Cluster, WorkerNode, join_address, split_address
+from weightrelay.config import Cluster, WorkerNode, join_address, split_address
 from weightrelay.errors import BadConfig
 
 NAME_VARIABLE = "WEIGHTRELAY_NAME"
@@ -60,17 +60,17 @@ def _place(
     if not (relays := cluster.relays_of(region)):
         regions = ", ".join(dict.fromkeys(relay.region for relay in cluster.relays)) or "none"
         raise BadConfig(f"no relay is in region {region!r}: join one that has some ({regions})")
-    host, port = _host_and_port(address or "")
+    host, port = _host_and_port(address or "", cluster.worker_port)
     host = host or _host_facing([relay.address for relay in relays])
     if any(node.name == name for node in (*cluster.stores, *cluster.relays)):
         raise BadConfig(f"a store or a relay is called {name!r}: give the worker another --name")
     return {"name": name, "region": region, "address": join_address(host, port)}
 
 
-def _host_and_port(address: str) -> tuple[str, int]:
+def _host_and_port(address: str, usual_port: int) -> tuple[str, int]:
     """Of HOST:PORT, HOST or :PORT. Kubernetes gives an IPv6 host without brackets."""
     has_port = (address.count(":") == 1 or "]:" in address) and address.split(":")[-1].isdigit()
-    host, port = split_address(address) if has_port else (address.strip("[]"), PORTS["worker"])
+    host, port = split_address(address) if has_port else (address.strip("[]"), usual_port)
     if host in ("0.0.0.0", "::") or not 0 < port < 65536:
         raise BadConfig(f"other workers can't reach {address}: give --address as they know it")
     return host, port

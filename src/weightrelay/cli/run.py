@@ -1,0 +1,87 @@
+import os
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from weightrelay.cli import worker
+from weightrelay.config import Cluster, load_cluster
+from weightrelay.errors import BadConfig
+from weightrelay.local.folder import locked
+from weightrelay.local.processes import Processes
+from weightrelay.machine.folders import CONFIG, read_machine
+from weightrelay.machine.roles import check_ports, servers, workers
+from weightrelay.machine.supervisor import Supervisor
+from weightrelay.runtime.host import is_on_network
+from weightrelay.runtime.logging import logger, start_logging
+
+PARSING = {"allow_extra_args": True, "ignore_unknown_options": True}
+
+
+def run(
+    context: typer.Context,
+    folder: Annotated[Path, typer.Argument(help="This machine's, from `weightrelay init`.")],
+    data_root: Annotated[
+        Path | None,
+        typer.Option(
+            help="Holds a folder for each role.", show_default="~/.local/state/weightrelay/CLUSTER"
+        ),
+    ] = None,
+) -> None:
+    """Run all of this machine's roles, and restart what dies.
+
+    A workers' folder may be followed by any options of `weightrelay worker`.
+    """
+    if str(folder).startswith("-"):
+        raise BadConfig(f"give the folder first, and {folder} after it")
+    machine, config = read_machine(folder), (folder / CONFIG).absolute()
+    chosen_root = data_root or _configured_root(load_cluster(config))
+    root = (chosen_root or _default_root(load_cluster(config))).expanduser()
+    cluster = load_cluster(config, root)
+    start_logging("run")
+    if machine.region:
+        options = _worker_options(config, machine.region, context.args)
+        roles = workers(cluster, config, machine.region, context.args, options)
+    elif context.args:
+        raise BadConfig(
+            f"{folder} has no worker, and takes only --data-root: not {context.args[0]}"
+        )
+    else:
+        roles = servers(cluster, config, str(machine.host))
+    name = machine.host or roles[0].name
+    try:
+        (lock := root / ".running" / name).mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise BadConfig(f"can't use {root}: {error.strerror}; give another --data-root") from None
+    if machine.host and not chosen_root and is_on_network(root):
+        raise BadConfig(f"{root} is on a shared file system: give a local disk as --data-root")
+    second = ", or give a second worker its own --name and --address" * bool(machine.region)
+    with (
+        locked(lock, f"`weightrelay run` is running {name} already: stop it{second}") as lock_fd,
+        Processes(None, [], lock_fd) as processes,
+    ):
+        check_ports(roles)
+        logger.info("running %s, with data in %s", ", ".join(it.name for it in roles), root)
+        Supervisor(roles, processes).run()
+
+
+def _configured_root(cluster: Cluster) -> Path | None:
+    is_set = cluster.data_root != Cluster(cluster="", etcd=[], stores=[]).data_root
+    return Path(cluster.root_dir, cluster.data_root) if is_set else None
+
+
+def _default_root(cluster: Cluster) -> Path:
+    """Outside the machine's folder, which may be shared or read-only, and is copied over."""
+    state = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
+    return Path(state, "weightrelay", cluster.cluster)
+
+
+def _worker_options(config: Path, region: str, words: list[str]) -> dict[str, Any]:
+    """As the worker will read them, so that a mistake in them is refused here, and once."""
+    app = typer.Typer(add_completion=False)
+    app.command()(worker.run)
+    given = [f"--config={config}", f"--region={region}", *words]
+    options = typer.main.get_command(app).make_context("weightrelay worker", given).params
+    if (Path(options["config"]), options["region"]) != (config, region):
+        raise BadConfig(f"leave out --config and --region: this folder is for workers of {region}")
+    return options
