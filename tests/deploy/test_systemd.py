@@ -24,7 +24,7 @@ def test_systemd_accepts_the_units_and_finds_them_hardened(tmp_path: Path) -> No
     shutil.copytree(UNITS, tmp_path, dirs_exist_ok=True)
     for unit in tmp_path.glob("*.service"):
         unit.write_text(unit.read_text().replace("/opt/weightrelay", sys.prefix))
-    for instance in INSTANCES:
+    for instance in (*INSTANCES, "run@eu-workers"):
         unit = tmp_path / f"weightrelay-{instance}.service"
         verify = [program("systemd-analyze"), "verify", "--man=no", str(unit)]
         said = subprocess.run(verify, capture_output=True, text=True, check=True).stderr

@@ -9,6 +9,9 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
+
+from numpy.typing import NDArray
 
 import weightrelay
 from tests.cluster.kit import cli, flatten
@@ -121,11 +124,11 @@ def publish(publisher: weightrelay.Publisher, synth: Synth) -> int:
     return publisher.publish(synth.tensors).number
 
 
-def assert_served(config: Path, worker: str | None, version: int, synth: Synth) -> None:
+def assert_served(config: Path, worker: str | None, version: int, bits: NDArray[Any]) -> None:
     def is_served() -> bool:
         with suppress(weightrelay.Stale), weightrelay.attach(config, worker).pin() as weights:
             if weights.version == version:
-                assert flatten(weights.tensors) == synth.data.tobytes()
+                assert flatten(weights.tensors) == bits.tobytes()
                 return True
         return False
 

@@ -47,7 +47,7 @@ def test_a_cluster_outlasts_the_death_of_roles_of_run_and_of_machines(site: Site
     with weightrelay.Publisher(site.copy("trainer") / "cluster.toml") as publisher:
 
         def step() -> None:
-            assert_served(workers / "cluster.toml", "w", publish(publisher, synth), synth)
+            assert_served(workers / "cluster.toml", "w", publish(publisher, synth), synth.data)
 
         step()
         for machine in (a, "eu-workers"):
@@ -68,7 +68,6 @@ def test_a_cluster_outlasts_the_death_of_roles_of_run_and_of_machines(site: Site
         site.start(c)  # with a disk of the same member, which may be of any age
         assert_is_new_member(site, c, a, before)
 
-        before = site.member_ids(a)
         site.kill(b)
         site.edit(f'"{b}:', f'"{(new := site.hosts[5])}:')
         assert state_of(workers) == given
@@ -125,4 +124,4 @@ def test_two_emptied_machines_found_no_log_until_it_is_restored(site: Site) -> N
     result = cli("restore", "--accept-loss", "--config", trainer)
     assert result.returncode == 0, result.stderr
     version = max(map(int, re.findall(r"version (\d+)", result.stdout)))
-    assert_served(site.home("eu-workers") / "given/cluster.toml", "w", version, synth)
+    assert_served(site.home("eu-workers") / "given/cluster.toml", "w", version, synth.data)
