@@ -30,11 +30,16 @@ A member that has forgotten what it agreed to can undo a commit. A replacement m
 A member can't tell that its own disk is old. So it is removed and added again at every start at which the others have a majority. That costs seconds, since the log is small.
 For that moment etcd has two members, so if one of those is then lost for good, the log must be restored, where a plain restart would have kept a majority.
 
-If the others have no majority, a member starts from its disk. Waiting for all three would stop publishing whenever one machine is dead and another reboots, which
+If the others have no majority, a member starts from its disk. At first it did so also when nobody answered, which let an old disk vote once its cut link had healed. Now it waits to hear from one. Waiting for all three would stop publishing whenever one machine is dead and another reboots, which
 the guarantees forbid. An old disk can then vote, in a second failure, and it is the stores that [notice a log that has gone back](bugs/w3-step-back.md).
 Three emptied machines found a new log, since that is also how a restore begins. Every store and worker that remembers the old log refuses it until `restore`.
 
 The launcher of `up` used to leave a member alone that was added and had no name yet. Such a member may already have acknowledged entries, so both now remove it first.
+
+## In network namespaces
+
+Seven machines with host names ran from read-only folders, behind a link of 200 Mbit/s, on a busy host. While a trainer published, each of the three servers in turn had its `run` killed, was wiped, got an
+old disk, had its etcd killed, and was stopped. `wait` returned 3.1 to 5.7 s after each of the 15 faults. All 17 calls of `publish` succeeded, and all 1,438 reads that were compared had the right bytes, with no refusal.
 
 ## Signals
 

@@ -100,8 +100,10 @@ def test_two_emptied_machines_found_no_log_until_it_is_restored(site: Site) -> N
 
     for host in (a, b, c):  # a power cut, after which two are enough
         site.kill(host)
-    for host in (a, b):
-        site.start(host)
+    site.start(a)
+    site.wait_for(a, "etcd waits to hear from")  # It may be cut off from a majority.
+    assert not site.pids(a, "etcd")
+    site.start(b)
     wait_until(lambda: site.member_ids(a) == before, "the same members")
 
     for host in (b, c):

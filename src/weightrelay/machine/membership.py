@@ -4,11 +4,11 @@ Raft is safe only if a member remembers all that it has agreed to, and nothing o
 old disk from a current one, or an emptied disk from a new one. So a member asks the others first:
 
 - If they have a majority, it is removed and added again as a new member, whatever its disk holds.
-- If they have none and it has data, it starts from that, since the log can't do without it.
+- If it hears that they have none, and has data, it starts from that, since the log needs it.
 - If every member is waiting with an empty disk, they found a new log.
 - Otherwise it waits.
 
-A waiting member shows a random *ticket* at its peer port, and founds the log under that name. The
+An empty member shows a random *ticket* at its peer port, and founds the log under that name. The
 ticket is deleted once etcd has data, so no later disk can pass for a founder's. The tickets also
 make the log's token, so no member of an earlier log is heard.
 """
@@ -65,17 +65,20 @@ class Membership:
     def command(self) -> list[str]:
         """Waits until the member may start."""
         self._said = ""
-        if self.has_started():
-            return self._with_data()
+        ticket = None if self.has_started() else self._ticket()
+        with self._showing(ticket):
+            if ticket is None:
+                return self._with_data()
+            while not (command := self._without_data(ticket)):
+                time.sleep(_POLL_S)
+        return command
+
+    def _ticket(self) -> str:
         if not self._ticket_path.exists():
             self._ticket_path.parent.mkdir(0o700, parents=True, exist_ok=True)
             name = f"{self._own.name}-{secrets.token_hex(8)}"
             replace_file(self._ticket_path, name.encode(), durable=True)
-        ticket = self._ticket_path.read_text()
-        with self._showing(ticket):
-            while not (command := self._without_data(ticket)):
-                time.sleep(_POLL_S)
-        return command
+        return self._ticket_path.read_text()
 
     def has_started(self) -> bool:
         """Whether etcd has data. If it has, the ticket is spent."""
@@ -92,6 +95,9 @@ class Membership:
             if through := self._in_majority(others):
                 if command := self._join(cluster, others, through):
                     return command
+            elif 2 * (1 + sum(map(self._is_in_reach, others))) <= len(cluster.etcd):
+                self._say(f"etcd waits to hear from {', '.join(it.peer_address for it in others)}")
+                deadline_s = time.monotonic() + _ELECTION_S
             elif time.monotonic() > deadline_s or not self._could_elect(others):
                 self._say("etcd starts from its own disk, as the others have no majority")
                 return etcd.command(self._own, [self._own, *others], cluster.cluster, joining=True)
@@ -105,7 +111,9 @@ class Membership:
         founders = [own]
         for other in others:
             shown = self._ask_peer(other.peer_address, _TICKET_ROUTE)
-            if shown and shown["members"] == sorted(cluster.etcd):
+            if shown and shown["ticket"] is None:
+                absent.append(f"{other.peer_address} has a log, and is starting")
+            elif shown and shown["members"] == sorted(cluster.etcd):
                 founders.append(replace(other, name=shown["ticket"]))
             elif shown:
                 absent.append(f"{other.peer_address} lists other members in its cluster.toml")
@@ -151,7 +159,7 @@ class Membership:
         if self._own.peer_url in listed:
             return True
         for url in listed.keys() - {other.peer_url for other in others}:
-            if self._ask_peer(address := url.partition("//")[2], "/members"):
+            if Probe(address := url.partition("//")[2]).listens():
                 self._say(
                     f"etcd waits, as {address} is a member that {self._config} doesn't list:"
                     " stop that one if this machine replaces it, or else copy this folder again"
@@ -175,14 +183,21 @@ class Membership:
         return [replace(self._own, name=name or at, peer_address=at) for at, name in peers.items()]
 
     def _in_majority(self, others: list[etcd.Member]) -> Probe | None:
-        if not self._could_elect(others):  # A member without a majority may not answer clients.
-            return None
-        probes = (Probe(other.address, self._tls(ssl.PROTOCOL_TLS_CLIENT)) for other in others)
-        return next((probe for probe in probes if probe.answers("/health")), None)
+        for other in filter(self._is_running, others):
+            probe = Probe(other.address, self._tls(ssl.PROTOCOL_TLS_CLIENT))
+            with contextlib.suppress(Unavailable):
+                probe.ask("/health", timeout_s=_ASK_S)
+                return probe
+        return None
 
     def _could_elect(self, others: list[etcd.Member]) -> bool:
-        running = sum(bool(self._ask_peer(other.peer_address, "/members")) for other in others)
-        return 2 * running > len(others) + 1
+        return 2 * sum(map(self._is_running, others)) > len(others) + 1
+
+    def _is_running(self, other: etcd.Member) -> bool:
+        return bool(self._ask_peer(other.peer_address, "/members"))
+
+    def _is_in_reach(self, other: etcd.Member) -> bool:
+        return self._is_running(other) or bool(self._ask_peer(other.peer_address, _TICKET_ROUTE))
 
     def _ask_peer(self, address: str, route: str) -> Any:
         with contextlib.suppress(Unavailable, ValueError):
@@ -203,7 +218,7 @@ class Membership:
         return context
 
     @contextlib.contextmanager
-    def _showing(self, ticket: str) -> Iterator[None]:
+    def _showing(self, ticket: str | None) -> Iterator[None]:
         tls, config, ip = self._tls, self._config, str(self._own.listen_ip)
 
         class Handler(BaseHTTPRequestHandler):
