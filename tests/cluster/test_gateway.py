@@ -127,6 +127,7 @@ def test_the_api_is_openais_with_tags(tmp_path_factory: pytest.TempPathFactory) 
             _slow_bodies,
             _other_routes,
             _minimum_version,
+            _named_versions,
             _steps_and_runs,
         ):
             check(lab)
@@ -293,6 +294,33 @@ def _minimum_version(lab: Lab) -> None:
     for _ in range(2):
         version = lab.publish()
         assert lab.assert_sound([lab.ask(min_weights_version=version)]) == version
+
+
+def _named_versions(lab: Lab) -> None:
+    version = max(lab.hashes)
+    assert lab.assert_sound([lab.ask(weights_version=version)]) == version
+    assert lab.assert_sound(list(lab.ask(stream=True, max_weights_version=version))) == version
+    refused: list[tuple[dict[str, Any], str]] = [
+        ({"weights_version": version - 1}, "allows none after"),
+        ({"max_weights_version": version - 1, "stream": True}, "allows none after"),
+        ({"weights_version": version, "min_weights_version": version + 1}, "no version is both"),
+        ({"weights_version": version, "across_versions": True}, "contradicts"),
+        ({"weights_version": "1"}, "Expected `int"),
+        ({"extra_body": {"weights_version": 1}}, "no effect"),
+        *(({it: 1}, "no effect") for it in ("wieghts_version", "weightsVersion", "weights_hash")),
+    ]
+    for options, words in refused:
+        with pytest.raises(openai.BadRequestError, match=words):
+            lab.ask(**options)
+    with pytest.raises(openai.BadRequestError, match="allows none after 1"):
+        headers = {"X-Weights-Version": "1"}
+        lab.client.chat.completions.create(model="policy", messages=HI, extra_headers=headers)
+    worker = weightrelay.attach(lab.local.config_path, WORKER)
+    with worker.pin(version=version) as weights:
+        assert weights.version == version
+    for other in (version - 1, version + 1):
+        with pytest.raises(weightrelay.Stale, match=f"version {other}"), worker.pin(version=other):
+            pass
 
 
 def test_a_swap_drains_to_a_deadline_while_new_requests_wait(

@@ -310,7 +310,7 @@ BROKEN = {
         promises.tagged,
         "when asked for",
         [
-            Patch("worker/serving/gateway.py", "admit(min_version_of(http, asked),", "admit(0,"),
+            Patch("worker/serving/gateway.py", "versions_of(http, asked), demand", "demand=demand"),
             # It shows only while one worker is behind the other.
             before_swap(pause(f"15 * (target.version == 15 and {IS_FIRST_WORKER})")),
         ],

@@ -99,7 +99,7 @@ class _Worker:
         while True:
             cut = asyncio.Event()
             try:
-                with await self._loader.admit(0) as turn:
+                with await self._loader.admit() as turn:
                     turn.on_cut = cut.set
                     await cut.wait()
                     self.cut_s[turn.load.version] = self.world.now_s
@@ -130,7 +130,7 @@ class _BusyWorker(_Worker):
         while True:
             request = Request("", "completions", {})
             try:
-                with await self._loader.admit(0) as turn:
+                with await self._loader.admit() as turn:
                     reply = Mock(spec=Whole, is_complete=False)
                     failure = await self._gateway._pass_on(turn, request, generate(request), reply)
                     self.failures[reply_s].append(failure)

@@ -24,6 +24,7 @@ _Json = dict[str, Any]
 
 _UNFINISHED = "abort"
 _ACROSS = "across_versions"
+_CEILINGS = frozenset({"weights_version", "max_weights_version"})
 _MOST_CUTS = 100
 # A rollout goes on only if each of its options is in one of these three. To the engine it is then a
 # new request, so a grammar or a penalty, which depend on the tokens so far, would start again.
@@ -39,6 +40,7 @@ _CARRIED_OPTIONS = frozenset(
     | {"min_tokens", "stop", "stop_token_ids", "ignore_eos", "skip_special_tokens"}
     | {"logprobs", "top_logprobs", "return_token_ids", "return_tokens_as_token_ids"}
     | {"min_weights_version", "user", "priority", "cache_salt", "token_interval_s", _ACROSS}
+    | _CEILINGS
 )
 # These do nothing, with one of these values. Penalties are carried, to override a server's own.
 _NO_PENALTIES = {"frequency_penalty": 0, "presence_penalty": 0, "repetition_penalty": 1}
@@ -106,7 +108,7 @@ async def _roll_out(
     asked = {"return_token_ids": True} | (asked.pop("extra_body", None) or {}) | asked
     asked = {name: value for name, value in asked.items() if value is not None}
     # An engine would not count segments, and only token ids can divide a text among spans.
-    if max_segments is None and asked.get("return_token_ids"):
+    if max_segments is None and asked.get("return_token_ids") and not asked.keys() & _CEILINGS:
         asked.setdefault(_ACROSS, True)
     if asked.get("stream") or asked.get("echo") or asked.get("n", 1) != 1:
         raise ValueError("segments are of one choice, neither streamed nor echoed: call once each")
@@ -119,7 +121,7 @@ async def _roll_out(
         try:
             reply: Any = await client.post(_route(asked), body=body, cast_to=object)
         except Exception as error:
-            if _is_refusal(error) and _ACROSS in str(error) and asked.pop(_ACROSS, False):
+            if _is_refusal(error) and _ACROSS in str(error) and _give_up_pausing(asked):
                 continue
             raise
         tries_left -= 1
@@ -139,6 +141,11 @@ async def _roll_out(
                 rollout = await continuation.decode(await continuation.extend(rollout))
                 tries_left -= 1
     return await continuation.divide_text(rollout) if asked.get(_ACROSS) else rollout
+
+
+def _give_up_pausing(asked: _Json) -> bool:
+    """Not if the caller has asked both for that and for a last version, which is a mistake."""
+    return not asked.keys() & _CEILINGS and bool(asked.pop(_ACROSS, False))
 
 
 def _is_refusal(error: Exception) -> bool:
@@ -265,7 +272,7 @@ class _Continuation:
     async def divide_text(self, rollout: Rollout) -> Rollout:
         """The text of each reply is with its last span. This gives the others their shares."""
         segments, text = rollout.segments, rollout.text
-        wanted = self._asked.keys() & {*_PROMPT_OPTIONS, "model", "skip_special_tokens"}
+        wanted = self._asked.keys() & {*_PROMPT_OPTIONS, *_CEILINGS, "model", "skip_special_tokens"}
         # Nothing goes on from this decoding, so it leaves out what a server would refuse for that.
         options = {name: self._asked[name] for name in wanted} | _NO_PENALTIES | {"max_tokens": 1}
         ends = list(accumulate(len(it.text) for it in segments))

@@ -194,16 +194,16 @@ class Attachment:
     def pin(self, *, version: int | None = None, hash: str | None = None) -> Iterator[Weights]:
         """Raises Stale on entering if the worker refuses, and PinRevoked on leaving if too late.
 
-        A later stage of a pipeline gives the `version` and `hash` that the first stage has pinned
-        on the replica's first host, and gets exactly those.
+        With a `version` it gets that one, or Stale. A later stage of a pipeline also gives the
+        `hash` that the first stage has pinned on the replica's first host, and gets exactly those.
         """
-        if (version is None) != (hash is None):
-            raise BadConfig("give both the version and the hash to pin, or neither")
+        if version is None and hash is not None:
+            raise BadConfig("give both the version and the hash to pin, or only the version")
         with socket.socket(socket.AF_UNIX) as link, contextlib.ExitStack() as stack:
             link.settimeout(self._timeout_s)
             try:
-                self._connect(link, is_exact=hash is not None)
-                if version is not None and hash is not None:
+                self._connect(link, is_exact=version is not None)
+                if version is not None:
                     link.sendall(msgspec.json.encode(Exactly(version, hash)) + b"\n")
                 self._check_is_the_worker(link)
                 grant = msgspec.json.decode(_read_line(link), type=Grant)

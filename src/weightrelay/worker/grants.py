@@ -35,7 +35,7 @@ GREETING = msgspec.json.encode(
 
 class Exactly(msgspec.Struct, frozen=True):
     version: int
-    hash: str
+    hash: str | None  # Without it the pin is a new rollout, and is admitted like any other.
 
 
 class Grant(msgspec.Struct, frozen=True):

@@ -11,6 +11,7 @@ from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.replica import Replica
+from weightrelay.worker.serving.wanted import ANY, Wanted
 
 _PROBE_PATIENCE_S = 0.8  # Health checks commonly give up after a second.
 
@@ -44,17 +45,23 @@ class Admission:
         self.is_closed = True
         self._buffers.changes.announce()
 
-    async def admit(self) -> Pin:
+    async def admit(self, wanted: Wanted = ANY) -> Pin:
         with counted():
             await self.confirm(arrived_at_s := now_s())
             while self.wait_for_engine and await self.wait_for_engine(arrived_at_s):
                 await self.confirm(arrived_at_s)
+            self.check_wanted(wanted, self._buffers.version)
         self.newest_pinned = self._buffers.version
         return self._buffers.pin()  # Nothing may be awaited between the check and the pin.
 
-    async def until_version(self, version: int, wait_s: float) -> None:
-        """Raises Stale unless the buffers come to have it, or a later one."""
-        buffers = self._buffers
+    def check_wanted(self, wanted: Wanted, version: int) -> None:
+        """Raises unless the request may be answered here, by this version or a later one."""
+        wanted.check_not_passed(version)
+
+    async def until_version(self, wanted: Wanted, wait_s: float) -> None:
+        """Raises Stale unless the buffers come to have the least that is wanted, or a later one."""
+        buffers, version = self._buffers, wanted.least
+        self.check_wanted(wanted, buffers.version)
         if buffers.version < version:
             self.check(now_s())
             await buffers.changes.until(

@@ -15,7 +15,7 @@ from weightrelay.worker.engine import (
     Request,
     Route,
 )
-from weightrelay.worker.serving.rollouts import min_version_in_header
+from weightrelay.worker.serving.wanted import OUR_FIELDS, Naming, Wanted, check_spelling, wanted_by
 
 T = TypeVar("T")
 
@@ -24,6 +24,7 @@ _BODY_BYTES = 32 << 20
 _MOST_VALUES, _VALUE_BYTES = 4 << 20, 40  # enough for 1,024 prompts of 4,096 token ids
 _MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # lists, objects and strings
 _MOST_CHOICES = 1024
+_MOST_FIELDS = 512
 _COMPLETION_TOKENS = 16  # OpenAI's default
 
 _Ids = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], msgspec.Meta(min_length=1)]
@@ -33,14 +34,13 @@ class _StreamOptions(msgspec.Struct):
     include_usage: bool | None = None
 
 
-class Asked(msgspec.Struct):
+class Asked(Naming, frozen=True):
     """What the gateway itself reads of a request."""
 
     model: str | None = None
     stream: bool | None = None
     stream_options: _StreamOptions | None = None
     n: Annotated[int, msgspec.Meta(ge=1)] | None = None
-    min_weights_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
     weights_files_hash: str | None = None
     return_text: bool | None = None
     across_versions: bool | None = None
@@ -80,8 +80,13 @@ def parse(sent: bytes) -> tuple[Json, Asked]:
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Rejected(f"send a JSON object, as OpenAI's API has it: {error}") from None
     asked = _convert(body, Asked)
-    for ours in ("min_weights_version", "weights_files_hash", "return_text", "across_versions"):
+    for ours in OUR_FIELDS:
         body.pop(ours, None)
+    for fields in (body, body.get("extra_body"), body.get("sampling_params")):
+        if isinstance(fields, dict):
+            if len(fields) > _MOST_FIELDS:
+                raise Rejected(f"send at most {_MOST_FIELDS} options")
+            check_spelling(fields)
     return body, asked
 
 
@@ -128,8 +133,13 @@ def check_files(load: Load, asked: Asked) -> None:
         )
 
 
-def min_version_of(http: web.Request, asked: Asked) -> int:
-    return max(min_version_in_header(http), asked.min_weights_version or 0)
+def versions_of(http: web.Request, asked: Asked) -> Wanted:
+    wanted = wanted_by(http, asked)
+    if asked.across_versions and wanted.most < math.inf:
+        raise Rejected(
+            "across_versions contradicts weights_version and max_weights_version: leave one out"
+        )
+    return wanted
 
 
 def count_choices(route: Route, body: Json, asked: Asked) -> int:

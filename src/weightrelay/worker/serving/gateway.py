@@ -39,12 +39,12 @@ from weightrelay.worker.serving.asked import (
     count_choices,
     count_own_choices,
     max_tokens_of,
-    min_version_of,
     own_max_tokens_of,
     parse,
     parsing_bytes,
     read,
     take_decoding,
+    versions_of,
 )
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.replies import Passed, Stream, Whole, tag_of
@@ -171,7 +171,7 @@ class Gateway:
         swap cuts it, it runs again after the load."""
         while True:
             with counted() if is_rollout else contextlib.nullcontext():
-                turn = await self._loader.admit(min_version_of(http, asked), demand)
+                turn = await self._loader.admit(versions_of(http, asked), demand)
             with turn:
                 check_files(turn.load, asked)
                 outcome = await run(turn)

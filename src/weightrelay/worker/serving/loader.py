@@ -37,6 +37,7 @@ from weightrelay.worker.serving.loads import is_like, load_of
 from weightrelay.worker.serving.preflight import Preflight
 from weightrelay.worker.serving.stages import Stages
 from weightrelay.worker.serving.turns import LEAST_CUT_S, UNBOUNDED, Demand, Pace, Turn
+from weightrelay.worker.serving.wanted import ANY, Wanted
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
@@ -116,8 +117,9 @@ class Loader:
         self.check(now_s())
         await self._admission.check_ready(self.version)
 
-    async def admit(self, min_version: int, demand: Demand = UNBOUNDED) -> Turn:
-        arrived_at_s, min_version = now_s(), max(min_version, self._admission.newest_pinned)
+    async def admit(self, wanted: Wanted = ANY, demand: Demand = UNBOUNDED) -> Turn:
+        arrived_at_s, min_version = now_s(), max(wanted.least, self._admission.newest_pinned)
+        self._admission.check_wanted(wanted, max(min_version, self.version))
         self.check(arrived_at_s)
         if self.version >= min_version and self._fits_in_drain(demand):
             with contextlib.suppress(Stale):  # The next version may be fresh enough.
@@ -135,6 +137,7 @@ class Loader:
                     f"waited {self._settings.wait_s:g} s for version"
                     f" {max(min_version, self._buffers.version)}, and has {self.version}"
                 )
+            self._admission.check_wanted(wanted, self.version)
             if turn := await self._take_turn(arrived_at_s, demand):
                 return turn
 

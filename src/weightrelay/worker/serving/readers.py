@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from weightrelay.errors import Stale
+from weightrelay.errors import Rejected, Stale
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.grants import (
@@ -22,6 +22,7 @@ from weightrelay.worker.grants import (
     socket_path,
 )
 from weightrelay.worker.serving.admission import Admission
+from weightrelay.worker.serving.wanted import Wanted
 
 
 @contextlib.asynccontextmanager
@@ -44,7 +45,7 @@ async def serving_readers(
                     _pin_exactly(admission, reader) if is_exact else admission.admit()
                 ) as pin:
                     await _lend(pin, reader, writer)
-            except Stale as refusal:
+            except (Stale, Rejected) as refusal:
                 _tell(writer, msgspec.json.encode(Grant(refusal=str(refusal)[:1000])) + b"\n")
             finally:
                 links.remove(writer)
@@ -75,6 +76,9 @@ async def _pin_exactly(admission: Admission, reader: asyncio.StreamReader) -> Pi
         asked = msgspec.json.decode(await reader.readline(), type=Exactly)
     except (ValueError, OSError, RecursionError, msgspec.DecodeError):
         raise Stale("the request for a pin is malformed: give a version and a hash") from None
+    if asked.hash is None:
+        await admission.until_version(wanted := Wanted(asked.version, asked.version), wait_s=0)
+        return await admission.admit(wanted)
     return await admission.replica.pin_exactly(asked.version, asked.hash)
 
 

@@ -15,7 +15,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.errors import Corrupt, Rejected, Stale, Unavailable
+from weightrelay.errors import Corrupt, Stale, Unavailable
 from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import Manifest, Natural
 from weightrelay.protocol.replica import Host
@@ -24,6 +24,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.serving.admission import Admission
+from weightrelay.worker.serving.wanted import ANY, Naming, Wanted, wanted_by
 from weightrelay.worker.standin import generate
 
 T = TypeVar("T")
@@ -32,7 +33,7 @@ _MAX_RUNNING = 4096
 _WAIT_S = 30.0  # for a minimum version, as an engine does by default
 
 
-class Rollout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Rollout(Naming, frozen=True, forbid_unknown_fields=True):
     prompt: str
     max_tokens: Annotated[int, msgspec.Meta(ge=1, le=16_384)] = 16
     # Paces the tokens as a real model would, to make a rollout long.
@@ -80,10 +81,15 @@ class Rollouts:
 
     async def handle(self, request: web.Request) -> web.Response:
         rollout = await _parse(request)
+        wanted = wanted_by(request, rollout)
         async with self._take_room():
             # The first host is never behind another, so the wait may as well be here.
-            await self._admission.until_version(min_version_in_header(request), _WAIT_S)
-            reply = await (self._run if self._replica.is_first else self._forward)(rollout)
+            await self._admission.until_version(wanted, _WAIT_S)
+            if self._replica.is_first:
+                reply = await self._run(rollout, wanted)
+            else:
+                reply = await self._forward(rollout)
+                wanted.check_not_passed(reply.version)
         headers = tag_headers(reply.version, reply.hash, reply.step, reply.run)
         return web.json_response(body=msgspec.json.encode(reply), headers=headers)
 
@@ -111,8 +117,8 @@ class Rollouts:
         assert self._replica.first_host is not None
         return await self._replica.ask(self._replica.first_host, "/replica/rollout", rollout, Reply)
 
-    async def _run(self, rollout: Rollout) -> Reply:
-        with await self._admission.admit() as pin:
+    async def _run(self, rollout: Rollout, wanted: Wanted = ANY) -> Reply:
+        with await self._admission.admit(wanted) as pin:
             parts = await self._read_everywhere(pin, rollout)
         count = min(len(part.tokens) for part in parts)
         parts = [replace(part, tokens=part.tokens[:count]) for part in parts]
@@ -164,13 +170,6 @@ def step_of(manifest: Manifest) -> int | None:
 def tag_headers(version: int, hash: str, step: int | None, run: int) -> dict[str, str]:
     tag = {"Version": version, "Hash": hash, "Step": step, "Run": run}
     return {f"X-Weights-{name}": str(value) for name, value in tag.items() if value is not None}
-
-
-def min_version_in_header(request: web.Request) -> int:
-    header = request.headers.get("X-Min-Weights-Version", "0")
-    if not (header.isascii() and header.isdigit() and len(header) < 20):
-        raise Rejected("put a version's number in X-Min-Weights-Version")
-    return int(header)
 
 
 async def _generate(pin: Pin, rollout: Rollout) -> list[int]:
