@@ -22,10 +22,10 @@ from weightrelay.net.client import Client
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.storage.cache import PieceCache
+from weightrelay.storage.items import ItemServer
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
 from weightrelay.store.durable import DurableDisk
-from weightrelay.store.items import ItemServer
 from weightrelay.store.node import Store
 from weightrelay.store.replicator import Replicator
 

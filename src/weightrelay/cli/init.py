@@ -1,12 +1,11 @@
 import shlex
-import tomllib
 from collections import Counter
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import typer
 
-from weightrelay.cli.worker import engine_path
+from weightrelay.cli.worker import engine_option, engine_path
 from weightrelay.config import (
     PORTS,
     Cluster,
@@ -120,23 +119,7 @@ def _engine(kind: str | None, options: list[str]) -> EngineSettings | None:
             raise BadConfig("--engine-option goes with --engine, such as --engine vllm")
         return None
     engine_path(kind)
-    return EngineSettings(kind=kind, options=dict(map(_option, options)))
-
-
-def _option(argument: str) -> tuple[str, Any]:
-    """The value is TOML, whose strings need no quotes here."""
-    key, _, value = map(str.strip, argument.partition("="))
-    if not (key and value):
-        raise BadConfig(f"write --engine-option {argument} as KEY=VALUE")
-    try:
-        return key, tomllib.loads(f"value = {value}")["value"]
-    except tomllib.TOMLDecodeError:
-        if value.startswith(("[", "{")):
-            like = f"""'{key}=["--max-model-len", "4096"]'"""
-            raise BadConfig(
-                f"--engine-option {argument} is not TOML: quote it like {like}"
-            ) from None
-        return key, value
+    return EngineSettings(kind=kind, options=dict(map(engine_option, options)))
 
 
 def _addresses(arguments: list[str], port: int) -> list[str]:

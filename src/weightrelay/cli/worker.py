@@ -1,6 +1,8 @@
 import importlib
+import tomllib
+from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -18,7 +20,7 @@ from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.net.service import run_node
 from weightrelay.worker.process import run_worker
-from weightrelay.worker.unlisted import find_worker
+from weightrelay.worker.unlisted import find_worker, fix_at_version
 
 if TYPE_CHECKING:
     from weightrelay.worker.engine import MakeEngine
@@ -33,6 +35,21 @@ Checkpoint = Annotated[
         envvar="WEIGHTRELAY_FROM",
         readable=False,  # The worker can do without it, and says why it must.
         help="Start from this Hugging Face folder or safetensors file, and fetch only the rest.",
+    ),
+]
+
+OnlyVersion = Annotated[
+    int | None,
+    typer.Option(
+        "--version", min=1, help="Serve only this version, for evals, apart from the fleet."
+    ),
+]
+EngineOptions = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--engine-option",
+        metavar="KEY=VALUE",
+        help="With --version: an option in which its engine differs.",
     ),
 ]
 
@@ -54,12 +71,20 @@ def run(
     part: LayerPart = None,
     tensors: TensorPattern = None,
     checkpoint: Checkpoint = None,
+    version: OnlyVersion = None,
+    engine_options: EngineOptions = None,
 ) -> None:
     """Run a worker, which serves the newest version to rollouts on this host."""
     cluster = load_cluster(config, data_root)
     node = find_worker(cluster, name, region, address, replica=replica, part=part, tensors=tensors)
     make_engine = find_engine(cluster.engine.kind) if cluster.engine else None
-    run_node(node.name, run_worker(cluster, node, make_engine, checkpoint))
+    if version:
+        given = dict(map(engine_option, engine_options or ()))
+        node, options = fix_at_version(cluster, node, version, given)
+        make_engine = make_engine and _with_options(make_engine, options)
+    elif engine_options:
+        raise BadConfig("--engine-option goes with --version: set a live worker's under [engine]")
+    run_node(node.name, run_worker(cluster, node, make_engine, checkpoint, version))
 
 
 def engine_path(kind: str) -> tuple[str, str]:
@@ -76,3 +101,23 @@ def find_engine(kind: str) -> "MakeEngine":
     except (ImportError, AttributeError) as error:
         raise BadConfig(f"the engine {kind!r} can't be imported: install it ({error})") from None
     return make_engine
+
+
+def engine_option(argument: str) -> tuple[str, Any]:
+    """The value is TOML, whose strings need no quotes here."""
+    key, _, value = map(str.strip, argument.partition("="))
+    if not (key and value):
+        raise BadConfig(f"write --engine-option {argument} as KEY=VALUE")
+    try:
+        return key, tomllib.loads(f"value = {value}")["value"]
+    except tomllib.TOMLDecodeError:
+        if value.startswith(("[", "{")):
+            like = f"""'{key}=["--max-model-len", "4096"]'"""
+            raise BadConfig(
+                f"--engine-option {argument} is not TOML: quote it like {like}"
+            ) from None
+        return key, value
+
+
+def _with_options(make_engine: "MakeEngine", options: dict[str, Any]) -> "MakeEngine":
+    return lambda setup: make_engine(replace(setup, options=options))

@@ -26,6 +26,7 @@ from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.protocol.timing import TIMING, worker_timing
 from weightrelay.protocol.tracker import spreading_s
 from weightrelay.relay.head_watcher import HeadWatcher
+from weightrelay.relay.lending import Lender
 from weightrelay.relay.link import Link
 from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.relay.registry import WorkerRegistry
@@ -40,6 +41,7 @@ from weightrelay.runtime.writing import replace_file
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS
+from weightrelay.storage.items import ItemServer
 from weightrelay.transfer.assembler import Assembler, is_for_workers
 from weightrelay.transfer.fresh import Fresh
 from weightrelay.transfer.uploader import Uploader
@@ -66,7 +68,7 @@ class Relay:
             DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
             client.keys,
             self._fetch,
-            lambda: self._prefetcher.kept_state(),
+            lambda: self._lender.on_offer(self._prefetcher.kept_state()),
             may_compact=lambda _, version: (
                 not is_sent(self._watcher.state, version, settings.send_keyframe_every)
             ),
@@ -97,6 +99,12 @@ class Relay:
         self._assembly_s = stall_s / 2
         self._prefetcher: Prefetcher = Prefetcher(
             settings, self._watcher, self._link, self._cache, self._assembler
+        )
+        self._lender = Lender(self._watcher, self._link, self._cache)
+        self._prefetcher.add_lent = self._lender.added_to
+        keep = partial(self._keep, has_crossed=False)
+        self._items = ItemServer(
+            node.name, self._cache, keep, self._open_requests, self._lender.obtain
         )
         self._seeder.on_lacking_the_rest = self._prefetcher.fetch_the_rest
         self._watcher.on_link_restored = self._link.redial_stores
@@ -140,7 +148,11 @@ class Relay:
 
     def routes(self) -> Routes:
         return {
-            (Role.RELAY, Role.WORKER): [*self._cache.routes(), web.post("/head", self._head)],
+            (Role.RELAY, Role.WORKER): [
+                *self._cache.routes(),
+                self._items.get_route(),
+                web.post("/head", self._head),
+            ],
             (Role.RELAY,): [self._for_siblings.route("/subscribe/relay")],
             (Role.WORKER,): [
                 self._seeder.route("/subscribe/worker"),
@@ -171,7 +183,11 @@ class Relay:
             if is_behind():  # Workers have those pieces from the sibling, and lack only this.
                 await self._link.fetch_unshared(item)
                 return
-        await self._link.fetcher.fetch(item, size_bytes)
+        if isinstance(item, Attempt) and item.version < self._prefetcher.kept_state().oldest_kept:
+            self._lender.note_asked(item.version)
+            await self._link.fetch_unshared(item)  # Only a reader here wants it.
+        else:
+            await self._link.fetcher.fetch(item, size_bytes)
 
     async def _keep_assembled(self, attempt: Attempt, data: bytes) -> None:
         await self._keep(attempt, data, has_crossed=True)
@@ -179,6 +195,8 @@ class Relay:
 
     async def _keep(self, item: Item, data: bytes | memoryview, has_crossed: bool) -> None:
         series, position = locate(item)
+        if not self._prefetcher.is_asked_for(series) and await self._lender.take(item, data):
+            return
         keyframe = self._keyframe_of(series) if position else None
         is_new = not series.compacted and series.version > self._watcher.first_version
         is_for_joiners = keyframe and not is_new and self._prefetcher.is_asked_for(series)

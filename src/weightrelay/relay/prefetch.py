@@ -72,6 +72,7 @@ class Prefetcher:
         self._cache = cache
         self._assembler = assembler
         self._keyframes = OwnKeyframes(cache)
+        self.add_lent: Callable[[LogState], LogState] = lambda state: state
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[Series] = set()
         self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
@@ -299,7 +300,7 @@ class Prefetcher:
         )
 
     async def _collect(self, _: LogState) -> None:
-        await self._cache.collect(self.kept_state())
+        await self._cache.collect(self.add_lent(self.kept_state()))
 
     async def _fetch_keyframe(self, state: LogState) -> None:
         newest = state.keyframes[-1]

@@ -13,6 +13,10 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime.tasks import SingleFlight
 
 
+class NotKept(Missing):
+    """The log itself says so, and not only some node."""
+
+
 class Supply(Protocol):
     async def manifest(self, attempt: Attempt) -> Manifest: ...
 
@@ -87,11 +91,14 @@ async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifes
 
 
 async def find_kept(supply: Supply, state: LogState, version: int) -> tuple[Manifest, Route]:
-    """A version, and the way to it from a keyframe. Raises Missing if it is not kept."""
-    chain, keyframe = state.find(version)
+    """A version, and the way to it from a keyframe. Raises NotKept if there is none."""
+    try:
+        chain, keyframe = state.find(version)
+    except Missing as error:
+        raise NotKept(str(error)) from None
     target = await named_manifest(supply, chain.head)
     while target.base and target.version > version:
         target = await named_manifest(supply, target.base)
     if target.version != version:
-        raise Missing(f"a restore skipped version {version}: choose another")
+        raise NotKept(f"a restore skipped version {version}: choose another")
     return target, await find_route(supply, keyframe, target)

@@ -1,4 +1,7 @@
-"""Writes a published version to a file or a folder, from the stores, in little memory."""
+"""Writes a published version to a file or a folder, in little memory.
+
+It reads from the stores, or in a region from its relays.
+"""
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -25,6 +28,7 @@ from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.runtime.writing import output_file, write_at
 from weightrelay.storage.chain import Supply, find_kept
 from weightrelay.storage.rebuild import Rebuilder
+from weightrelay.storage.region import RegionRelays
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.adapter import (
     ADAPTER_FILE,
@@ -38,6 +42,7 @@ from weightrelay.weights.folder import place_for
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import FILE_PREFIX, WEIGHTS_FILE, Layout
 
+AT_STORES, IN_REGION = (Role.OPERATOR, Role.TRAINER, Role.STORE), (Role.WORKER, Role.RELAY)
 _THREADS = core_count()
 
 
@@ -47,27 +52,32 @@ class _Place(NamedTuple):
 
 
 async def export(
-    cluster: Cluster, version: int | None, path: Path, *, as_folder: bool = False
+    cluster: Cluster,
+    version: int | None,
+    path: Path,
+    *,
+    as_folder: bool = False,
+    region: str | None = None,
 ) -> Manifest:
     if as_folder and path.exists() and (not path.is_dir() or any(path.iterdir())):
         raise BadConfig(f"{path} is in the way: name a new or empty folder")
     timeout_s = cluster.settings.publish_timeout_s
-    keys = Keyring.any_of(cluster, Role.OPERATOR, Role.TRAINER, Role.STORE)
+    keys = Keyring.any_of(cluster, *(IN_REGION if region else AT_STORES))
     async with Client(cluster, keys) as client:
-        stores = Stores(cluster, client)
-        state = await retry(lambda: _read_head(stores), timeout_s)
+        source = RegionRelays(client, region) if region else Stores(cluster, client)
+        state = await retry(lambda: _read_head(source), timeout_s)
         if state.head is None:
             raise Missing("nothing has been published: publish first")
         while True:
             try:
                 target, route = await find_kept(
-                    stores.supply, state, state.version if version is None else version
+                    source.supply, state, state.version if version is None else version
                 )
-                await _write(stores.supply, target, route, path, as_folder, timeout_s)
+                await _write(source.supply, target, route, path, as_folder, timeout_s)
                 return target
             except (Missing, Unavailable):
                 # A large export takes minutes, and its chain may be released meanwhile.
-                before, state = state, await retry(lambda: _read_head(stores), timeout_s)
+                before, state = state, await retry(lambda: _read_head(source), timeout_s)
                 if state.oldest_kept == before.oldest_kept:
                     raise
                 logger.warning("starting again, as versions before %d have gone", state.oldest_kept)
@@ -133,8 +143,10 @@ def _open_tensors(layout: Layout, path: Path, outputs: ExitStack) -> dict[str, _
     return {name: _Place(fd, len(header) + start) for name, start in starts.items()}
 
 
-async def _read_head(stores: Stores) -> LogState:
+async def _read_head(stores: Stores | RegionRelays) -> LogState:
     """The last store left may lack a second to vouch with, and must still give up the weights."""
+    if isinstance(stores, RegionRelays):
+        return await stores.read_head()
     try:
         return await stores.read_head()
     except Unavailable:

@@ -1,4 +1,4 @@
-"""Puts one item on a store, or gets one piece, over a channel. `store/items.py` is the other end.
+"""Puts one item on a store, or gets one piece, over a channel. `storage/items.py` is the other end.
 
     put:  Put -> Room -> Part -> Stored        get:  Get -> Part, Part, ...
 

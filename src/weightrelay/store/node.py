@@ -46,11 +46,11 @@ from weightrelay.storage.history import (
     check_asker,
     packed,
 )
+from weightrelay.storage.items import ItemServer
 from weightrelay.storage.stores import Stores
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer
-from weightrelay.store.items import ItemServer
 from weightrelay.store.machine import boot_id
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator

@@ -50,9 +50,14 @@ def engine_for(cluster: Cluster, node: WorkerNode, make_engine: MakeEngine) -> E
 
 class EngineWorker(Worker):
     def __init__(
-        self, cluster: Cluster, node: WorkerNode, client: Client, make_engine: MakeEngine
+        self,
+        cluster: Cluster,
+        node: WorkerNode,
+        client: Client,
+        make_engine: MakeEngine,
+        version: int | None = None,
     ) -> None:
-        super().__init__(cluster, node, client)
+        super().__init__(cluster, node, client, version)
         settings, drain_s = cluster.engine, cluster.settings.drain_s
         assert settings is not None
         self._engine = engine_for(cluster, node, make_engine)
@@ -63,7 +68,10 @@ class EngineWorker(Worker):
         self._gateway = Gateway(self._engine, self._loader, settings)
         for metric in metrics.OF_ENGINE:
             metrics.REGISTRIES["worker"].register(metric)
-        metrics.ACTIVE_VERSION.set_function(lambda: self._loaded.version if self._loaded else 0)
+
+    @property
+    def _version(self) -> int:
+        return self._loaded.version if self._loaded else 0
 
     @property
     def _loaded(self) -> Load | None:

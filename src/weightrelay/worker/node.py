@@ -5,6 +5,7 @@ the `buffers.py`, and `serving/` lets rollouts read it. `replica.py` keeps it in
 hosts that serve its model. `engine_node.py` adds an inference engine, and `process.py` runs either.
 """
 
+import math
 import zlib
 from pathlib import Path
 from typing import Any, NoReturn
@@ -19,6 +20,7 @@ from weightrelay.net.access import API_KEY, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import Role
+from weightrelay.protocol.freshness import Read
 from weightrelay.protocol.reports import Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -26,11 +28,13 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
+from weightrelay.storage.region import RegionRelays
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
+from weightrelay.worker.building.fixed import FixedBuilder
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.replica import Replica
-from weightrelay.worker.serving.admission import Admission
+from weightrelay.worker.serving.admission import Admission, FixedAdmission
 from weightrelay.worker.serving.rollouts import Rollouts
 from weightrelay.worker.swarm.supply import Swarm
 
@@ -38,7 +42,11 @@ _LAST_REPLIES_S = 3.0  # for clients to take the rollouts that a stop has cut sh
 
 
 class Worker:
-    def __init__(self, cluster: Cluster, node: WorkerNode, client: Client) -> None:
+    def __init__(
+        self, cluster: Cluster, node: WorkerNode, client: Client, version: int | None = None
+    ) -> None:
+        """With a `version` it serves only that: it follows no head, and joins no mesh."""
+        self._is_live = version is None
         settings, self._node, self._client = cluster.settings, node, client
         self._url = client.url(node.address)
         relays = Sources(
@@ -59,19 +67,31 @@ class Worker:
             self._swarm,
             lambda: self.admission.check_host(now_s()),
         )
-        self._builder = Builder(
-            settings, self._swarm, self._watcher, high_water, self._buffers, self.replica
-        )
-        self.admission = Admission(self._watcher, self._buffers, self._builder, self.replica)
+        self._builder: Builder | FixedBuilder
+        if version is None:
+            self._builder = Builder(
+                settings, self._swarm, self._watcher, high_water, self._buffers, self.replica
+            )
+            self.admission = Admission(self._watcher, self._buffers, self._builder, self.replica)
+        else:
+            self._watcher.read = Read(version, math.inf, settings.lease_s)  # It never runs out.
+            region = RegionRelays(client, node.region)
+            self._builder = fixed = FixedBuilder(version, settings, region, self._buffers)
+            self.admission = FixedAdmission(self._watcher, self._buffers, fixed, self.replica)
         self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.version)
-        metrics.ACTIVE_VERSION.set_function(lambda: self._version)
+        # Alerts compare this with the head.
+        metrics.ACTIVE_VERSION.set_function(lambda: self._version if self._is_live else math.nan)
 
     @property
     def _version(self) -> int:
         return self._buffers.version
 
     async def run(self) -> None:
+        if not self._is_live:
+            scrubbing = forever("scrub", self._builder.scrubber.work_once)
+            await gather_or_cancel(self._build_until_closed(), scrubbing)
+            return
         await gather_or_cancel(
             forever("read the head", self._watcher.read_in_turn),
             forever("confirm the head", self._watcher.read_when_wanted),
@@ -146,7 +166,7 @@ class Worker:
                 web.route("*", "/v1/{rest:.*}", _lacks_engine),
             ],
             (Role.WORKER,): [
-                *self._swarm.routes(),
+                *(self._swarm.routes() if self._is_live else ()),
                 *self.replica.routes(),
                 web.post(
                     "/replica/rollout", self._open_requests.counted(rollouts.handle_forwarded)
@@ -156,7 +176,7 @@ class Worker:
         }
 
     async def close(self) -> None:
-        if self.admission.is_closed:  # Otherwise it has failed, and ought to be missed.
+        if self._is_live and self.admission.is_closed:  # One that has failed ought to be missed.
             last = replace(self._condition(), state="stopped", reason=None)
             await self._watcher.say_goodbye(last)
 

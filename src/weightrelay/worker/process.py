@@ -36,6 +36,7 @@ async def run_worker(
     node: WorkerNode,
     make_engine: "MakeEngine | None" = None,
     checkpoint: Path | None = None,
+    version: int | None = None,
 ) -> None:
     shm_dir = cluster.shm_dir(node.name)
     will_restart = _stop_at_restart_signal()
@@ -45,11 +46,11 @@ async def run_worker(
     ):
         async with Client(cluster, Keyring(cluster, Role.WORKER), node) as client:
             if make_engine is None:
-                worker = Worker(cluster, node, client)
+                worker = Worker(cluster, node, client, version)
             else:  # Most of a worker's start is imports, so only one with an engine pays for these.
                 from weightrelay.worker.engine_node import EngineWorker
 
-                worker = EngineWorker(cluster, node, client, make_engine)
+                worker = EngineWorker(cluster, node, client, make_engine, version)
             if checkpoint:
                 worker.start_from(checkpoint)
             async with serving(cluster, node, client.keys, worker):

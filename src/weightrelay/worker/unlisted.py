@@ -3,6 +3,7 @@
 import hashlib
 import os
 import socket
+from typing import Any
 
 import msgspec
 
@@ -87,3 +88,30 @@ def _host_facing(relays: list[str]) -> str:
         except OSError as error:
             trouble = f"{relay}: {error.strerror}"
     raise BadConfig(f"no way to a relay ({trouble}): check DNS and routes, or give --address")
+
+
+def fix_at_version(
+    cluster: Cluster, node: WorkerNode, version: int, engine_options: dict[str, Any]
+) -> tuple[WorkerNode, dict[str, Any]]:
+    """A worker for one version, and its engine's options, with nothing that is a live worker's."""
+    if node.replica:
+        raise BadConfig("--version needs the whole model on one host, and can't be in a replica")
+    port = split_address(node.address)[1]
+    if port in {cluster.worker_port, *(split_address(it.address)[1] for it in cluster.workers)}:
+        raise BadConfig(
+            f"clients look for live workers on port {port}: with --version, give --address :PORT"
+            " with another"
+        )
+    options = engine_options
+    if engine := cluster.engine:
+        options = engine.options | engine.worker_options.get(node.name, {}) | engine_options
+        live = (engine.options, *engine.worker_options.values())
+        if "url" in options and any(options["url"] == it.get("url") for it in live):
+            raise BadConfig(
+                f"the server at {options['url']} is a live worker's: with --version, start another"
+                " and give --engine-option url=URL"
+            )
+    elif engine_options:
+        raise BadConfig("--engine-option needs an [engine] in the configuration")
+    name = f"{node.name}@{version}"  # No live worker's name has an @, so they share no folder.
+    return WorkerNode(name=name, region=node.region, address=node.address), options

@@ -9,6 +9,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.building.builder import Builder
+from weightrelay.worker.building.fixed import FixedBuilder
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.replica import Replica
 from weightrelay.worker.serving.wanted import ANY, Wanted
@@ -28,7 +29,11 @@ def counted() -> Iterator[None]:
 
 class Admission:
     def __init__(
-        self, watcher: HeadWatcher, buffers: Buffers, builder: Builder, replica: Replica
+        self,
+        watcher: HeadWatcher,
+        buffers: Buffers,
+        builder: Builder | FixedBuilder,
+        replica: Replica,
     ) -> None:
         self.replica = replica
         self._watcher = watcher
@@ -96,8 +101,7 @@ class Admission:
         read, manifest, now = self._watcher.read, self._buffers.manifest, now_s()
         cause = self._builder.trouble or self.replica.delay()
         trouble = f" ({cause})" if cause else ""
-        if self.is_closed:
-            raise Stale("draining: this worker has been told to stop, so use another")
+        self._check_open()
         if read is None:
             raise Stale(f"starting: {self._watcher.trouble}")
         age_s, version = now - read.asked_at_s, version or self._buffers.version
@@ -108,9 +112,41 @@ class Admission:
         if manifest is None:
             doing = f"fetching version {read.version}" if read.version else "nothing is published"
             raise Stale(f"starting: {doing}{trouble}")
-        # Deleted files cost no rollout. But readers need them, so a repair that fails must show.
-        if self._buffers.is_rotten or (self._buffers.damaged and self._builder.trouble):
-            raise Stale(f"version {manifest.version} was damaged in memory: repairing it{trouble}")
+        self._check_sound(trouble)
         if verdict is Verdict.BEHIND:
             raise Stale(f"{read.version - version} versions behind the head: catching up{trouble}")
         return read.lease_s - age_s if verdict is Verdict.ASK else None
+
+    def _check_open(self) -> None:
+        if self.is_closed:
+            raise Stale("draining: this worker has been told to stop, so use another")
+
+    def _check_sound(self, trouble: str) -> None:
+        version = self._buffers.version
+        # Deleted files cost no rollout. But readers need them, so a repair that fails must show.
+        if self._buffers.is_rotten or (self._buffers.damaged and self._builder.trouble):
+            raise Stale(f"version {version} was damaged in memory: repairing it{trouble}")
+
+
+class FixedAdmission(Admission):
+    """Of `worker --version`. Its version is never too old, but only for those who name it."""
+
+    def __init__(
+        self, watcher: HeadWatcher, buffers: Buffers, builder: FixedBuilder, replica: Replica
+    ) -> None:
+        super().__init__(watcher, buffers, builder, replica)
+        self._version = builder.version
+
+    def check_wanted(self, wanted: Wanted, version: int) -> None:
+        if wanted != Wanted(version := self._version, version):
+            raise Stale(
+                f"this worker serves only version {version}, to requests and pins that name it:"
+                f" use a live worker, or give weights_version={version} or pin(version={version})"
+            )
+
+    def check_host(self, arrived_at_s: float, version: int | None = None) -> None:
+        trouble = f" ({self._builder.trouble})" if self._builder.trouble else ""
+        self._check_open()
+        if self._buffers.manifest is None:
+            raise Stale(f"starting: fetching version {self._version}{trouble}")
+        self._check_sound(trouble)

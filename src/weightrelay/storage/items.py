@@ -1,5 +1,5 @@
-"""A store's end of `storage/requests.py`: the trainer's uploads, and reads of single pieces by
-those who keep no subscription."""
+"""The other end of `storage/requests.py`: the trainer's uploads to a store, and reads of single
+pieces, from a store or a relay, by those who keep no subscription."""
 
 import asyncio
 import contextlib
@@ -38,7 +38,10 @@ class ItemServer:
         cache: PieceCache,
         check_and_keep: Callable[[Item, memoryview], Awaitable[None]],
         open_requests: OpenRequests,
+        obtain: Callable[[Item], Awaitable[bytes | None]] | None = None,
     ) -> None:
+        """`obtain` returns an item, or sees that the cache has it."""
+        self._obtain = obtain or cache.obtain
         self._name, self._cache, self._check_and_keep = name, cache, check_and_keep
         self._open_requests = open_requests
         self._writing = ByteSemaphore(_WRITING_BYTES)
@@ -83,7 +86,9 @@ class ItemServer:
             excerpt = await _while_wanted(self._make_excerpt(item, get.chunks), channel)
             await channel.send([Part(memoryview(excerpt))])
             return
-        await _while_wanted(self._cache.obtain(item), channel)
+        if passing := await _while_wanted(self._obtain(item), channel):
+            await channel.send([Part(memoryview(passing))])
+            return
         async with contextlib.aclosing(self._cache.blocks(item)) as blocks:
             async for data, is_last in blocks:
                 metrics.SENT_BYTES.inc(len(data))
