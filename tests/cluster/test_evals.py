@@ -47,10 +47,14 @@ def _serving(address: str, *options: str) -> Iterator[subprocess.Popen[bytes]]:
     command = shlex.split(_snippet("weightrelay worker").replace(":7412", address))
     with subprocess.Popen([sys.executable, "-m", *command, *options]) as worker:
         try:
-            wait_until(_pinned, "the worker to have its version")
+            _until_pinned()
             yield worker
         finally:
             worker.terminate()
+
+
+def _until_pinned() -> Any:
+    return wait_until(_pinned, "the worker to have its version")
 
 
 def _pinned() -> tuple[Path, bytes] | None:
@@ -87,7 +91,7 @@ def test_an_old_version_is_exported_and_served_apart_from_the_fleet(
     assert 0.5 * len(bits) < total("link") < len(bits)
 
     address = f"{split_address(local.address(RELAYS[0]))[0]}:{reserved_port()}"
-    options = openai_options(local, "us-worker-1") | {"base_url": f"https://{address}/v1"}
+    options: Any = openai_options(local, "us-worker-1") | {"base_url": f"https://{address}/v1"}
     with _serving(address) as worker, openai.OpenAI(**options, max_retries=30) as client:
         names: dict[str, Any] = {"client": client, "weightrelay": weightrelay}
         exec(_snippet("reply"), names)
@@ -101,16 +105,17 @@ def test_an_old_version_is_exported_and_served_apart_from_the_fleet(
             pass
         status = cli("status", "--config", "cluster.toml", "--json").stdout
         assert "us-worker-1" in status and "evals" not in status
-        assert (first := _pinned()) and first[1] == bits
+        first = _until_pinned()
+        assert first[1] == bits
         first[0].unlink()
         wait_until(lambda: (now := _pinned()) and now != first and now[1] == bits, "a repair")
         assert total("link") < len(bits)
-        assert (last := _pinned())
+        last = _until_pinned()
         worker.kill()
     flip_byte(last[0], last[0].stat().st_size - 9)
     sent_bytes = total("sent")
     with _serving(address, "--from", "policy-2"):
-        assert (again := _pinned()) and again[1] == bits
+        assert _until_pinned()[1] == bits
     assert total("sent") - sent_bytes < 0.1 * len(bits)
 
     for role in ("operator", "trainer", "store"):

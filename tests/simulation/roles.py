@@ -614,7 +614,7 @@ class RealFleet(Fleet):
         if name not in self.workers:
             self._disks.flip_bit(self._folder(name))
         # No worker could notice a flip between a chunk's hashing and the swap.
-        elif worker and not worker._builder._replica.is_build_due():
+        elif worker and not worker.replica.is_build_due():
             for buffer in (worker._buffers.active, worker._buffers._standby):
                 if buffer and self.rng.random() < 0.7:
                     buffer.data[self.rng.randrange(len(buffer.data))] ^= 1

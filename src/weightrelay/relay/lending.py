@@ -87,7 +87,7 @@ class Lender:
         return True
 
     async def _obtain(self, name: PieceName) -> bytes | None:
-        if name in self._cache.held:
+        if name in self._cache.held and await self._cache.is_intact(name):
             return None
         step = Step(await self._cache.manifest(name.attempt), name.compacted)
         if name.index not in step.piece_chunks:
