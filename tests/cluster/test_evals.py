@@ -54,7 +54,14 @@ def _serving(address: str, *options: str) -> Iterator[subprocess.Popen[bytes]]:
 
 
 def _until_pinned() -> Any:
-    return wait_until(_pinned, "the worker to have its version")
+    found = []
+
+    def look() -> object:
+        found.append(_pinned())
+        return found[-1]
+
+    wait_until(look, "the worker to have its version")
+    return found[-1]
 
 
 def _pinned() -> tuple[Path, bytes] | None:
