@@ -75,6 +75,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [worker-passes](worker-passes.md): a worker's two passes over memory, staging, and huge pages
 - [whole-worker](whole-worker.md): where a whole worker's time goes, in a version, a restart and a join
 - [start-from-what-you-have](start-from-what-you-have.md): restarting on old buffers
+- [evals](evals.md): one old version, served or exported from a region's relays
 - [start-from-a-checkpoint](start-from-a-checkpoint.md): `worker --from`, and the pieces that cross first
 - [joins](joins.md): what a join and a restart cost, and starting the engine meanwhile
 - [buffers](buffers.md): allocating and freeing them without a stall, in room for only two

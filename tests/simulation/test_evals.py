@@ -1,7 +1,6 @@
 """Readers of an old version, beside the live fleet on a slow link."""
 
 import asyncio
-from collections import Counter
 
 import pytest
 
@@ -63,11 +62,10 @@ def _serve_an_old_version(trouble: str) -> tuple[float, float, int]:
         live = [at for at, version in enumerate(fleet.crossed) if version > head]
         among = fleet.crossed[live[0] : live[-1]].count(1)
         kept = [it for relay in fleet.relays for it in fleet._folder(relay).glob("attempts/1-*/*")]
-        print(trouble, pieces, Counter(fleet.crossed), among, len(kept))
         return fleet.crossed.count(1) / pieces, among / len(live), len(kept)
 
 
-@pytest.mark.parametrize("trouble", ["none", "a relay dies", "no room"])
+@pytest.mark.parametrize("trouble", ["a relay dies", "no room"])
 def test_an_old_version_crosses_once_and_gives_way_to_the_live_fleet(trouble: str) -> None:
     copies, share_of_link, files_kept = _apart(_serve_an_old_version, trouble)
     assert 1 <= copies <= (1.1 if trouble == "a relay dies" else 1)

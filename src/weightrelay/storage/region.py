@@ -5,7 +5,8 @@ names the manifests, which name the pieces. `relay/lending.py` is the other end.
 """
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
 
 from weightrelay.config import Cluster, addresses_of
 from weightrelay.errors import Unavailable
@@ -16,11 +17,19 @@ from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.signed_head import NONCE_BYTES, HeadAnswer, HeadQuery, open_answer
 from weightrelay.storage.remote import Remote
 
+T = TypeVar("T")
+
 _HEDGE_S, _TIMEOUT_S = 1.0, 8.0
+_PATIENCE = 4  # times that with a store: a sound relay makes its readers wait for the live deltas
 
 
 class _InFixedTurns(Sources):
     """Every reader asks the same relay for a piece, so the relays don't both bring it in."""
+
+    async def hedged(
+        self, ask: Callable[[str], Awaitable[T]], *, hedge_s: float | None, turn: int | None = None
+    ) -> T:
+        return await super().hedged(ask, hedge_s=hedge_s and _PATIENCE * hedge_s, turn=turn)
 
     def _load(self, address: str) -> tuple[bool, int, float]:
         return self.client.is_suspect(address), 0, 0.0
