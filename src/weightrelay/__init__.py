@@ -10,6 +10,7 @@ from weightrelay.errors import (
     Fenced,
     NoSpace,
     PinRevoked,
+    Rejected,
     Stale,
     Unavailable,
     Uncertain,
@@ -19,6 +20,7 @@ from weightrelay.errors import (
 if TYPE_CHECKING:
     from weightrelay.client.trust import worker_tls
     from weightrelay.publisher import Publisher, Ranks, Rows, Version
+    from weightrelay.rollouts.workers import Workers
     from weightrelay.worker.attachment import Weights, attach
 
 __all__ = [
@@ -30,6 +32,7 @@ __all__ = [
     "PinRevoked",
     "Publisher",
     "Ranks",
+    "Rejected",
     "Rows",
     "Stale",
     "Unavailable",
@@ -37,6 +40,7 @@ __all__ = [
     "Version",
     "WeightRelayError",
     "Weights",
+    "Workers",
     "attach",
     "worker_tls",
 ]
@@ -48,6 +52,7 @@ _HOMES = {
     "Rows": "publisher",
     "Version": "publisher",
     "Weights": "worker.attachment",
+    "Workers": "rollouts.workers",
     "attach": "worker.attachment",
     "worker_tls": "client.trust",
 }

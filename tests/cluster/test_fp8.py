@@ -95,7 +95,12 @@ def test_one_rank_s_mistake_is_raised_on_all_and_the_next_publish_works(launch: 
         ]:
             for error in on_ranks(trainer, 1, usual, call) + on_ranks(trainer, 1, call, usual):
                 assert isinstance(error, BadWeights) and words in str(error)
+        misspelt = partial(usual, quantize={"*.experts.0.w1": None, "*": "fp8_block"})
+        for error in on_ranks(trainer, 1, misspelt):
+            assert isinstance(error, BadWeights) and "'*.experts.0.w1' in quantize" in str(error)
         assert publish(local, trainer, 1).number == 1
+        of_one_rank = partial(usual, step=2, quantize={EXPERT: "fp8_block", "*": "fp8_block"})
+        assert [it.number for it in on_ranks(trainer, 2, of_one_rank)] == [2, 2]
 
 
 def test_a_folder_gets_its_configuration_and_a_refusal_fences_nobody(
@@ -113,6 +118,7 @@ def test_a_folder_gets_its_configuration_and_a_refusal_fences_nobody(
     save_file(weights, folder / "model.safetensors")
     with Publisher(local.config_path) as publisher:
         assert_one_clear_line(cli(*command), "a NaN or an infinity")
+        assert_one_clear_line(cli(*command, "--unquantized", "o_proj"), "fits no tensor")
         how = {"*o_proj*": None, "*": "fp8_block"}
         assert publisher.submit(model(2), quantize=how).result().number == 2
     assert (

@@ -35,7 +35,7 @@ async def answer(fleet: Fleet, request: Request) -> Reply:
 
 
 def state_in(log: dict[str, tuple[Any, int]]) -> LogState:
-    return _state(log[_STATE_KEY][0]) if log else LogState("sim")
+    return _state(log[_STATE_KEY][0]) if _STATE_KEY in log else LogState("sim")
 
 
 def _state(value: str) -> LogState:
@@ -51,10 +51,13 @@ def _range(fleet: Fleet, arguments: Any) -> dict[str, object]:
 
 
 def _transaction(fleet: Fleet, arguments: Any) -> dict[str, object]:
-    for compare in arguments["compare"]:
+    for compare in arguments.get("compare", ()):
         if fleet.log_history[-1].get(compare["key"], (None, 0))[1] != int(compare["mod_revision"]):
             return {}
     puts = [write["request_put"] for write in arguments["success"] if "request_put" in write]
     values = {put["key"]: put["value"] for put in puts}
-    fleet.write_log(values, _state(values[_STATE_KEY]))
+    if _STATE_KEY in values:
+        fleet.write_log(values, _state(values[_STATE_KEY]))
+    else:  # A publisher's note that it has closed is no change of the log.
+        fleet.log_history[-1] = fleet.log_history[-1] | {k: (v, 0) for k, v in values.items()}
     return {"succeeded": True}

@@ -61,6 +61,7 @@ from weightrelay.protocol.announcements import (
     Refusal,
 )
 from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.holder import Holder
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.signed_head import HeadAnswer, HeadQuery
@@ -179,6 +180,9 @@ class RealFleet(Fleet):
         clock = SimpleNamespace(CLOCK_BOOTTIME=0, clock_gettime=lambda _: self.world.clock_s())
         return {
             "weightrelay.runtime.clock.time": clock,
+            "weightrelay.publisher.session.this_process": lambda version=0: Holder(
+                self.world.current.name, 1, version, int(self.world.now_s)
+            ),
             f"{secrets.__name__}.token_bytes": self.rng.randbytes,
             f"{secrets.__name__}.randbits": self.rng.getrandbits,
             f"{aiohttp.__name__}.ClientSession": lambda connector, **_: Pool(

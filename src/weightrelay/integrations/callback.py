@@ -1,4 +1,4 @@
-"""Publishes from Hugging Face's Trainer, and so from TRL's trainers. See docs/publishing.md."""
+"""Publishes from Hugging Face's Trainer, and so from TRL's trainers. See docs/trl.md."""
 
 import copy
 import tempfile

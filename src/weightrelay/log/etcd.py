@@ -23,6 +23,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Missing, Unavailable, WeightRelayError
 from weightrelay.net.client import Client, Post, PostWithHeaders
 from weightrelay.net.hedging import Sources
+from weightrelay.protocol.holder import Holder
 from weightrelay.protocol.log import RESTORE_ADVICE, LogState
 from weightrelay.protocol.manifest import Entry, Natural
 from weightrelay.protocol.reports import ALARMED, NO_MAJORITY
@@ -33,6 +34,7 @@ V = TypeVar("V")
 _HEDGE_S = 0.25
 _TIMEOUT_S = 2.0
 _HISTORY_VERSIONS = 10_000
+_HISTORY_FENCES = 1000
 _STRAY = "it may be of another cluster, as too few members name the same: empty it, and add it"
 _FORMAT = 4
 # The record opens with this, which tells it from the first format: that was the bare state.
@@ -123,18 +125,31 @@ class Log:
         """Linearizable."""
         return (await self._read())[0]
 
-    async def change(self, change: Callable[[LogState], LogState]) -> LogState:
-        """Applies one of `protocol.log`'s changes. After Unavailable it may still land."""
+    async def change(
+        self, change: Callable[[LogState], LogState], holder: Holder | None = None
+    ) -> LogState:
+        """Applies one of `protocol.log`'s changes. After Unavailable it may still land.
+
+        A `holder` is noted for the resulting fence, in the same transaction.
+        """
         while True:
             old, revision = await self._read()
             new = change(old)
-            if new == old or await self._swap(revision, old, new):
+            if new == old or await self._swap(revision, old, new, holder):
                 return new
 
     async def committed(self, version: int) -> Entry | None:
         """What was committed under this number, if it is recent."""
         pairs = await self._get(_history_key(version))
         return _decode(pairs[0].value, Entry) if pairs else None
+
+    async def holder_of(self, fence: int) -> Holder | None:
+        """If it is recent, and was a publisher or a rollback."""
+        pairs = await self._get(_holder_key(fence))
+        return _decode(pairs[0].value, Holder) if pairs else None
+
+    async def note_holder(self, fence: int, holder: Holder) -> None:
+        await self._call("kv/txn", {"success": [self._put(_holder_key(fence), holder)]}, _Answer)
 
     async def read_from_most(self) -> list[LogState]:
         """Linearizable, and each from a member that has applied what it gives."""
@@ -186,17 +201,14 @@ class Log:
     async def _get(self, key: str) -> list[_Pair]:
         return (await self._call("kv/range", {"key": self._key(key)}, _Range)).kvs
 
-    async def _swap(self, revision: str, old: LogState, new: LogState) -> bool:
+    async def _swap(
+        self, revision: str, old: LogState, new: LogState, holder: Holder | None
+    ) -> bool:
         writes = [self._put("state", [*_STAND_IN, {"format": _FORMAT, "state": new}])]
         if new.head != old.head:
-            expired = {
-                "key": self._key(_history_key(0)),
-                "range_end": self._key(_history_key(max(1, new.version - _HISTORY_VERSIONS))),
-            }
-            writes += [
-                self._put(_history_key(new.version), new.head),
-                {"request_delete_range": expired},
-            ]
+            writes += self._append(_history_key, new.version, new.head, _HISTORY_VERSIONS)
+        if holder:
+            writes += self._append(_holder_key, new.fence, holder, _HISTORY_FENCES)
         unchanged = {"key": self._key("state"), "target": "MOD", "mod_revision": revision}
         transaction = {"compare": [unchanged], "success": writes}
         return (await self._call("kv/txn", transaction, _Transaction)).succeeded
@@ -257,6 +269,13 @@ class Log:
         finally:
             await cancel(asks)
         raise Unavailable(f"{address}: {_STRAY}")
+
+    def _append(
+        self, key_of: Callable[[int], str], number: int, value: object, kept: int
+    ) -> list[dict[str, dict[str, str]]]:
+        first, end = (self._key(key_of(it)) for it in (0, max(1, number - kept)))
+        expire = {"request_delete_range": {"key": first, "range_end": end}}
+        return [self._put(key_of(number), value), expire]
 
     def _put(self, key: str, value: object) -> dict[str, dict[str, str]]:
         encoded = base64.b64encode(msgspec.json.encode(value)).decode()
@@ -338,6 +357,10 @@ def _key(cluster_name: str, key: str) -> str:
 
 def _history_key(version: int) -> str:
     return f"versions/{version:019d}"
+
+
+def _holder_key(fence: int) -> str:
+    return f"holders/{fence:019d}"
 
 
 def decode_state(value: bytes) -> LogState:

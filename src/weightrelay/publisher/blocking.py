@@ -40,6 +40,7 @@ from weightrelay.runtime.unexpected import report_loop_error
 
 T = TypeVar("T")
 V = TypeVar("V", bound=Version | None)
+_OPENING = 0  # the number of the ranks' first call
 _LOCK_WAIT_S = 1.0  # for the lock of a future that the caller has
 
 
@@ -111,7 +112,8 @@ class _Job(Generic[T]):
 
 
 class Publisher:
-    """Opening one fences off any other: from then on, only this one can commit.
+    """Opening one fences off any other: from then on, only this one can commit. If the other
+    had not closed, a warning names it.
 
     A sharded trainer opens one in each process, with `ranks`, and makes every call on all of them.
     """
@@ -387,7 +389,7 @@ class Publisher:
         role = Leader if ranks.rank == LEADER else Follower
         self._role: Leader | Follower = role(cluster, client, threads, self._group)
         self._resources.push_async_callback(self._role.close)
-        await self._role.open(after_rollback)
+        await self._group.call(_OPENING, partial(self._role.open, after_rollback))
 
     def _call(
         self,

@@ -1,5 +1,6 @@
 """A publish on every rank but the first: it offers its tensors, and does as rank 0 says."""
 
+import asyncio
 from typing import NoReturn
 
 from weightrelay.codec.piece import Attempt
@@ -43,7 +44,8 @@ class Follower:
         self._accepted: list[Holding] | None = None  # by rank 0, as far as this rank knows
 
     async def open(self, _after_rollback: int | None) -> None:
-        """The log is rank 0's business."""
+        """The log is rank 0's business, so this ends as its opening does."""
+        await self._group.take_part(asyncio.Future[None]())
 
     async def close(self) -> None:
         await self._stores.close()

@@ -17,7 +17,7 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.outline import make_outline
 from weightrelay.publisher.coordinator import Coordinator, Sealed
 from weightrelay.publisher.files import WithFiles
-from weightrelay.publisher.fp8.scheme import Scheme, with_quantization
+from weightrelay.publisher.fp8.scheme import Scheme, check_patterns, with_quantization
 from weightrelay.publisher.previous import Options, Previous
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.messages import (
@@ -49,12 +49,27 @@ class Leader:
 
     async def open(self, after_rollback: int | None = None) -> None:
         await self._session.open(after_rollback)
+        if other := await self._session.displaced():
+            logger.warning(
+                "this publisher has taken over cluster %r from %s. That one had not closed: if it"
+                " still runs, it can publish no more, and its clients will get this one's weights",
+                self._client.cluster.cluster,
+                other,
+            )
 
     async def close(self) -> None:
         await self._session.close()
         self._share.close()
 
     async def resume(self, checkpoint: Tensors, scheme: Scheme = ()) -> None:
+        async with self._session.naming_successor():
+            await self._resume(checkpoint, scheme)
+
+    async def publish(self, weights: Tensors, options: Options) -> Version:
+        async with self._session.naming_successor():
+            return await self._publish(weights, options)
+
+    async def _resume(self, checkpoint: Tensors, scheme: Scheme) -> None:
         """A head that is lost, or that has another layout, is the next publish's business."""
         checkpoint, _ = await self._offer(RESUMING, checkpoint, scheme)
         if (head := (await self._session.begin()).head) is None:
@@ -67,7 +82,7 @@ class Leader:
             self._ranks.add_files(tensors)
             await self._ranks.recall(head, tensors)
 
-    async def publish(self, weights: Tensors, options: Options) -> Version:
+    async def _publish(self, weights: Tensors, options: Options) -> Version:
         self._session.restart_clock()
         weights, tags = await self._offer(options.moment, weights, options.scheme)
         self._session.ranks_tags = tags
@@ -76,6 +91,7 @@ class Leader:
         await self._previous.check(state.head, self._ranks.layout, options)
         files = await self._previous.files_for(self._ranks.layout, options)
         if options.scheme:
+            await in_thread(None, check_patterns, options.scheme, self._ranks.layout)
             files = await in_thread(None, with_quantization, files, self._ranks.layout)
         tensors = WithFiles(weights, files)
         self._ranks.add_files(tensors)

@@ -13,7 +13,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.files import without_quantization
 from weightrelay.publisher.fp8.quantized import Quantized
-from weightrelay.publisher.fp8.scheme import Scheme, has_scales, with_quantization
+from weightrelay.publisher.fp8.scheme import Scheme, check_patterns, has_scales, with_quantization
 from weightrelay.publisher.ranks.ownership import layout_of
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.runtime.logging import logger
@@ -180,6 +180,7 @@ async def check_without_fencing(cluster: Cluster, weights: Tensors, options: Opt
         weights = Quantized(weights, options.scheme)
     layout = layout_of([weights.holdings])
     if isinstance(weights, Quantized):
+        check_patterns(options.scheme, layout)
         with_quantization(options.files or {}, layout)
         await weights.measure(None, core_count())
     timeout_s = cluster.settings.publish_timeout_s

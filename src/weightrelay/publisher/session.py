@@ -10,7 +10,10 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Awaitable, Iterator
+from typing import TypeVar
+
+from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
@@ -23,10 +26,13 @@ from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Publication
+from weightrelay.publisher.identity import this_process
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
 from weightrelay.storage.stores import Stores
+
+T = TypeVar("T")
 
 _BRIEFLY_S = 2.0
 
@@ -44,6 +50,8 @@ class Session:
         self._seen = LogState(cluster.cluster)  # A log that doesn't follow from it has gone back.
         self._token: int | None = None  # by which the log knows the fence's holder
         self._next_token = secrets.randbits(63)
+        self._fence = 0  # the last that it is known to have taken
+        self._holder = this_process()
         self._fence_is_spent = True  # on an attempt that is not known to have committed
         self._has_bucket = False  # as the stores said of this attempt
         self._changed_at_s = 0.0  # the last commit or taking of the fence
@@ -56,7 +64,29 @@ class Session:
         await self._quorum_read()
         await self._take_fence(self._timeout_s, after_rollback)
 
+    async def displaced(self) -> str | None:
+        """Names the publisher that `open` has just fenced off, unless that one had closed."""
+        other = await _briefly(self._log.holder_of(self._fence - 1)) if self._fence > 1 else None
+        return other.describe(self._holder.active_at_s) if other and not other.has_closed else None
+
+    @contextlib.asynccontextmanager
+    async def naming_successor(self) -> AsyncIterator[None]:
+        """Adds to Fenced who has taken over."""
+        try:
+            yield
+        except Fenced as error:
+            other = await _briefly(self._log.holder_of(self._fence + 1))
+            if other == self._holder:  # Its own last try for a fence landed after all.
+                other = await _briefly(self._log.holder_of(self._fence + 2))
+            if other is None:
+                raise
+            named = other.describe(this_process().active_at_s)
+            raise Fenced(f"{error} (this one was fenced off by {named})") from None
+
     async def close(self) -> None:
+        if self._fence:
+            closed = replace(self._holder, has_closed=True)
+            await _briefly(self._log.note_holder(self._fence, closed))
         await self.stores.close()
 
     def restart_clock(self) -> None:
@@ -127,7 +157,7 @@ class Session:
                 after_rollback=after_rollback,
             )
 
-        await retry(lambda: self._log.change(take), timeout_s)
+        self._fence = (await retry(lambda: self._log.change(take, self._holder), timeout_s)).fence
         self._token, self._next_token = self._next_token, secrets.randbits(63)
         self._changed_at_s, self._fence_is_spent = now_s(), False
 
@@ -143,11 +173,12 @@ class Session:
         token, entry = self._token, manifest.entry
         assert token is not None
         decide = changes.prepare if self._has_bucket else changes.commit
+        holder = this_process(entry.version)
 
         async def commit() -> None:
             try:
                 self._seen = await self._log.change(
-                    lambda state: decide(state, token, entry, manifest.base)
+                    lambda state: decide(state, token, entry, manifest.base), holder
                 )
             except (Fenced, BadLog):
                 # An earlier try may have landed, and been built on since. Only a log that has not
@@ -163,12 +194,21 @@ class Session:
             await retry(commit, self._timeout_s)
         except Unavailable as error:
             raise _uncertain(manifest, error) from None
+        self._holder = holder
 
     async def _confirm(self, manifest: Manifest, epoch: int) -> None:
         """Until two stores have saved the commit, a log that went back could lose it unnoticed."""
         with _uncertainty(manifest):
             for state in await self.stores.confirm(manifest.entry, self._timeout_s):
                 _check_epoch(state, epoch)  # No more is believed of it, as it is not signed.
+
+
+async def _briefly(work: Awaitable[T]) -> T | None:
+    """For what only a message depends on, which must neither fail a call nor hold it up."""
+    with contextlib.suppress(WeightRelayError, TimeoutError):
+        async with asyncio.timeout(_BRIEFLY_S):
+            return await work
+    return None
 
 
 def _check_epoch(state: LogState, epoch: int) -> None:

@@ -91,6 +91,18 @@ def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
     return {name for name, group in groups.items() if group not in kept}
 
 
+@lru_cache(maxsize=1)  # Each step has the same layout.
+def check_patterns(scheme: Scheme, layout: Layout) -> None:
+    """Against all ranks' tensors. A misspelt pattern would quantise what it was to keep."""
+    names = [it.name for it in layout.tensors if not it.name.endswith(SCALE_SUFFIX)]
+    for pattern, _ in scheme:
+        if not any(fnmatchcase(name, pattern) for name in names):
+            raise BadWeights(
+                f"the pattern {pattern!r} in quantize (--unquantized) fits no tensor: make it fit"
+                " a whole name in the checkpoint, with its '.weight', or leave it out"
+            )
+
+
 def with_quantization(files: dict[str, bytes], layout: Layout) -> dict[str, bytes]:
     """The model's files, as they must be for the quantised weights."""
     layers = _unquantized_layers(layout)

@@ -1,0 +1,57 @@
+"""Which worker gets the next rollout, and when one is given up for lost. No I/O."""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Iterable
+
+from weightrelay.protocol.reports import Condition, Row
+
+LOST_S = 15.0  # A host that is preempted or frozen closes no connection.
+_REST_S = 2.0  # after a failure, which the worker's relay may not know of yet
+
+
+class Balancer:
+    """Workers are known by their addresses."""
+
+    def __init__(self) -> None:
+        self.running = Counter[str]()
+        self._conditions: dict[str, Condition] = {}
+        self._heard_at_s: dict[str, float] = {}
+        self._rested_at_s: dict[str, float] = {}
+
+    def hear(self, rows: Iterable[Row], now_s: float) -> None:
+        """Each relay has a row for a worker that has ever asked it. The newest counts."""
+        for row in rows:
+            heard_at_s = now_s - row.silent_s
+            if heard_at_s >= self._heard_at_s.get(row.address, now_s - LOST_S):
+                self._heard_at_s[row.address] = heard_at_s
+                self._conditions[row.address] = row.condition
+
+    def rest(self, worker: str, now_s: float) -> None:
+        self._rested_at_s[worker] = now_s + _REST_S
+
+    def is_lost(self, worker: str, now_s: float) -> bool:
+        return now_s - self._heard_at_s[worker] > LOST_S
+
+    def choose(self, now_s: float) -> str | None:
+        """The least busy. Other ranks are choosing too, so ties are broken at random."""
+        willing = [
+            worker
+            for worker, said in self._conditions.items()
+            if _takes_requests(said)
+            and not self.is_lost(worker, now_s)
+            and now_s >= self._rested_at_s.get(worker, -math.inf)
+        ]
+        return min(willing, key=lambda it: (self.running[it], random.random()), default=None)
+
+    def why_none(self, now_s: float) -> str:
+        for worker, said in self._conditions.items():
+            if said.reason and not self.is_lost(worker, now_s):
+                return f"{said.name}: {said.reason}"
+        return "the relays know of no worker that serves"
+
+
+def _takes_requests(said: Condition) -> bool:
+    """Of a replica's hosts, only the first does."""
+    return said.state == "serving" and (said.part is None or said.part.startswith("1/"))
