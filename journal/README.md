@@ -31,6 +31,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [many-tensors](many-tensors.md): a version that costs what changed
 - [resume](resume.md): a trainer starts from its checkpoint
 - [trainers](trainers.md): taking weights as trainers have them
+- [task-pages](task-pages.md): publishers that name each other, and rollouts for a trainer
 - [policy](policy.md): which module is the policy, new steps from ranks, and a resumed trainer's rollouts
 - [lora](lora.md): an adapter beside its base, in place of a merge
 - [fp8-quantizing](fp8-quantizing.md): FP8 made in two passes, with the same bits on any ranks
