@@ -40,6 +40,7 @@ The launcher of `up` used to leave a member alone that was added and had no name
 
 Seven machines with host names ran from read-only folders, behind a link of 200 Mbit/s, on a busy host. While a trainer published, each of the three servers in turn had its `run` killed, was wiped, got an
 old disk, had its etcd killed, and was stopped. `wait` returned 3.1 to 5.7 s after each of the 15 faults. All 17 calls of `publish` succeeded, and all 1,438 reads that were compared had the right bytes, with no refusal.
+A second run added the first two stages of a rotation, with restarts in turn: 24 versions and 2,076 reads, again with no error or refusal.
 
 ## Signals
 

@@ -49,8 +49,10 @@ def run(
     else:
         roles = servers(cluster, config, str(machine.host))
     name = machine.host or roles[0].name
+    # A worker of one version may have the live worker's name, but never its address.
+    lock = root / ".running" / (machine.host or roles[0].addresses[0])
     try:
-        (lock := root / ".running" / name).mkdir(parents=True, exist_ok=True)
+        lock.mkdir(parents=True, exist_ok=True)
     except OSError as error:
         raise BadConfig(f"can't use {root}: {error.strerror}; give another --data-root") from None
     if machine.host and not chosen_root and is_on_network(root):
