@@ -27,7 +27,7 @@ from weightrelay.net.channel import ChannelRoute
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.pump import Connection
-from weightrelay.net.transport import CHANNEL_PREAMBLE
+from weightrelay.net.transport import CHANNEL_PREAMBLE, HANDSHAKE_S, listening
 from weightrelay.protocol.announcements import Block, ItemSet, Ping, Request
 from weightrelay.release import PROTOCOL
 from weightrelay.transfer.uploader import Uploader, in_blocks
@@ -242,8 +242,7 @@ def test_no_greeting_can_have_a_connection_wait_for_others() -> None:
 def test_a_caller_that_never_greets_is_dropped(
     monkeypatch: pytest.MonkeyPatch, said: bytes
 ) -> None:
-    for module in ("opening", "transport"):
-        monkeypatch.setattr(f"weightrelay.net.{module}.HANDSHAKE_S", 0.1)
+    monkeypatch.setattr("weightrelay.net.transport.HANDSHAKE_S", 0.1)
 
     async def scenario() -> None:
         async with standing_in("127.0.0.1:0", NO_KEYS, say_ok) as port:
@@ -253,6 +252,26 @@ def test_a_caller_that_never_greets_is_dropped(
                 assert await asyncio.wait_for(reader.read(), 50) == b""
 
     uvloop.run(scenario())
+
+
+def test_the_wait_for_a_first_byte_counts_towards_the_greeting() -> None:
+    async def scenario() -> float:
+        left = asyncio.Queue[float]()
+
+        async def serve(connection: socket.socket, _host: str, left_s: float) -> None:
+            connection.close()
+            left.put_nowait(left_s)
+
+        async with listening("127.0.0.1:0", NO_KEYS, asyncio.Protocol, serve) as port:
+            address = ("127.0.0.1", port)
+            with socket.create_connection(address) as slow, socket.create_connection(address) as it:
+                it.send(CHANNEL_PREAMBLE)
+                await left.get()  # So the slow one, which came first, has been accepted.
+                await asyncio.sleep(0.2)
+                slow.send(CHANNEL_PREAMBLE)
+                return await left.get()
+
+    assert uvloop.run(scenario()) < HANDSHAKE_S - 0.15
 
 
 async def fork_and_exit_in_mid_transfer(folder: str) -> None:

@@ -21,7 +21,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.pump import Connection
 from weightrelay.net.refusals import STATUS_OF, error_of
 from weightrelay.net.tls import Peer
-from weightrelay.net.transport import CHANNEL_PREAMBLE, HANDSHAKE_S
+from weightrelay.net.transport import CHANNEL_PREAMBLE
 from weightrelay.protocol import messages
 from weightrelay.release import PROTOCOL
 from weightrelay.runtime import metrics, unexpected
@@ -94,13 +94,13 @@ class Acceptor:
             if isinstance(route, ChannelRoute)
         }
 
-    async def serve(self, connected: socket.socket, host: str) -> None:
-        """A connection whose preamble has been read."""
+    async def serve(self, connected: socket.socket, host: str, left_s: float) -> None:
+        """A connection whose preamble has been read, and which has this long to greet."""
         identity, context = self._keys.identity, self._keys.channel_context()
         try:
             connection = Connection(connected, context, None, MAX_CALLER_FRAME_BYTES)
             with contextlib.closing(connection):
-                async with asyncio.timeout(HANDSHAKE_S):
+                async with asyncio.timeout(left_s):
                     head, peer = await connection.first_head()
                     async with _refusing(connection):
                         path = self._check(head, peer, host)

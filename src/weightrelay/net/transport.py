@@ -21,7 +21,7 @@ T = TypeVar("T")
 
 CONTROL_TOS = 0x48  # DSCP AF21: low-latency data
 CHANNEL_PREAMBLE = b"\xf7"  # Neither TLS nor HTTP can begin with it.
-HANDSHAKE_S = 60.0  # as long as asyncio gives TLS
+HANDSHAKE_S = 60.0  # from the connection, and as long as asyncio gives TLS
 
 _BACKLOG = 2048
 _KEEPALIVE_S = 8
@@ -50,7 +50,7 @@ def make_control_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket
     return made
 
 
-async def _hang_up(connection: socket.socket, _host: str) -> None:
+async def _hang_up(connection: socket.socket, _host: str, _left_s: float) -> None:
     connection.close()
 
 
@@ -59,7 +59,7 @@ async def listening(
     address: str,
     keys: Keyring,
     make_protocol: Callable[[], asyncio.Protocol],
-    serve_channel: Callable[[socket.socket, str], Awaitable[None]] = _hang_up,
+    serve_channel: Callable[[socket.socket, str, float], Awaitable[None]] = _hang_up,
 ) -> AsyncIterator[int]:
     """Gives the port, for an address that left it to the kernel.
 
@@ -70,10 +70,11 @@ async def listening(
     tasks: set[asyncio.Task[None]] = set()
 
     async def serve(connection: socket.socket) -> None:
+        deadline_s = loop.time() + HANDSHAKE_S
         with contextlib.suppress(OSError):
             with contextlib.ExitStack() as on_failure:
                 on_failure.enter_context(connection)
-                async with asyncio.timeout(HANDSHAKE_S):
+                async with asyncio.timeout_at(deadline_s):
                     peek = partial(connection.recv, 1, socket.MSG_PEEK)
                     is_channel = await _when_readable(connection, peek) == CHANNEL_PREAMBLE
                 if is_channel:
@@ -82,11 +83,17 @@ async def listening(
                     _tune_for_http(connection)
                 host = connection.getpeername()[0]
                 on_failure.pop_all()
+            left_s = max(deadline_s - loop.time(), 0.001)  # TLS takes no limit of 0.
             if is_channel:
-                await serve_channel(connection, host)
+                await serve_channel(connection, host, left_s)
             else:
                 tls = keys.server_context()
-                await loop.connect_accepted_socket(make_protocol, connection, ssl=tls)
+                await loop.connect_accepted_socket(
+                    make_protocol,
+                    connection,
+                    ssl=tls,
+                    ssl_handshake_timeout=left_s if tls else None,
+                )
 
     async def accept(listener: socket.socket) -> None:
         connection, _ = await _when_readable(listener, listener.accept)
