@@ -89,3 +89,19 @@ def test_a_cap_from_a_slow_keyframe_is_put_right_within_the_first_delta() -> Non
 def test_a_delta_that_overflows_the_queue_sets_a_cap_though_its_rate_swings() -> None:
     pace = Region().receive(LINK, 0.7 * LINK, LINK, 0.8 * LINK, is_congested=True)
     assert 0.85 * LINK < pace < LINK
+
+
+@pytest.mark.xfail(strict=True, reason="a relay learns its link's rate only by overflowing it")
+def test_a_link_is_paced_before_it_first_overflows() -> None:
+    assert Region().receive(*[LINK] * 5) <= LINK
+
+
+@pytest.mark.xfail(strict=True, reason="a long wait lifts the cap, though the cap isn't its cause")
+def test_slow_stores_do_not_lift_the_cap() -> None:
+    region = Region()
+    region.receive(*[LINK] * 5, is_congested=True)
+    for _ in range(round(8 / TIMING.tick_s)):
+        region.now_s += TIMING.tick_s
+        region.pacing.tick(LINK / 5, region.now_s)
+        region.pacing.tick_own(LINK / 10, region.now_s, is_waiting=True)
+        assert not region.pacing.is_on_trial
