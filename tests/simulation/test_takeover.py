@@ -1,6 +1,7 @@
 """What publishers say of each other, whichever way the earlier one has ended."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 from unittest.mock import patch
@@ -11,6 +12,7 @@ import pytest
 from tests.simulation.fleet import MEMBERS, TRAINERS, Shape
 from tests.simulation.roles import RealFleet
 from tests.simulation.schedule import Schedule
+from tests.simulation.test_returning_relays import _apart
 from tests.simulation.world import World
 from weightrelay.config import Cluster
 from weightrelay.errors import Fenced
@@ -58,8 +60,8 @@ class Told(RealFleet):
             del self.orders[name]
 
 
-@pytest.fixture
-def fleet() -> Iterator[Told]:
+@contextlib.contextmanager
+def _started() -> Iterator[Told]:
     shape = Shape(1, 1, lease_s=15, second_lease_s=15, keyframe_every=50, step_s=0)
     with (
         Told.running(world := World(1), shape) as fleet,
@@ -74,7 +76,7 @@ def fleet() -> Iterator[Told]:
         assert world.violation is None
 
 
-def test_two_live_publishers_name_each_other(fleet: Told) -> None:
+def _two_live_publishers_name_each_other(fleet: Told) -> None:
     fleet.world.run(103)
     fleet.open(SECOND)
     fleet.publish(FIRST)
@@ -87,14 +89,14 @@ def test_two_live_publishers_name_each_other(fleet: Told) -> None:
     assert fleet.ledger.head == 3
 
 
-def test_nothing_is_said_after_a_close(fleet: Told) -> None:
+def _nothing_is_said_after_a_close(fleet: Told) -> None:
     fleet.tell(FIRST, Leader.close)
     fleet.open(SECOND)
     fleet.publish(SECOND)
     assert (fleet.ledger.head, fleet.said) == (3, [])
 
 
-def test_the_close_of_a_fenced_one_does_not_pass_for_its_successor_s(fleet: Told) -> None:
+def _the_close_of_a_fenced_one_does_not_pass_for_its_successor_s(fleet: Told) -> None:
     fleet.open(SECOND)
     fleet.tell(FIRST, Leader.close)
     fleet.kill(FIRST)
@@ -102,7 +104,7 @@ def test_the_close_of_a_fenced_one_does_not_pass_for_its_successor_s(fleet: Told
     assert f"on {SECOND}," in fleet.said[1]
 
 
-def test_a_crash_does_not_hold_up_the_restart(fleet: Told) -> None:
+def _a_crash_does_not_hold_up_the_restart(fleet: Told) -> None:
     fleet.kill(FIRST)
     assert fleet.open(FIRST) < 2
     fleet.publish(FIRST)
@@ -111,7 +113,26 @@ def test_a_crash_does_not_hold_up_the_restart(fleet: Told) -> None:
     assert fleet.ledger.head == 3
 
 
-def test_an_etcd_that_is_down_does_not_hold_up_a_close(fleet: Told) -> None:
+def _an_etcd_that_is_down_does_not_hold_up_a_close(fleet: Told) -> None:
     for member in MEMBERS[:2]:
         fleet.kill(member)
     assert fleet.tell(FIRST, Leader.close) < 5
+
+
+def _play(scenario: Callable[[Told], None]) -> None:
+    with _started() as fleet:
+        scenario(fleet)
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        _two_live_publishers_name_each_other,
+        _nothing_is_said_after_a_close,
+        _the_close_of_a_fenced_one_does_not_pass_for_its_successor_s,
+        _a_crash_does_not_hold_up_the_restart,
+        _an_etcd_that_is_down_does_not_hold_up_a_close,
+    ],
+)
+def test_publishers_in_turn(scenario: Callable[[Told], None]) -> None:
+    _apart(_play, scenario)
