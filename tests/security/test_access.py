@@ -51,6 +51,8 @@ WRITES = [
     PUT_ITEMS,
     "GET /inventory",
     "PUT /pending",
+    "POST /mark",
+    "GET /capacity/1",
 ]
 AMONG_HOSTS = ["GET /replica/follow", "POST /replica/read", "POST /replica/rollout"]
 REPORTS = ["GET /report", "GET /history/1/1"]

@@ -15,7 +15,7 @@ from tests.simulation.runs import TIERS, run
 _CAMPAIGN = [
     *("protocol:100000", "protocol:100:900", "roles:2000"),
     *("service:300", "ambush:200", "roles:2:900"),
-    *("crowd:500", "peer:300", "hostile:100", "amnesia:300", "resumes:300"),
+    *("crowd:500", "peer:300", "hostile:100", "amnesia:300", "resumes:300", "keeps:300"),
     *("replicas:1000", "stages:300", "replicas:50:30", "stages:50:30"),
 ]
 

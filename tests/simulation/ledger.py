@@ -10,7 +10,7 @@ from collections.abc import Callable
 from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 
 _MAX_BEHIND = 3
@@ -63,6 +63,9 @@ class Ledger:
             self._steps(it, chain.head) for chain in self.state.ended for it in chain.keyframes
         )
         return list(dict.fromkeys(step for route in routes for step in route))
+
+    def steps_of(self, *keeps: Chain) -> list[Step]:
+        return [step for keep in keeps for step in self._steps(keep.keyframes[0], keep.head)]
 
     def _steps(self, keyframe: Keyframe, head: Entry) -> list[Step]:
         steps: list[Step] = []

@@ -16,6 +16,7 @@ from functools import partial
 
 from tests.simulation.crowd import FALSE_ADVICE, PEER_LIES, SYBIL, Crowd, CrowdSchedule, worst_lag_s
 from tests.simulation.fleet import STORES, Shape
+from tests.simulation.keeping import Keeping
 from tests.simulation.quantizing import Quantizing
 from tests.simulation.replicas import Replicas, ReplicasSchedule
 from tests.simulation.resumes import Resumes
@@ -47,6 +48,14 @@ def _protocol(world: World, shape: Shape) -> Counter[str]:
 def _roles(world: World, shape: Shape, kind: type[RealFleet] = RealFleet) -> Counter[str]:
     with kind.running(world, shape) as fleet:
         Schedule(fleet).storm()
+    return fleet.ledger.counts
+
+
+def _keeps(world: World, shape: Shape) -> Counter[str]:
+    with Keeping.running(world, replace(shape, keyframe_every=world.rng.choice((2, 3)))) as fleet:
+        schedule = Schedule(fleet)
+        world.rng.choice((schedule.storm, schedule.storm, schedule.forget))()
+        fleet.check_promised()
     return fleet.ledger.counts
 
 
@@ -201,6 +210,7 @@ TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "roles": _roles,
     "resumes": partial(_roles, kind=Resumes),
     "fp8": partial(_roles, kind=Quantizing),
+    "keeps": _keeps,
     "amnesia": _amnesia,
     "service": _service,
     "ambush": _ambush,

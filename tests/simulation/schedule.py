@@ -321,7 +321,7 @@ class Schedule:
         # Every version that is kept, but for those that a store short of room may have given up.
         count = len(state.keyframes) if fleet.repairs_all and not fleet.limits_bytes else 0
         older = [step for index in range(count) for step in self._ledger.chain(index)]
-        ended = self._ledger.ended()
+        ended = self._ledger.ended() + self._ledger.steps_of(*state.keeps)
         older += ended if count else []
         kept = {step.manifest.attempt for step in [*ended, *self._ledger.chain(0)]}
         room = len(kept) + 1  # and for one attempt that might still commit

@@ -13,7 +13,7 @@ from tests.simulation.runs import run
     ("tier", "schedules", "workers"),
     [
         *(("protocol", 500, None), ("protocol", 1, 900), ("roles", 10, None), ("service", 6, None)),
-        *(("amnesia", 6, None), ("crowd", 2, 10), ("resumes", 6, None)),
+        *(("amnesia", 6, None), ("crowd", 2, 10), ("resumes", 6, None), ("keeps", 4, None)),
         *(("replicas", 6, None), ("stages", 3, None), ("fp8", 2, None)),
     ],
 )

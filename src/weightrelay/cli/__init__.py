@@ -16,7 +16,7 @@ from weightrelay.release import RELEASE
 VERBS = (
     *("up", "demo", "run", "store", "relay", "worker", "monitor"),
     *("publish", "export", "status", "log", "explain", "wait", "forget"),
-    *("rollback", "unhold", "prune", "restore", "init", "rotate", "doctor"),
+    *("rollback", "unhold", "keep", "prune", "restore", "init", "rotate", "doctor"),
     *("diff", "patch", "hash", "inspect", "synth"),
 )
 

@@ -24,7 +24,7 @@ def run(
     if as_json:
         show_json(records)
         return
-    rows = table(">version", ">step", "published", ">changed", ">size", ">to fleet", ">workers")
+    rows = table(">version", ">step", "published", ">changed", ">size", ">to fleet", ">workers", "")
     for record in records:
         rows.add_row(*_row(record))
     show(rows if records else "no version is remembered")
@@ -43,4 +43,5 @@ def _row(record: VersionRecord) -> list[str]:
         size(record.size_bytes),
         "spreading" if waiting else seconds(record.time_to_fleet_s),
         f"{served} of {served + waiting}" if waiting else str(served),
+        "kept" if record.is_kept else "",
     ]

@@ -15,6 +15,7 @@ from weightrelay.monitor.fleet import key_trouble
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
+from weightrelay.protocol.keeps import keeps_advice
 from weightrelay.storage.chain import manifests_of
 from weightrelay.storage.history import STATUS_READERS
 from weightrelay.storage.stores import Stores
@@ -106,10 +107,16 @@ async def _check_chain(cluster: Cluster, authority: Authority) -> None:
     async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
         stores = Stores(cluster, client)
         state = await stores.read_head()
-        kept = [it for chain in state.chains for it in await manifests_of(stores.supply, chain)]
+        chains = *state.chains, *state.keeps
+        kept = [it for chain in chains for it in await manifests_of(stores.supply, chain)]
     key = authority.newest_trainer_key()
     for manifest in reversed(kept):
         if not is_signed_by([key], manifest.sealed.body_hash, manifest.sealed.signature):
+            if state.is_in_a_keep(manifest.version):
+                raise BadConfig(
+                    f"a kept version is made from version {manifest.version}, and an old key signed"
+                    f" that: {keeps_advice(state)}. Export it first"
+                )
             raise BadConfig(
                 f"version {manifest.version} is still kept, and an old key signed it:"
                 " wait until it expires, or publish with --keyframe and run `weightrelay prune`"

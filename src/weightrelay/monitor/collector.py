@@ -101,6 +101,11 @@ class StatusCollector:
             record.unheard = [relay.name for relay in cluster.relays if relay not in told]
         return records
 
+    async def mark_keeps(self, records: list[VersionRecord]) -> None:
+        if isinstance(state := await self._ask.cache.get("head", self._read_head), LogState):
+            for record in records:
+                record.is_kept = record.version in state.keep_versions
+
     async def _committed(self, versions: set[int], published: int | None) -> set[int]:
         """A relay could invent later versions, which would crowd out the true ones. Its word alone
         is taken only if the stores have nothing to say."""
@@ -226,6 +231,7 @@ async def history(cluster: Cluster, count: int, up_to: int | None = None) -> lis
         if not records and (found := await collector.collect()).log_error:
             trouble = "no store answers" if found.head is None else "the log can't be read"
             raise Unavailable(f"{trouble}: {found.log_error}")
+        await collector.mark_keeps(records)
         return records
 
 

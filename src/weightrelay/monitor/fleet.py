@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 from rich.filesize import decimal
 
+from weightrelay.protocol.keeps import MAX_KEEPS, name_keeps
 from weightrelay.protocol.manifest import Natural
 from weightrelay.protocol.reports import printable
 from weightrelay.storage.stores import COPIES
@@ -62,6 +63,8 @@ class StoreReport(DiskReport, kw_only=True):
     boot_id: str = ""
     oldest: int = 0  # It holds every version from this to `version`.
     lacks_room_for_older: bool = False
+    keeps: list[int] = []  # the versions that `keep` holds, as far as it has read the log
+    lacking_keeps: list[int] = []  # of those, on its disk or in the bucket
     is_rotting: bool = False  # It has found damage, and can't yet say that all the rest is whole.
     needs_a_second: bool = False  # It can't yet vouch for the head without another store.
     compaction_shortfall_bytes: Natural = 0
@@ -237,7 +240,18 @@ def _disk_warning(node: DiskReport) -> str | None:
         warnings.append(f"the disk is {share:.0%} full")
     if isinstance(node, StoreReport) and node.compaction_shortfall_bytes:
         warnings.append(f"compaction needs {decimal(node.compaction_shortfall_bytes)} more")
+    if isinstance(node, StoreReport) and node.keeps and warnings:
+        warnings.append(name_keeps(node.keeps[:MAX_KEEPS]))
     return ", and ".join(warnings) or None
+
+
+def unsafe_keeps(fleet_status: FleetStatus) -> Iterator[str]:
+    """While a version is among the recent ones, their count of copies covers it."""
+    stores = [store for store in fleet_status.stores if store.state != "unreachable"]
+    for version in sorted({it for store in stores for it in store.keeps[:MAX_KEEPS]}):
+        holders = (it for it in stores if version in it.keeps and version not in it.lacking_keeps)
+        if version < fleet_status.floor and (count := len({it.machine for it in holders})) < COPIES:
+            yield f"the kept version {version} has only {count} of its {COPIES} copies in reach"
 
 
 def _risks_to_versions(fleet_status: FleetStatus) -> Iterator[Risk]:
@@ -250,6 +264,7 @@ def _risks_to_versions(fleet_status: FleetStatus) -> Iterator[Risk]:
         yield Risk(
             "safe", f"a version has only {fleet_status.copies} of its {COPIES} copies in reach"
         )
+    yield from (Risk("safe", lack) for lack in unsafe_keeps(fleet_status))
     if fleet_status.log_error:
         yield Risk("publishable", f"the log can't be read: {fleet_status.log_error}")
     for kind, nodes in ("etcd members", fleet_status.etcd), ("stores", fleet_status.stores):

@@ -34,6 +34,7 @@ class VersionRecord(msgspec.Struct, kw_only=True):
     step: str | None = None
     published_at: float | None = None  # by the trainer's wall clock: only a label
     keyframe: bool | None = None
+    is_kept: bool | None = None  # by `keep`, until it is let go
     changed: float | None = None  # the share of the elements, as sampled
     size_bytes: int | None = None
     raw_bytes: int | None = None

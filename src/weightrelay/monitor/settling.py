@@ -2,7 +2,13 @@
 
 from collections.abc import Iterator
 
-from weightrelay.monitor.fleet import FleetStatus, NodeReport, key_trouble, refusing_hosts
+from weightrelay.monitor.fleet import (
+    FleetStatus,
+    NodeReport,
+    key_trouble,
+    refusing_hosts,
+    unsafe_keeps,
+)
 from weightrelay.monitor.history import VersionRecord
 from weightrelay.storage.stores import COPIES
 
@@ -33,6 +39,8 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
             yield f"{store.name} is still copying"
         elif store.oldest > oldest and len(machines_with_older) < COPIES:
             yield f"{store.name} has no room for the older versions, which one machine alone holds"
+        if store.lacking_keeps and not store.lacks_room_for_older:
+            yield f"{store.name} is still copying the kept version {store.lacking_keeps[0]}"
         if store.needs_a_second:
             yield f"{store.name} can't yet vouch for the head without another store"
         if store.bucket_trouble:
@@ -41,6 +49,7 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
             store.bucket_version < version or store.bucket_oldest > oldest
         ):
             yield f"{store.name} has not yet found every version in the bucket"
+    yield from unsafe_keeps(fleet_status)
     serving = [worker for worker in fleet_status.workers if worker.state == "serving"]
     yield from (f"{it.name} lacks version {version}" for it in serving if it.version < version)
     for host in refusing_hosts(fleet_status):

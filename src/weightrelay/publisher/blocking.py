@@ -7,7 +7,7 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
@@ -25,6 +25,7 @@ from weightrelay.publisher.casting import casts_to_fp16
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
+from weightrelay.publisher.keeping import Keeper
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.metrics import measured
 from weightrelay.publisher.previous import Options
@@ -251,6 +252,19 @@ class Publisher:
         self._submit(weights, form, files, quantize, options, partial(_pass_on, outcome, is_done))
         return outcome
 
+    def keep(self, version: int) -> None:
+        """Keeps the version of this number until it is let go, as `weightrelay keep` does.
+
+        It returns once that is safe on two machines. It raises Missing if the version has gone,
+        NoSpace if it would leave publishing no room, and Uncertain if it must be asked again.
+        Unlike the other calls, this one and `let_go` need only be made on one rank.
+        """
+        self._run_alone(partial(self._keeper.keep, version))
+
+    def let_go(self, version: int) -> None:
+        """Undoes `keep`. A version that is not among the recent ones is deleted for good."""
+        self._run_alone(partial(self._keeper.let_go, version))
+
     def close(self) -> None:
         """Waits for the version that is on its way. The end of the process does so too."""
         if os.getpid() != self._pid:
@@ -295,13 +309,22 @@ class Publisher:
     def _enter(
         self, weights: Model, form: _Form, prepare: Callable[[], _Work[V]], on_end: _OnEnd[V]
     ) -> _Job[V]:
+        with self._while_open():
+            self._check_left_collectives()
+            return self._hand_over(weights, form, prepare, on_end)
+
+    def _run_alone(self, work: Callable[[], Awaitable[object]]) -> None:
+        with self._while_open():
+            self._job(work).run()
+
+    @contextlib.contextmanager
+    def _while_open(self) -> Iterator[None]:
         if os.getpid() != self._pid:
             raise BadConfig("this publisher was opened before a fork: call it from that process")
         with self._calling:
             if self._is_closing:
                 raise _closed()
-            self._check_left_collectives()
-            return self._hand_over(weights, form, prepare, on_end)
+            yield
 
     def _hand_over(
         self, weights: Model, form: _Form, prepare: Callable[[], _Work[V]], on_end: _OnEnd[V]
@@ -384,6 +407,8 @@ class Publisher:
         cluster, enter = self._cluster, self._resources.enter_async_context
         self._keys = Keyring(cluster, Role.TRAINER)
         client = await enter(Client(cluster, self._keys))
+        self._keeper = Keeper(cluster, client)
+        self._resources.push_async_callback(self._keeper.close)
         self._group = Group(cluster, client, ranks)
         await enter(self._group.joined())
         role = Leader if ranks.rank == LEADER else Follower

@@ -28,6 +28,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import (
+    Chain,
     Keyframe,
     LogState,
     begin_restore,
@@ -230,6 +231,7 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
             hold=_hold_after(newest, last),
             pinned=last.pinned if newest.version <= last.version else None,
             skipped=version - newest.version + earlier_gaps,
+            keeps=_keeps_after(_Choice(newest, keyframes), last),
         )
         await retry(lambda: log.change(finish), timeout_s)
         await stores.confirm(entry, timeout_s)
@@ -382,6 +384,21 @@ async def _keyframes_to_keep(
         if base.version <= last.version < manifest.version and base != last.head:
             return oldest  # It goes round the head, as an unfinished `--accept-loss` does.
         manifest = await named_manifest(supply, base)
+
+
+def _keeps_after(choice: _Choice, last: LogState) -> tuple[Chain, ...]:
+    """A later version than the restored one is not whole, and is given up with the rest. A keep
+    whose compacted keyframe was passed over, as that is lost, goes on from the one before."""
+    oldest = choice.keyframes[0]
+
+    def is_passed_over(keep: Chain) -> bool:
+        return keep.floor > oldest.version and keep.keyframes[0] not in choice.keyframes
+
+    return tuple(
+        Chain((oldest,), keep.head) if is_passed_over(keep) else keep
+        for keep in last.keeps
+        if keep.head.version <= choice.manifest.version
+    )
 
 
 def _hold_after(restored: Manifest, last: LogState) -> int:

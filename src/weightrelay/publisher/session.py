@@ -140,7 +140,10 @@ class Session:
         )
 
     async def _quorum_read(self) -> None:
-        self._seen = self._seen.or_later(await self.stores.quorum_read(self._timeout_s))
+        before, state = self._seen, await self.stores.quorum_read(self._timeout_s)
+        # Keeps and releases can make up the revision of a commit that the log has lost.
+        changes.check_follows(state, before)
+        self._seen = self._seen.or_later(state)
 
     async def _take_fence(self, timeout_s: float, after_rollback: int | None = None) -> None:
         """`_next_token` changes only on success, so a try that timed out is known if it landed."""

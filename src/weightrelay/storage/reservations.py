@@ -75,6 +75,10 @@ class Reservations:
             wanted_bytes + int(headroom * (self._files.used_bytes + free_bytes)) - free_bytes, 0
         )
 
+    def capacity_bytes(self) -> int:
+        """How much the disk may hold in all, and still take optional work."""
+        return int((1 - _HEADROOM) * (self._files.used_bytes + self._files.free_bytes()))
+
     def reserve(self, step: Step, size_bytes: int) -> None:
         """For a compacted keyframe of about this size. After NoSpace, none of it is held."""
         attempt, files = step.manifest.attempt, self._files

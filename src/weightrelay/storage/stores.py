@@ -34,6 +34,7 @@ from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
+from weightrelay.protocol.keeps import keeps_advice
 from weightrelay.protocol.log import LogState, check_cluster
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark, Progress, Replicate
@@ -168,6 +169,16 @@ class Stores:
 
         await self._on_two(ask)
 
+    async def check_capacity(self, size_bytes: int) -> None:
+        """Raises NoSpace unless two machines can hold this much in all."""
+
+        async def ask(at: str) -> Answerer:
+            return Answerer.named_in(
+                await self._client.transfer(at, "GET", f"/capacity/{size_bytes}")
+            )
+
+        await self._on_two(lambda at: retry(lambda: ask(at), self._timeout_s))
+
     async def prune(self, versions: int) -> None:
         """Has the log release all that this many of the last versions don't need."""
         await self._tell_two("POST", f"/prune/{versions}")
@@ -190,10 +201,17 @@ class Stores:
         self, entry: Entry, timeout_s: float, *, in_bucket: bool = True
     ) -> list[LogState]:
         """Returns once two machines have saved states of the log that include this commit."""
+        path = "/confirm" if in_bucket else "/confirm?disk"
+        return await self._saved_states(path, messages.encode(entry), timeout_s)
+
+    async def save_log(self, timeout_s: float) -> list[LogState]:
+        """Returns once two machines, and any bucket, have saved a fresh read of the log."""
+        return await self._saved_states("/mark", b"", timeout_s)
+
+    async def _saved_states(self, path: str, body: bytes, timeout_s: float) -> list[LogState]:
         states: list[LogState] = []
 
         async def ask(at: str) -> Answerer:
-            path, body = "/confirm" if in_bucket else "/confirm?disk", messages.encode(entry)
             reply = await self._client.request(at, "POST", path, body, timeout_s=timeout_s)
             mark = self._open_mark(reply)
             states.append(mark.seen)
@@ -333,7 +351,11 @@ class Stores:
         try:
             await self._on_two(attempt, size_bytes)
         except NoSpace as error:
-            raise NoSpace(f"{error}; `weightrelay prune` gives up any older versions") from None
+            advice = "`weightrelay prune` gives up any older versions"
+            with contextlib.suppress(WeightRelayError):
+                if (state := await self.read_head()).keeps:
+                    advice += f", but {keeps_advice(state)}"
+            raise NoSpace(f"{error}; {advice}") from None
 
     async def _tell_two(self, method: str, path: str) -> None:
         async def tell(address: str) -> Answerer:

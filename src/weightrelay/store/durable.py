@@ -18,7 +18,7 @@ from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.messages import Inventory
 from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import in_thread
@@ -39,6 +39,7 @@ class DurableStore(ABC):
         self.width = width  # items that one job works on at once
         # It holds every version from the one to the other, as far as the last repair could tell.
         self.oldest_version = self.whole_version = 0
+        self.whole_keeps: set[Chain] = set()  # likewise
 
     @abstractmethod
     async def read_log(self) -> LogState:

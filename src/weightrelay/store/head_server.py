@@ -10,6 +10,7 @@ from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark
 from weightrelay.protocol.reports import MAX_TEXT, MEMBER_TIMEOUT_S, LogReport
@@ -72,6 +73,12 @@ class HeadServer:
     async def post_confirm(self, request: web.Request) -> web.Response:
         entry = messages.decode(await request.read(), Entry)
         state = await self._witness.remember(entry, in_bucket="disk" not in request.query)
+        return self._saved(state)
+
+    async def post_mark(self, _: web.Request) -> web.Response:
+        return self._saved(await self._witness.remember_log())
+
+    def _saved(self, state: LogState) -> web.Response:
         mark = Mark(self._name, state, caught_up=True, boot_id=self._boot_id)
         return web.Response(body=messages.encode(mark))
 

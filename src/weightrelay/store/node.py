@@ -12,6 +12,7 @@ from typing import NoReturn
 
 from aiohttp import web
 from msgspec.structs import replace
+from rich.filesize import decimal
 
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
@@ -261,6 +262,8 @@ class Store:
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,
             "lacks_room_for_older": self._replicator.lacks_room_for_older,
+            "keeps": self._high_water.seen.keep_versions,
+            "lacking_keeps": self._replicator.lacking_keeps(self._high_water.seen),
             "is_rotting": self._is_rotting(),
             "needs_a_second": self._reader.needs_a_second,
             "disk_bytes": self._cache.blobs.files.used_bytes,
@@ -312,6 +315,8 @@ class Store:
             ],
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
+                web.post("/mark", counted(self._head_server.post_mark)),
+                web.get(r"/capacity/{size_bytes:[0-9]{1,19}}", self._get_capacity),
                 web.post("/room", counted(self._make_room)),
                 web.post("/room/compaction", counted(self._finish_compaction)),
                 web.delete("/room/compaction", counted(self._give_up_compaction)),
@@ -414,6 +419,13 @@ class Store:
             await self._recount()
         if self._cache.blobs.reservations.shortfall_bytes(size_bytes, attempt):
             raise NoSpace(f"there is no room to spare for {size_bytes} bytes")
+        return web.Response(text=self._name)
+
+    async def _get_capacity(self, request: web.Request) -> web.Response:
+        capacity_bytes = self._cache.blobs.reservations.capacity_bytes()
+        if capacity_bytes < int(request.match_info["size_bytes"]):
+            advice = self._cache.blobs.files.advice()
+            raise NoSpace(f"{self._name} has room for {decimal(capacity_bytes)} in all: {advice}")
         return web.Response(text=self._name)
 
     async def _make_room(self, _: web.Request) -> web.Response:

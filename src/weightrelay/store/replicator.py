@@ -12,6 +12,7 @@ from weightrelay.errors import Corrupt, Forbidden, Missing, NoSpace, Unavailable
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Route, Step
+from weightrelay.protocol.keeps import keeps_bytes
 from weightrelay.protocol.log import (
     Chain,
     Keyframe,
@@ -64,7 +65,7 @@ class Replicator:
         self._compacting = SingleFlight[Entry, None]()
         self._durables = durables
         self.lacks_room_for_older = False  # on its disk, as far as the last repair could tell
-        self._leaving_before = 0  # It may be about to delete the versions before this one.
+        self._leaving_before: list[int] = []  # It may be about to delete the versions before these.
 
     async def replicate(self, wish: Replicate) -> Progress:
         """No missing pieces means that the version and its chain are in the durable stores.
@@ -80,7 +81,7 @@ class Replicator:
         """Its word rests on a listing. Both doubts pass by themselves, and the asker retries."""
         if self._blobs.damage.rot.is_suspected:
             raise Unavailable("this store has found damage on its disk, and is checking the rest")
-        if wish.keyframe and wish.keyframe.version < self._leaving_before:
+        if wish.keyframe and wish.keyframe.version < max(self._leaving_before, default=0):
             raise Unavailable("this store is full, and is leaving the older versions to others")
 
     async def _hold(self, durable: DurableStore, wish: Replicate, route: Route) -> int:
@@ -142,11 +143,12 @@ class Replicator:
 
     async def collect(self, durable: DurableStore, state: LogState) -> None:
         """A store that has lagged can't tell alone that the log went back, so a second is asked."""
-        await self._stores.quorum_read(self._settings.publish_timeout_s)
-        await durable.collect(state)
+        latest = await self._stores.quorum_read(self._settings.publish_timeout_s)
+        if latest.epoch == state.epoch:  # A restore may have brought back a keep that it had lost.
+            await durable.collect(state)
 
     async def repair(self, durable: DurableStore, state: LogState) -> None:
-        """Supplies what it lacks: first what the head needs, then the older chain."""
+        """Supplies what it lacks: what the head needs, then the keeps, then the older chain."""
         if state.head is None:
             return
         head = await named_manifest(self._cache, state.head)
@@ -166,6 +168,7 @@ class Replicator:
         await durable.sync(route.steps)
         durable.whole_version = head.version
         durable.oldest_version = durable.oldest_version or state.keyframes[-1].version
+        await self._repair_keeps(durable, state)
         for chain in reversed(state.chains):
             try:
                 await self._repair_older(durable, state, chain, route)
@@ -174,6 +177,27 @@ class Replicator:
         durable.oldest_version = state.oldest_kept
         if durable.blobs is self._blobs:
             self.lacks_room_for_older = False
+
+    async def _repair_keeps(self, durable: DurableStore, state: LogState) -> None:
+        """One that no store can supply must not hold up the others. The status names it."""
+        durable.whole_keeps &= set(state.keeps)
+        for keep in reversed(state.keeps):
+            try:
+                head = await named_manifest(self._cache, keep.head)
+                route = await find_route(self._cache, keep.keyframes[0], head)
+                if missing := await durable.missing(route.steps):
+                    durable.whole_keeps.discard(keep)
+                    await self._fill_older(durable, route.steps, missing, keeps_bytes(keep))
+                if keep not in durable.whole_keeps:
+                    await durable.sync(route.steps)
+                    durable.whole_keeps.add(keep)
+            except (Missing, Corrupt, Unavailable):
+                durable.whole_keeps.discard(keep)
+
+    def lacking_keeps(self, state: LogState) -> list[int]:
+        """Those that the last repairs have not found whole, on the disk and in any bucket."""
+        whole = set.intersection(*(durable.whole_keeps for durable in self._durables))
+        return [keep.head.version for keep in state.keeps if keep not in whole]
 
     async def _repair_older(
         self, durable: DurableStore, state: LogState, chain: Chain, to_head: Route
@@ -188,15 +212,20 @@ class Replicator:
         if missing := await durable.missing(steps):
             after = min(chain.head.version + 1, state.keyframes[-1].version)
             durable.oldest_version = max(durable.oldest_version, after)
-            if durable.blobs is self._blobs:
-                # Each takes the room of the damaged file that it replaces.
-                await durable.fill(list(filter(self._blobs.damage.is_set_aside, missing)))
-                if missing := await durable.missing(steps):
-                    self._check_room_for_older(state, older, missing)
-            await durable.fill(missing)
+            await self._fill_older(durable, steps, missing, older_chain_bytes(state))
         if steps:
             await durable.sync(steps)
         durable.oldest_version = min(durable.oldest_version, chain.floor)
+
+    async def _fill_older(
+        self, durable: DurableStore, steps: Sequence[Step], missing: list[Item], most_bytes: int
+    ) -> None:
+        if durable.blobs is self._blobs:
+            # Each takes the room of the damaged file that it replaces.
+            await durable.fill(list(filter(self._blobs.damage.is_set_aside, missing)))
+            if missing := await durable.missing(steps):
+                self._check_room_for_older(steps, missing, most_bytes)
+        await durable.fill(missing)
 
     async def compact(self, state: LogState) -> None:
         """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
@@ -310,27 +339,29 @@ class Replicator:
             except NoSpace:
                 await self._release_before(kept, every)
 
-    def _check_room_for_older(self, state: LogState, route: Route, missing: list[Item]) -> None:
+    def _check_room_for_older(
+        self, steps: Sequence[Step], missing: list[Item], most_bytes: int
+    ) -> None:
         """The head doesn't need the older chain, so copying that is optional work."""
-        manifests = {step.manifest.attempt: step.manifest for step in route.steps}
+        manifests = {step.manifest.attempt: step.manifest for step in steps}
         names = (item for item in missing if isinstance(item, PieceName))
         size_bytes = sum(
             Step(manifests[it.attempt], it.compacted).size_bytes(it.index) for it in names
         )
-        short_bytes = self._blobs.reservations.shortfall_bytes(
-            min(size_bytes, older_chain_bytes(state))
-        )
+        short_bytes = self._blobs.reservations.shortfall_bytes(min(size_bytes, most_bytes))
         self.lacks_room_for_older = bool(short_bytes)
         if short_bytes:
             raise NoSpace("the disk has no room to spare for the older chain")
 
     async def _leave_older_to_others(self, state: LogState) -> bool:
-        """Deletes this disk's copy of the older chain, to make room for what the head needs.
+        """Deletes this disk's copy of the older chain and keeps, to make room for the head's.
 
         The log still keeps those versions, so two other machines must first vouch for them all. If
         one of them is full too, the log releases what it may. Returns whether anything went.
         """
-        if (kept := _first_after_release(state, 1)) is None:
+        kept = state.oldest_needed(1)
+        keeps = [keep for keep in state.keeps if keep.floor < kept.version]
+        if kept.version <= state.oldest_kept and not keeps:
             return False
 
         def is_older(attempt: Attempt) -> bool:
@@ -346,16 +377,18 @@ class Replicator:
             Replicate(chain.head.attempt, it, frees_others=True)
             if it in (chain.keyframes[0], state.keyframes[-1])
             else _keyframe_alone(it)
-            for chain in reversed(state.chains)
+            for chain in reversed((*keeps, *state.chains))
             for it in reversed(chain.keyframes)
         ]
         # Set before it asks, so that of two stores that ask each other, one at least is refused.
-        self._leaving_before = kept.version
+        self._leaving_before.append(kept.version)
         try:
             for wish in wishes:
                 await self._stores.replicate_on_others(wish, but=self._name)
             latest = await self._reader.read()
             if latest.epoch != state.epoch or latest.oldest_needed(1).version < kept.version:
+                return False
+            if latest.keeps != state.keeps:  # This copy may be one of a new keep's two.
                 return False
             logger.warning("this disk is full, so it leaves versions before %d", kept.version)
             await self._cache.remove(is_older)
@@ -368,7 +401,7 @@ class Replicator:
             await self._release_before(first, every)
             await self.collect(self._durables[0], await self._reader.read())
         finally:
-            self._leaving_before = 0
+            self._leaving_before.remove(kept.version)
         return True
 
     async def _make_room_for(self, kept: Keyframe) -> None:
@@ -379,7 +412,15 @@ class Replicator:
         if await in_thread(None, self._blobs.lacking_bytes, step, kept.size_bytes):
             await self._stores.replicate_on_one(_keyframe_alone(kept))
             logger.warning("this disk is full, so it drops versions before %d", kept.version)
-            await self._cache.remove(lambda attempt: attempt.version < kept.version)
+            # Set before it reads the log, so that a later keep does not count on this copy.
+            self._leaving_before.append(kept.version)
+            try:
+                latest = await self._stores.quorum_read(self._settings.publish_timeout_s)
+                await self._cache.remove(
+                    lambda it: it.version < kept.version and not latest.is_in_a_keep(it.version)
+                )
+            finally:
+                self._leaving_before.remove(kept.version)
 
     async def _release_before(self, kept: Keyframe, versions: int) -> None:
         """Only the keyframe that stays takes its place. The deltas after that are needed either

@@ -39,6 +39,13 @@ class Witness:
             check_follows(await self._bucket.read_log(), state)
         return state
 
+    async def remember_log(self) -> LogState:
+        """The same for a change that is no commit: a fresh state, on the disk and in any bucket."""
+        await self._reader.catch_up()
+        state = await (self._bucket.read_log() if self._bucket else self._reader.read())
+        await self._make_lasting(state)
+        return state
+
     async def commit_when_prepared(self) -> None:
         """The publisher asks for that too, but may have died or given up."""
         await self._high_water.changes.until(lambda: self._high_water.seen.prepared)
@@ -62,10 +69,13 @@ class Witness:
             state.version <= entry.version or await self._log.committed(entry.version) != entry
         ):
             raise lost_commit(entry)
+        await self._make_lasting(state)
+        self._last = state
+        return state
+
+    async def _make_lasting(self, state: LogState) -> None:
         # A member that has only stored a commit gives it up, if one on an old disk elects a third.
         for applied in await self._log.read_from_most():
             check_follows(applied, state)
         check_follows(self._high_water.seen, state)
         await self._high_water.save_or_raise()
-        self._last = state
-        return state

@@ -1,0 +1,66 @@
+"""Versions that stay until they are let go: the changes to the log, and the room that they take.
+
+A *keep* is a chain of one keyframe, copied from the recent chains while the log still has it there.
+A release is a change of the same record. So either the keep comes first, and no later state shows
+its files as garbage, or it finds the version gone.
+"""
+
+from msgspec.structs import replace
+
+from weightrelay.errors import NoSpace
+from weightrelay.protocol.log import Chain, LogState, in_order
+
+# Every worker gets the whole state with each read of the head, and a keep adds about 270 bytes.
+MAX_KEEPS = 64
+# The last two keyframes, and the one that is being compacted.
+_WORKING_KEYFRAMES = 3
+
+
+def add_keep(state: LogState, keep: Chain) -> LogState:
+    """It changes nothing if the log has released the keep's keyframe."""
+    if keep.head.version in state.keep_versions:
+        return _with_keeps(state, state.keeps)
+    if keep.keyframes[0] not in state.kept_keyframes:
+        return state
+    if len(state.keeps) >= MAX_KEEPS:
+        raise NoSpace(f"at most {MAX_KEEPS} versions can be kept: {keeps_advice(state)}")
+    return _with_keeps(state, in_order([*state.keeps, keep]))
+
+
+def remove_keep(state: LogState, version: int) -> LogState:
+    return _with_keeps(state, tuple(it for it in state.keeps if it.head.version != version))
+
+
+def _with_keeps(state: LogState, keeps: tuple[Chain, ...]) -> LogState:
+    """Even the same keeps make a new revision. Otherwise the opposite change could still land,
+    if it had timed out."""
+    return replace(
+        state, revision=state.revision + 1, keeps=keeps, keeps_revision=state.keeps_revision + 1
+    )
+
+
+def keeps_bytes(*keeps: Chain) -> int:
+    """On each store. Those of one keyframe share it, and the deltas that they have in common."""
+    longest = {keep.floor: keep for keep in in_order(keeps)}
+    return sum(it.keyframes[0].size_bytes + _deltas_bytes(it) for it in longest.values())
+
+
+def publishing_bytes(state: LogState, every: int) -> int:
+    """What a store needs beside the keeps, if deltas stay as large as the recent ones."""
+    count = sum(chain.head.version - chain.floor for chain in state.chains)
+    count -= state.skipped if state.oldest_kept < state.restored else 0
+    delta_bytes = sum(map(_deltas_bytes, state.chains)) // max(count, 1)
+    return _WORKING_KEYFRAMES * state.keyframes[-1].size_bytes + 2 * every * delta_bytes
+
+
+def _deltas_bytes(chain: Chain) -> int:
+    return chain.head.total_bytes - chain.keyframes[0].entry.total_bytes
+
+
+def keeps_advice(state: LogState) -> str:
+    return f"{name_keeps(state.keep_versions)}, until `weightrelay keep N --let-go`"
+
+
+def name_keeps(versions: list[int]) -> str:
+    plural = "s" if len(versions) > 1 else ""
+    return f"`weightrelay keep` holds version{plural} {', '.join(map(str, versions))}"
