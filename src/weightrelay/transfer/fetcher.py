@@ -9,16 +9,14 @@ from dataclasses import dataclass, field
 from enum import Enum
 from functools import partial
 from itertools import product
-from typing import Any, Generic, NamedTuple, NoReturn, TypeVar
+from typing import Generic, NoReturn, TypeVar
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
-from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.protocol.announcements import (
-    MAX_FRAME_MESSAGES,
     Advice,
     Announcement,
     Block,
@@ -56,15 +54,16 @@ from weightrelay.runtime.retries import Trouble, forever
 from weightrelay.runtime.tasks import cancel, first_of, gather_or_cancel
 from weightrelay.runtime.waiting import Notifier, Turns
 from weightrelay.storage.paths import limit_of
+from weightrelay.transfer.subscription import (
+    Reply,
+    Subscription,
+    end_with,
+    give_up,
+    speak,
+    until_given_up,
+)
 
 T = TypeVar("T")
-
-_MAX_ANNOUNCED_BYTES = 16 << 20  # by one source: thousands of versions
-_BYTES_PER_SERIES = 500
-# A connection is read on while this much that has come on it is being checked and written.
-_MOST_CHECKS, _MOST_CHECKED_BYTES = 16, 32 << 20
-# A snapshot piece is checked by decoding it, so that would keep only three threads busy.
-_MOST_CHECKED_IN_REGION_BYTES = 128 << 20
 
 
 class LeftToRegion(Missing):
@@ -77,79 +76,6 @@ class Presence(Enum):
     UNKNOWN = "it has not said what it holds yet"
     UP = "it has"
     DOWN = "it can't be reached, or has missed its heartbeats"
-
-
-class _Reply(NamedTuple):
-    """One that has arrived, and that the scheduler has yet to hear of."""
-
-    item: Item
-    check: asyncio.Future[Any] | None  # None if it is a refusal
-    size_bytes: int = 0
-    since_s: float = math.inf  # see `arriving_since_s`
-    arrived_s: float = math.inf
-
-
-@dataclass(eq=False)
-class _Subscription:
-    channel: Channel
-    heartbeat_s: float
-    heard_at_s: float
-    outbox: list[FromSubscriber]
-    pinged_at_s: float = field(default_factory=now_s)
-    has_work: asyncio.Event = field(default_factory=asyncio.Event)
-    given_up: asyncio.Future[Exception] = field(default_factory=asyncio.Future)  # why it is to end
-    arrived_bytes: int = 0  # on the connection, when they were last counted
-    framed_bytes: int = 0  # likewise, when the last whole frame was read
-    credited_bytes: int = 0  # that the scheduler has been told of, for the present reply
-    announced_bytes: dict[int, tuple[Series, int]] = field(default_factory=dict)  # by its hash
-    all_announced_bytes: int = 0
-    reply: bytearray | memoryview = field(default_factory=bytearray)  # its blocks so far
-    arriving_since_s: float = math.inf  # over the link: when a tick first saw a part of it
-    replies: deque[_Reply] = field(default_factory=deque)  # in the order that they came
-    reports: Notifier = field(default_factory=Notifier)  # of those, to the scheduler
-    is_across_link: bool = False
-    may_ask_to_leave: bool = False
-
-    def send(self, message: FromSubscriber) -> None:
-        if len(self.outbox) < MAX_FRAME_MESSAGES:
-            self.outbox.append(message)
-            self.has_work.set()
-        else:
-            _give_up(self, "it does not read what it is sent")
-
-    def count_announced(self, message: Announcement) -> None:
-        """Series that were made up to have one hash would turn every dict of them into a list."""
-        key = hash(message.series)
-        series, size_bytes = self.announced_bytes.pop(key, (message.series, 0))
-        if series != message.series:
-            raise Corrupt("it announces versions whose names were chosen to collide")
-        self.all_announced_bytes -= size_bytes
-        if bitmap_bytes := len(message.held) + len(message.crossing):
-            self.announced_bytes[key] = series, _BYTES_PER_SERIES + bitmap_bytes
-            self.all_announced_bytes += _BYTES_PER_SERIES + bitmap_bytes
-        if self.all_announced_bytes > _MAX_ANNOUNCED_BYTES:
-            raise Corrupt("it announces more than any node holds")
-
-    def may_read_on(self) -> bool:
-        checked_bytes = sum(reply.size_bytes for reply in self.replies)
-        most_bytes = _MOST_CHECKED_BYTES if self.is_across_link else _MOST_CHECKED_IN_REGION_BYTES
-        return len(self.replies) < _MOST_CHECKS and checked_bytes < most_bytes
-
-    def is_in_mid_reply(self) -> bool:
-        return bool(self.reply) or self.channel.arrived_bytes() > self.framed_bytes
-
-    def add_block(self, data: memoryview) -> None:
-        """A piece usually comes as one, and is then never copied."""
-        if not self.reply:
-            self.reply = data
-        elif isinstance(self.reply, bytearray):
-            self.reply += data
-        else:
-            self.reply = bytearray().join([self.reply, data])
-
-    def take_reply(self) -> memoryview:
-        reply, self.reply, self.credited_bytes = self.reply, bytearray(), 0
-        return memoryview(reply)
 
 
 @dataclass
@@ -176,7 +102,7 @@ class Fetcher(Generic[T]):
         self._scheduler = scheduler
         self._accept = accept
         self._sources_show_all = sources_show_all
-        self._subscriptions: dict[str, _Subscription] = {}
+        self._subscriptions: dict[str, Subscription] = {}
         self._presence: dict[str, Presence] = {}
         self._last_announced: dict[str, ItemSet] = {}  # by those, on their last connection
         self._redials: dict[str, asyncio.Event] = {}
@@ -270,13 +196,15 @@ class Fetcher(Generic[T]):
         ) as channel:
             if address in self._subscriptions:
                 raise Unavailable(f"{address}: it is a source already")
-            subscription = _Subscription(channel, heartbeat_s, self.clock_s(), list(greeting))
+            subscription = Subscription(channel, heartbeat_s, self.clock_s(), list(greeting))
             subscription.is_across_link = subscription.may_ask_to_leave = kind.is_across_link
             self._subscriptions[address] = subscription
             self._scheduler.connected(address, kind)
             try:
                 await gather_or_cancel(
-                    self._listen(address, subscription), _speak(subscription), _end(subscription)
+                    self._listen(address, subscription),
+                    speak(subscription),
+                    until_given_up(subscription),
                 )
             except WeightRelayError as error:
                 raise type(error)(f"{address}: {error}") from None
@@ -384,7 +312,7 @@ class Fetcher(Generic[T]):
                 subscription.send(Leaving())
         overdue = self._scheduler.tick(self.clock_s())
         for address in overdue.to_disconnect:
-            _give_up(self._subscriptions[address], "it has not sent what it announced")
+            give_up(self._subscriptions[address], "it has not sent what it announced")
         for series in overdue.stalled:
             self.on_stalled(series, self._awaited[series])
         for series in overdue.left:
@@ -403,7 +331,7 @@ class Fetcher(Generic[T]):
     def _was_paused(self) -> bool:
         return now_s() - self._ticked_at_s > TIMING.deadline_s
 
-    def _count_bytes(self, address: str, subscription: _Subscription) -> None:
+    def _count_bytes(self, address: str, subscription: Subscription) -> None:
         """Any byte shows that the source is alive. But only the reply's blocks are progress, and
         the frame that is still arriving, which may be one. Or chatter would put off a deadline."""
         arrived_bytes = max(subscription.channel.arrived_bytes(), subscription.arrived_bytes)
@@ -416,13 +344,13 @@ class Fetcher(Generic[T]):
         if subscription.replies:
             self._scheduler.checking(address, self.clock_s())
 
-    def _check_heartbeat(self, address: str, subscription: _Subscription) -> None:
+    def _check_heartbeat(self, address: str, subscription: Subscription) -> None:
         if now_s() - subscription.pinged_at_s >= subscription.heartbeat_s:
             subscription.pinged_at_s = now_s()
             subscription.send(Ping())
         late_s = self.clock_s() - subscription.heard_at_s - subscription.heartbeat_s
         if late_s > TIMING.disconnect_s:
-            _give_up(subscription, "it has fallen silent")
+            give_up(subscription, "it has fallen silent")
         # Behind a very slow link the NICs may be slow too, and heartbeats wait in their queues.
         link = self._scheduler.link
         silence_s = TIMING.link_deadline_s if subscription.is_across_link else link.silence_s()
@@ -477,7 +405,7 @@ class Fetcher(Generic[T]):
 
     # Replies.
 
-    async def _listen(self, address: str, subscription: _Subscription) -> None:
+    async def _listen(self, address: str, subscription: Subscription) -> None:
         try:
             await self._read_messages(address, subscription)
         except Unavailable:  # What has arrived whole needn't be sent again.
@@ -486,7 +414,7 @@ class Fetcher(Generic[T]):
         finally:
             await self._end_checks(subscription)
 
-    async def _end_checks(self, subscription: _Subscription) -> None:
+    async def _end_checks(self, subscription: Subscription) -> None:
         """One may have passed while an earlier one had not. The node has kept that item, and no
         source may have it to send again."""
         checks = {reply.item: reply.check for reply in subscription.replies if reply.check}
@@ -498,7 +426,7 @@ class Fetcher(Generic[T]):
                 if check.done() and not (check.cancelled() or check.exception()):
                     self.provide(item, check.result())
 
-    async def _read_messages(self, address: str, subscription: _Subscription) -> None:
+    async def _read_messages(self, address: str, subscription: Subscription) -> None:
         turns = Turns()
         while True:
             await turns.step()
@@ -531,7 +459,7 @@ class Fetcher(Generic[T]):
             self._changed()
 
     async def _take_reply(
-        self, address: str, subscription: _Subscription, message: Block | Refusal
+        self, address: str, subscription: Subscription, message: Block | Refusal
     ) -> None:
         item = message.series.item_at(message.position)
         is_repeated = any(reply.item == item for reply in subscription.replies)
@@ -539,7 +467,7 @@ class Fetcher(Generic[T]):
             raise Corrupt(f"it has sent {item}, which was not requested")
         if isinstance(message, Refusal):
             subscription.take_reply()
-            subscription.replies.append(_Reply(item, None))
+            subscription.replies.append(Reply(item, None))
             self._report(address, subscription)
         elif len(subscription.reply) + len(message.data) > limit_of(item):
             raise Corrupt(f"its {item} is too long")
@@ -550,16 +478,16 @@ class Fetcher(Generic[T]):
         while not subscription.may_read_on():
             await subscription.reports.next()
 
-    def _begin_check(self, address: str, subscription: _Subscription, item: Item) -> None:
+    def _begin_check(self, address: str, subscription: Subscription, item: Item) -> None:
         self._count_bytes(address, subscription)
         data = subscription.take_reply()
         logger.debug("received %s from %s: %d bytes", item, address, len(data))
         check = asyncio.ensure_future(self._accept(address, item, data))
         check.add_done_callback(lambda _: self._report(address, subscription))
         since_s = subscription.arriving_since_s
-        subscription.replies.append(_Reply(item, check, len(data), since_s, self.clock_s()))
+        subscription.replies.append(Reply(item, check, len(data), since_s, self.clock_s()))
 
-    def _report(self, address: str, subscription: _Subscription) -> None:
+    def _report(self, address: str, subscription: Subscription) -> None:
         """Checks end in any order, but the scheduler times each reply from the one before it."""
         replies = subscription.replies
         try:
@@ -574,7 +502,7 @@ class Fetcher(Generic[T]):
                     if self._prefetched[locate(item)[0]]:
                         self._arrived.add(item)
         except Exception as error:
-            _end_with(subscription, error)
+            end_with(subscription, error)
         subscription.reports.announce()
         self._changed()
 
@@ -598,26 +526,3 @@ class Fetcher(Generic[T]):
         self._awaited.discard(item)
         waiters = self._waiters.pop(item, None)
         return [future for future in waiters.futures if not future.done()] if waiters else []
-
-
-async def _speak(subscription: _Subscription) -> None:
-    while True:
-        if batch := subscription.outbox:
-            subscription.outbox = []
-            await subscription.channel.send(batch)
-        else:
-            subscription.has_work.clear()
-            await subscription.has_work.wait()
-
-
-async def _end(subscription: _Subscription) -> None:
-    raise await subscription.given_up
-
-
-def _give_up(subscription: _Subscription, reason: str) -> None:
-    _end_with(subscription, Unavailable(reason))
-
-
-def _end_with(subscription: _Subscription, error: Exception) -> None:
-    if not subscription.given_up.done():
-        subscription.given_up.set_result(error)
