@@ -25,7 +25,8 @@ from weightrelay.errors import Stale
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.publisher.leader import Leader
 from weightrelay.weights.layout import Layout
-from weightrelay.worker.buffers import Buffer, Pin
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Pin
 from weightrelay.worker.node import Worker
 from weightrelay.worker.serving import rollouts
 

@@ -79,7 +79,8 @@ from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.storage.requests import GET_PATH, PUT_PATH, Part, Put
 from weightrelay.store.node import Store
-from weightrelay.worker.buffers import Buffer, Pin
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Pin
 from weightrelay.worker.node import Worker
 
 _ELEMENTS = 1024  # of 16 bits, whatever a tensor's dtype

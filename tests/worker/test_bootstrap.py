@@ -19,7 +19,8 @@ from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, FILE_PREFIX, Layout, Tensor
-from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
 from weightrelay.worker.building.passes import Passes
 

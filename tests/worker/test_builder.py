@@ -15,7 +15,7 @@ from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 from weightrelay.weights.parts import WHOLE, select
-from weightrelay.worker.buffers import Buffer
+from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.building import passes
 
 SIZE_BYTES, U8 = 4096, DTYPES["U8"]

@@ -12,7 +12,8 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import decode_header
 from weightrelay.weights.layout import CHUNK_BYTES, FILE_PREFIX, ChunkKey, Layout, Tensor
 from weightrelay.worker import mapping
-from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.relayout import claim_with_chunks
 

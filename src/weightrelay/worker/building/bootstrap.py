@@ -47,7 +47,8 @@ from weightrelay.runtime.waiting import Turns
 from weightrelay.storage.chain import find_route, manifests_after, named_manifest
 from weightrelay.storage.compaction import pieces_under
 from weightrelay.storage.matching import find_starts, numbers_of, starts_among
-from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.checkpoints import read_checkpoint
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.relayout import claim_with_chunks

@@ -28,7 +28,8 @@ from weightrelay.runtime.tasks import SingleFlight, first_of, map_bounded
 from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.rebuild import Held, Rebuilder
-from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.pre_applier import PreApplier

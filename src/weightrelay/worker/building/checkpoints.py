@@ -19,7 +19,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import CHUNK_BYTES, Column, Layout, Tensor
-from weightrelay.worker.buffers import Buffer
+from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.building.passes import Passes
 
 

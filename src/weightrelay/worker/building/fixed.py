@@ -16,7 +16,8 @@ from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.storage.chain import NotKept, find_kept
 from weightrelay.storage.rebuild import Held, Rebuilder
 from weightrelay.storage.region import RegionRelays
-from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.checkpoints import read_checkpoint
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.scrubber import Scrubber

@@ -20,7 +20,7 @@ from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.layout import Column
-from weightrelay.worker.buffers import Buffer
+from weightrelay.worker.buffer import Buffer
 
 _FETCHES = 7  # that go on while every thread is busy
 _SHARE_BYTES = 128 << 20  # of a whole pass. A cancellation waits for the shares that have begun.

@@ -9,7 +9,8 @@ from weightrelay.errors import Corrupt, NoSpace
 from weightrelay.protocol.catchup import Route
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.storage.rebuild import fetch_slices
-from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.swarm.supply import Swarm
 

@@ -15,7 +15,8 @@ import numpy as np
 
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import Column, Layout
-from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.room import header_of
 

@@ -15,7 +15,8 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import Column
-from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers
 
 _DUTY, _DUTY_WHILE_BUILDING = 0.1, 0.01
 _LONGEST_REST_S = 1.0

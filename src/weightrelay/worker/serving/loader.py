@@ -29,7 +29,8 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
-from weightrelay.worker.buffers import Buffer, Buffers, Pin
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.engine import Engine, Load, PausingEngine, StallingEngine, describe
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission

@@ -1,0 +1,223 @@
+"""One buffer in shared memory: its files and their pages. `buffers.py` swaps and pins the two."""
+
+import contextlib
+import errno
+import secrets
+import shutil
+import sys
+from collections.abc import AsyncIterator, Iterable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from weightrelay.codec.tables import ByteRows
+from weightrelay.errors import NoSpace
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.folder import place_for
+from weightrelay.weights.hashing import hash_chunk
+from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, Layout
+from weightrelay.weights.parts import Selection
+from weightrelay.worker.contents import Contents
+from weightrelay.worker.mapping import MappedFile, delete_mapped, pins_file
+from weightrelay.worker.room import advice, header_of
+
+if TYPE_CHECKING:
+    from weightrelay.worker.buffers import Pin
+
+
+class Buffer:
+    """A valid safetensors file, and a Hugging Face folder of it and the version's small files.
+
+    It holds this host's part. Methods that take a span of the whole model deal only with the
+    part's chunks in it.
+
+    A name is never reused, so a reader's old mapping stays sound. Making and removing a buffer
+    take time in proportion to its size, so they belong on a thread.
+    """
+
+    def __init__(
+        self,
+        folder: Path,
+        selection: Selection,
+        replaces: "Buffer | None" = None,
+        spare: Path | None = None,
+        pages: MappedFile | None = None,
+    ) -> None:
+        """It takes over the weights' file of the buffer that it `replaces`, which has the same
+        tensors, and what that file is known to hold. Otherwise that is made out of any `spare`,
+        and its `pages`."""
+        self.layout = layout = selection.layout  # of the part
+        self.folder: Path = replaces.folder if replaces else folder / secrets.token_hex(8)
+        self.path = self.folder.with_suffix(".safetensors")
+        self.header = header_of(layout)
+        self.header_hash = hash_chunk(self.header)
+        self.manifest: Manifest | None = None  # from its staging until it is claimed again
+        self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
+        self.pins: set[Pin] = set()
+        self.is_deleted = False  # by someone else, as far as `look_for_files` has found
+        self._is_edited = False
+        self.is_overdue = False  # The time of its pins is up.
+        self._weights_file: MappedFile | None = None
+        self._private: MappedFile | None = None
+        self._small_files: dict[str, MappedFile] = {}
+        self._named: dict[Path, MappedFile] = {}  # what a reader must find under each name
+        weights, known = slice(layout.weights.chunk_count), None  # The files' rows come later.
+        try:
+            if replaces:
+                known = replaces.contents.hashes[weights].copy(), replaces.contents.checks[weights]
+                self._take_over(replaces)
+            self._file = self._allocate(spare, pages)
+        except BaseException:
+            self._remove_folder()
+            self._remove_weights()
+            raise
+        self.data = self._file[len(self.header) :]  # the weights, without the files
+        files = [file.view for file in self._small_files.values()]
+        self.contents: Contents = Contents(selection, self.data, files)
+        if known:
+            self.contents.note(weights, *known)
+        self.write_header()
+
+    @property
+    def selection(self) -> Selection:
+        return self.contents.selection
+
+    def _take_over(self, old: "Buffer") -> None:
+        self._weights_file, old._weights_file = old._weights_file, None
+        self._private, old._private = old._private, None
+        old._forget_and_remove_folder()
+
+    def _allocate(self, spare: Path | None, pages: MappedFile | None) -> memoryview:
+        self._weights_file = self._weights_file or MappedFile.create(
+            self.path, len(self.header) + self.layout.weights.size_bytes, spare, pages
+        )
+        self._weights_file.take_pages(0, len(self.header))
+        pins_file(self.path).touch(0o640)
+        self.folder.mkdir(0o750)
+        (self.folder / WEIGHTS_FILE).symlink_to(Path("..", self.path.name))
+        self._named = dict.fromkeys((self.path, self.folder / WEIGHTS_FILE), self._weights_file)
+        for name, file in self.layout.files.items():
+            path = place_for(self.folder, name, 0o750)
+            mapped = MappedFile.create(path, file.size_bytes)
+            self._small_files[file.name] = self._named[path] = mapped
+            mapped.take_pages(0, file.size_bytes)
+        return self._weights_file.view
+
+    def lacks_pages(self, rows: slice) -> bool:
+        return bool(self._weights_file and self._weights_file.lacks_pages(*self._in_file(rows)))
+
+    def take_pages(self, rows: slice) -> None:
+        """Before they are first read or written."""
+        with as_no_space(self.folder.parent, self.layout):
+            if file := self._weights_file:
+                file.take_pages(*self._in_file(rows))
+
+    @property
+    def untaken_bytes(self) -> int:
+        return max(0, len(self._file) - _taken_bytes(self.path))
+
+    def _in_file(self, rows: slice) -> tuple[int, int]:
+        edges, start = self.layout.chunk_edges_bytes, len(self.header)
+        return start + int(edges[rows.start]), min(start + int(edges[rows.stop]), len(self._file))
+
+    def look_for_files(self) -> bool:
+        """Whether all that a reader opens is still there."""
+        in_folder = (self.folder / name for name in (WEIGHTS_FILE, *self.layout.files))
+        self.is_deleted |= not all(map(Path.exists, (self.path, pins_file(self.path), *in_folder)))
+        self.is_deleted |= self.look_for_edits()
+        return not self.is_deleted
+
+    def look_for_edits(self) -> bool:
+        """Whether a reader may have found, under one of its names, other bytes than it maps."""
+        for path, file in self._named.items():
+            self._is_edited |= file.notice_edit(path)
+        return self._is_edited
+
+    def map_privately(self) -> MappedFile:
+        """The weights' file for an engine, whose code must not be able to change it."""
+        self._private = self._private or MappedFile.open_private(self.path)
+        return self._private
+
+    def remove(self, keep_bytes: int = 0) -> MappedFile | None:
+        """That much of the weights' file stays as a spare. The caller releases its pages."""
+        self._forget_and_remove_folder()
+        return self._remove_weights(keep_bytes)
+
+    def _remove_weights(self, keep_bytes: int = 0) -> MappedFile | None:
+        weights = self._weights_file
+        pages = weights.hand_over(self.path) if weights and keep_bytes else None
+        for file in filter(None, (weights, self._private)):
+            file.release()
+        delete_mapped([self.path], keep_bytes)
+        return pages
+
+    def _forget_and_remove_folder(self) -> None:
+        # First, so that whoever reads without a pin finds afterwards that what it read is void.
+        self.contents.forget(self.contents.all_rows)
+        self._remove_folder()
+
+    def _remove_folder(self) -> None:
+        self._named = {}
+        shutil.rmtree(self.folder, ignore_errors=True)
+        for file in self._small_files.values():
+            file.release()
+
+    def view(self, chunk: Chunk) -> memoryview:
+        """The chunk may be numbered as in the whole model or as in the part."""
+        if file := self._small_files.get(chunk.tensor.name):
+            return file.view[chunk.in_tensor]
+        return self.data[self.layout.starts_bytes[chunk.tensor.name] :][chunk.in_tensor]
+
+    def read_small_files(self) -> dict[str, bytes]:
+        files = self.layout.files.items()
+        return {name: bytes(self._small_files[file.name].view) for name, file in files}
+
+    def write_small_files(self, files: list[bytes]) -> None:
+        for file, data in zip(self._small_files.values(), files, strict=True):
+            file.view[:] = data
+
+    def move_bytes(self, moves: Iterable[tuple[int, int, int]]) -> None:
+        """Within the weights' file: from where, to where and how many. It forgets what it held."""
+        assert self._weights_file and self.manifest is None and not self.pins
+        self.contents.forget(self.contents.all_rows)
+        for move in moves:
+            self._weights_file.move(*move)
+
+    def write_header(self) -> None:
+        self._file[: len(self.header)] = self.header
+
+    def header_is_intact(self) -> bool:
+        return self._file[: len(self.header)] == self.header
+
+    def chunks(self, span: range) -> list[Chunk]:
+        return self.selection.chunks(span)
+
+    def has(self, manifest: Manifest, span: range) -> bool:
+        return self.contents.has(manifest, span)
+
+    @contextlib.asynccontextmanager
+    async def writing(self, rows: slice) -> AsyncIterator[ByteRows]:
+        """As `Contents.writing`, and their pages are there."""
+        async with self.contents.writing(rows) as held:
+            assert self.manifest is None and not self.pins
+            if self.lacks_pages(rows):
+                await in_thread(None, self.take_pages, rows)
+            yield held
+
+
+def _taken_bytes(path: Path) -> int:
+    with contextlib.suppress(FileNotFoundError):
+        return 512 * path.stat().st_blocks
+    return sys.maxsize  # It is to be replaced, and will take no more.
+
+
+@contextlib.contextmanager
+def as_no_space(folder: Path, layout: Layout) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.ENOMEM):
+            raise
+        # The room was there when it was checked, and pages are taken later.
+        hint = "if it has that room, look for other files there"
+        raise NoSpace(f"{advice(folder, layout)}; {hint}") from None
