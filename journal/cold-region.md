@@ -121,3 +121,14 @@ The chain was 48 to 53 MB, since it grew from case to case.
 So one frozen worker cost the others about 10 s, probably because a relay shows a piece to nobody else for 15 s. That is within a new worker's 90 s, but over the 3 s that one bad peer may cost. It is not fixed.
 
 A rotten chunk was repaired within 2.6 s, also when one peer had the same rot and the other was frozen, and when every worker had it.
+
+## Two faults that stay open
+
+Both show on virtual time, in `tests/known/test_cold_region_bugs.py`.
+
+**A version that is published meanwhile can miss its 30 s.** The audit once saw 34.3 s, where an ideal link needed 29.7. In the simulator the link is busy for 80.1 s, finishes after 85.8, and the last worker serves 0.3 s later.
+So the time is lost before the link begins, in the first stall. B8 allows a tenth of the link's time beyond the bytes, and that stall, the packet headers and Python's start together take more.
+A version is late if the ideal link would finish it just within the 30 s. One that is published a little earlier is excused. The stall stays, for the reason above.
+
+**A frozen worker can cost the others over 10 s.** Each relay draws a piece's seed by itself, so both may draw the frozen one, for up to 10 s after it last spoke. That piece is then hidden from the others for 15 s or more.
+With four workers, freezes after 30, 60 and 75 s cost 0, 5 and 0 s. The test forces that draw, which costs 13 s. The two relays could draw from different halves of the waiting workers, which we have not built.
