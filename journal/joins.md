@@ -82,3 +82,27 @@ With one peer they spend 1.5 to 1.8 s. They probably wait for each other in the 
 
 Nothing was changed. Taking all pages first gains about a fifth from two peers, but costs a tenth from one, which is the slowest case. Where the NIC is the limit it would add 10 s at 140 GB.
 On a busy machine at 1.2 GB, neither a sweep that takes pages beside the fetching nor keeping freed memory showed a gain above the noise.
+
+## Looking for what is serial
+
+We traced each piece of a join of 3 GB. All nodes shared eight cores of a busy Zen 5, so these figures can't be set beside those above, and we project nothing from them.
+
+From one peer, a piece of 11 MB waits 35 ms for its reply, 4 for its checksum, 6 to 9 for its pages, 8 for its decoding and 2 for its report. One arrives every 7.5 ms.
+The pump's threads, which take turns on the one connection, use about 5 ms for each at either end. The event loop uses 3 to 4. From two relays a piece arrives every 5 ms, and the loop is busy for over half of that.
+
+These are the seconds from the first request to the swap, with the variants in turn, in three rounds. Each row adds one change to the row before.
+
+| Variant | One peer | Two relays |
+|---|---|---|
+| A request that finds `ReadAhead` full waits for a place | 2.28\*, 1.61, 1.51 | 1.43\*, 1.15, 1.11 |
+| A source may owe 256 MiB, not 64 | 1.60, 1.57, 1.74 | 1.21, 1.14, 1.02 |
+| A turn of the pump moves 4 MiB, not 0.5 | 1.76, 1.55, 1.52 | 1.02, 1.10, 1.13 |
+| Pages are taken 16 MiB at a time, not 4 | 1.59, 1.71, 1.56 | 0.99, 1.05, 1.13 |
+| The heap keeps 512 MiB of freed memory, not 64 | 1.56, 1.57, 1.46 | 1.10, 1.03, 1.09 |
+
+In a later, busier run, the second row took 2.73\*, 1.90 and 1.85 s from one peer. With a pump that reads 32 MiB ahead of the loop, not 4, it took 1.80, 1.81 and 1.84. With that and all the other rows it took 1.74, 1.69 and 1.46.
+The first row was not timed by itself against the code as built. With the second, a whole start took 2.53 and 2.61 s, against 3.54\* and 2.66.
+
+**Nothing was kept,** since no change by itself gained more than the noise. Together they may give a tenth, where one peer needs 28%. The first is `benchmarks/alternatives/read_ahead_queue.patch`.
+**The wrong guess** was that the queue of requests is the limit: with a longer one, each piece just waits 60 ms for its reply. So the limit lies between the request and the arrival.
+The likeliest is the connection's one thread at a time, but on eight shared cores we could not tell that from the peer's coding. A second connection to a lone source is still the next thing to try.
