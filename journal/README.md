@@ -37,6 +37,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [fp8-quantizing](fp8-quantizing.md): FP8 made in two passes, with the same bits on any ranks
 - [folders](folders.md): which files are the model, and whether a copy is finished
 - [files](files.md): carrying the configuration and tokenizer
+- [keeping](keeping.md): holding one old version until it is let go
 - [disks](disks.md): sharing a small disk between publishing and compaction
 - [groups](groups.md): why there are three stores, at any size
 - [bucket](bucket.md): a bucket behind the stores
