@@ -1,4 +1,4 @@
-"""One node is killed or frozen while a version is on its way, and brought back afterwards.
+"""One node is frozen, killed or destroyed while a version is on its way, and brought back later.
 
 The moment is chosen by the bytes that the kernel has counted on NICs, and the victim is the first
 of its role to have moved enough. Each strike records how far the version had got, so a result shows
@@ -18,7 +18,7 @@ from weightrelay.local.launcher import LocalCluster
 POLL_S = 0.002
 
 Moment = Literal["upload", "serving", "relaying", "commit", "quorum", "building"]
-Way = Literal["kill", "freeze"]
+Way = Literal["kill", "freeze", "destroy"]
 
 # Which of the watched node's counters, and the share of a delta at which to strike.
 TRIGGERS: dict[Moment, tuple[Literal["received", "sent"], float]] = {
@@ -88,6 +88,8 @@ class Ambush:
         moved_bytes = self._moved_bytes(busiest)
         if self._fault.way == "kill":
             self._cluster.kill(victim)
+        elif self._fault.way == "destroy":
+            self._cluster.wipe(victim)
         committed = read_log(self._cluster, self._follower).version >= self._version
         return Strike(self._fault, victim, at, moved_bytes, committed)
 

@@ -45,6 +45,9 @@ SCENARIOS = {
     "crowd": Scenario("one region doubles at once", catch_up.crowd, catch_up.for_crowd),
     "relay-disks": Scenario("all of a region's relays lose their disks", catch_up.relay_disks),
     "faults": Scenario("each role is frozen, and killed, in mid-transfer", failures.faults),
+    "destroyed": Scenario(
+        "a store and a relay are lost together, with their disks", failures.destroyed
+    ),
     "bad-peers": Scenario(
         "a worker that a relay feeds is dead, frozen, slow or lying",
         failures.bad_peers,

@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import asdict
 
 from benchmarks.fleet import report, turncoat
@@ -24,11 +24,20 @@ HALF = 0.5
 
 
 def faults(run: Run) -> Figures:
+    return _in_turn(run, [[fault] for fault in FAULTS])
+
+
+def destroyed(run: Run) -> Figures:
+    stores = Fault("upload", "destroy"), Fault("serving", "destroy")
+    return _in_turn(run, [[store, Fault("relaying", "destroy")] for store in stores])
+
+
+def _in_turn(run: Run, by_version: list[list[Fault]]) -> Figures:
     kernel_network(run.cluster)
     if run.profile.relays < 2:
         raise BadConfig("this scenario needs a profile with two relays in a region")
     warm_up(run)
-    rows = [_fault(run, fault) for fault in FAULTS]
+    rows = [row for together in by_version for row in _suffer(run, together)]
     on_the_way = [row for row in rows if row["moment"] in ("upload", "serving", "relaying")]
     worst_s = max(row["time_to_fleet_s"] for row in rows)
     limits = {
@@ -48,35 +57,37 @@ def _healthy_s(run: Run) -> float:
     return statistics.median(each.time_to_fleet_s for each in run.rounds if not each.event)
 
 
-def _fault(run: Run, fault: Fault) -> Figures:
-    """The victim stays down until every other worker serves the version."""
+def _suffer(run: Run, together: list[Fault]) -> list[Figures]:
+    """The victims stay down until every other worker serves the version."""
     cluster, number = run.cluster, run.head + 1
-    ambush = Ambush(cluster, fault, number, run.last_bytes)
+    ambushes = [Ambush(cluster, fault, number, run.last_bytes) for fault in together]
     catch_up_s = 0.0
 
     @contextmanager
     def outage() -> Iterator[None]:
         nonlocal catch_up_s
-        run.down.update(ambush.suspects)
+        run.down.update(*(ambush.suspects for ambush in ambushes))
         for worker in run.down.intersection(run.registry.workers):
             run.registry.send_away(worker, "fault")
-        with ambush:
+        with ExitStack() as stack:
+            for ambush in ambushes:
+                stack.enter_context(ambush)
             yield
-        victim, restored_at = ambush.result().victim, time.monotonic()
-        if fault.way == "kill":
-            run.start(victim)
-        else:
-            run.resume(victim)
+        strikes, restored_at = [ambush.result() for ambush in ambushes], time.monotonic()
+        for strike in strikes:
+            (run.resume if strike.fault.way == "freeze" else run.start)(strike.victim)
         run.down.clear()
         run.wait_for(run.registry.workers, number)
+        victims = [strike.victim for strike in strikes]
         run.wait(
-            lambda: None if has_caught_up(cluster, victim, number) else victim,
+            lambda: next((it for it in victims if not has_caught_up(cluster, it, number)), None),
             f"has not caught up with version {number}",
         )
         catch_up_s = time.monotonic() - restored_at
 
-    done = run.publish(f"{fault.way}, {fault.moment}", outage())
-    return _strike(ambush.result(), done) | _cost(run, done) | {"catch_up_s": catch_up_s}
+    done = run.publish("; ".join(f"{fault.way}, {fault.moment}" for fault in together), outage())
+    cost = _cost(run, done) | {"catch_up_s": catch_up_s}
+    return [_strike(ambush.result(), done) | cost for ambush in ambushes]
 
 
 def _strike(strike: Strike, done: Round) -> Figures:
