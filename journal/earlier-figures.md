@@ -367,3 +367,52 @@ These are medians from the same runs, in seconds since the call. Coding, sending
 Alone, encoding takes 1.63 s, the link 1.50 s and applying 1.47 s. Encoding takes 2.12 s while nine workers apply on the same machine, so sharing the machine explains most of the trainer's loss.
 The last worker swaps 0.5 to 1.0 s after the last piece. [It waits for nothing in that time](last-piece.md): it has 0.1 to 0.6 s of decoding left, and then reads every byte again in 0.2 s.
 The same decoding takes 1.45 s on one of this VM's cores and 2.06 s on another, and the fleet waits for the slowest.
+
+## Before the last measurements
+
+These sections were in the benchmarks at b2f9bd89, until [they were measured again](last-figures.md). Unless they say otherwise, the machine was an idle 32-core Zen 3 VM.
+
+### 900 workers on one machine
+
+The model is 28 MB, a delta 0.36 MB, and each of three links 2 Mbit/s. The workers share the cores, so the times mostly measure the machine. A run kills 90 workers and starts them again.
+Control traffic is shaped on the links, and not on the NICs.
+
+`make bench-fleet PROFILE=fleet900 ARGS="--versions 4 --seed 1 --compare none"`
+
+| | One run, on a VM whose host was busy | Goal |
+|---|---|---|
+| Time-to-fleet: median; worst | 7.98; 9.15 s | never over 30 s |
+| A link's bytes over a delta's, both ways and with headers, at worst | **1.154** | 1.1 |
+| The same, only towards the region | 1.082 | |
+| Copies that a relay sends, at worst | 2.21 | 4 |
+| A killed worker serves again, at worst | 46 s | 90 s |
+
+Every worker's bytes were right. Of 187,343 rollouts none was wrong or failed.
+
+### What one node forwards
+
+A node with four cores receives, checks and forwards pieces, with TLS, on loopback and with no disk. It ran three times, alternately with the last release.
+
+`taskset -c 0-7 python -m benchmarks.forwarding --against CHECKOUT`
+
+| | Pieces of 1.4 MB | Of 11 MB | Goal |
+|---|---|---|---|
+| Gbit/s | **10.5, 11.4, 12.1** | **14.8, 13.5, 12.5** | 25 |
+| The last release's | 2.3, 2.2, 2.3 | 2.5, 2.5, 2.7 | |
+| Times faster, by medians | **5.0** | **5.4** | 6 |
+| Processor seconds for a GB | **2.73, 2.50, 2.34** | **2.02, 2.21, 2.33** | 1.3 |
+| The last release's | 4.03, 4.16, 4.02 | 3.50, 3.59, 3.37 | |
+
+### Very many tensors
+
+`python -m benchmarks.experts` publishes 287 MB in 100 tensors and in 140,000. These are the seconds from the call until a worker serves a delta, each the median of one run.
+The whole cluster had 8 cores of a busy machine. The goal is at most 1 s more for the many. [The journal](many-tensors.md#the-third-design) has the other runs.
+
+| Given as | 100 tensors | 140,000 |
+|---|---|---|
+| numpy arrays | 0.50 | 0.83 to 0.94, in three runs |
+| A state dict | 0.55 | 1.49 |
+| A folder | | **2.02** |
+| A module | | **4.15** |
+| A state dict, on a slower machine | 0.99 | **2.45** |
+| FP32 masters, on that machine | 1.18 | **3.79** |
