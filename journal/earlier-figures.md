@@ -416,3 +416,104 @@ The whole cluster had 8 cores of a busy machine. The goal is at most 1 s more fo
 | A module | | **4.15** |
 | A state dict, on a slower machine | 0.99 | **2.45** |
 | FP32 masters, on that machine | 1.18 | **3.79** |
+
+### Time-to-fleet: 2.8 GB, 9 workers
+
+*Time-to-fleet* runs from the call of `publish` until the last worker answers a rollout from that version.
+
+The stand-in is a fiftieth of a model of 140 GB behind links of 10 Gbit/s. It has three regions of three workers, one core for each process, and links of 200 Mbit/s
+with round trips of 40, 90 and 150 ms. The full weights would take 112 s. The weights are synthetic, in BF16 with FP32 norms and routers, and 3% change at each step.
+A run has four deltas of 33 MB, whose changes are spread over the whole model. TLS is on, and rollouts run throughout.
+
+`make bench-fleet PROFILE=standin ARGS="--versions 5 --seed 7919 --compare stages,xor_zstd"`
+
+The three runs are from one VM, and the comparisons ran once, after run 1. XOR + zstd through nginx, with no TLS, took 9.62 s at the median of three deltas, and 11.52 s at worst.
+
+| | Run 1 | Run 2 | Run 3 | Goal |
+|---|---|---|---|---|
+| Time-to-fleet, median | **3.13 s** | **2.68 s** | **3.07 s** | 2.3 s: 1.3 times the slowest stage, plus two round trips |
+| Each delta, s | **7.65**, 2.81, 2.97, 3.30 | 2.61, 2.96, 2.76, 2.59 | 3.09, 3.04, 3.33, 2.63 | 1.5 times the median |
+| Times faster than XOR + zstd | **3.1** | **3.6** | **3.1** | 4 |
+| Times faster than the full weights | 36 | 42 | 37 | 25 |
+| Copies of a delta on a link | 1.00 | 1.00 | 1.00 | 1 |
+| A link's bytes over a delta's, both ways and with headers, at worst | 1.068 | 1.060 | 1.061 | 1.1 |
+| Copies that a relay sends, at worst | 1.64 | 1.68 | 1.64 | 4 |
+| The first version, 1.9 GB over links ten times as fast | 22 s | 23 s | 22 s | |
+| Peak memory, MB: a worker | 5,855 | 5,868 | 5,863 | 6,080 |
+| The publisher, beside the model | 3,216 | 3,213 | 3,227 | 3,280 |
+| A store; a relay | 418; 380 | 420; 390 | 440; 390 | 500 |
+
+Every worker's bytes were right. Of 48,766 rollouts none was wrong, failed or refused. A swap cut 14 of the 613 long ones short. The longest swap took 0.4 ms, with a stand-in for the engine.
+
+#### Where the time goes
+
+These are medians from the same runs, in seconds since the call. Coding, sending and applying overlap.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Coding has ended | 2.33 | 1.99 | 2.21 |
+| `publish` returns | 2.39 | 2.05 | 2.27 |
+| The workers have the last piece | 2.45 | 2.09 | 2.33 |
+| The last worker has swapped | 3.10 | 2.66 | 3.03 |
+
+Alone, encoding takes 1.55 s, the link 1.44 s and applying 1.38 s. Encoding takes 1.80 s while nine workers apply on the same machine, so sharing the machine explains part of the trainer's loss.
+The last worker usually swaps 0.4 to 0.9 s after the last piece. [It waits for nothing in that time](last-piece.md): it has decoding left, and then reads every byte again.
+A VM's cores differ in speed, and the fleet waits for the slowest.
+
+The slow delta of run 1 lost its time on a link: its last piece crossed 4.5 s after the commit. It was the first since the links had been slowed to their own rate. [The cause is not known](last-piece.md#old-and-new-on-one-vm).
+
+#### On other VMs
+
+Each row is one run on a VM of its own, with `--seed 1`. The last release took **5.13 s** in [one such run](earlier-figures.md#the-stand-in-before-the-quicker-hash).
+
+| Deltas | The VM's host | Time-to-fleet: median; worst | |
+|---|---|---|---|
+| 4 | quiet | **3.19**; 3.31 s | **3.3** times as fast as XOR + zstd there |
+| 5 | busy | **3.55**; 3.98 s | |
+| 4 | busy | **3.57**; 3.75 s | |
+| 25 | busy | **3.39**; 4.78 s | The publisher peaked at 3,027 MB, a store at 340 and a relay at 411. |
+
+The 25 deltas include two compactions, a keyframe that crosses the links, and five deltas with all their changes in a few tensors. Those five took 2.62 to 3.47 s.
+In the first and the last of these runs together, every worker's bytes were right, and none of 89,170 rollouts was wrong or failed.
+
+### A delta of 1.6 GB over 10 Gbit/s
+
+This is the size of a delta of 140 GB. It goes from three stores to two relays over a round trip of 150 ms, and the time ends when both have checked and written it.
+All five share one disk, and the link is emulated on the same machine, an EPYC VM of 32 cores with AVX-512 that ran nothing else. Each row ran once, and every byte was right.
+
+`python -m benchmarks.link.delta 3 3 3 3 90`, whose numbers are the rests in seconds
+
+| Seconds; copies sent | On new connections | After 3 s of rest | After 90 s | Goal |
+|---|---|---|---|---|
+| No loss | **3.84**; **1.31** | **2.24, 2.98, 2.48, 2.01**; 1.05 | **2.10**; 1.05 | 1.8; 1.1 |
+| No loss, again | **4.43**; **1.17** | **2.33, 2.18, 2.77**; 1.05 | | 1.8; 1.1 |
+| `--loss 0.001` | **5.03**; **1.11** | **3.48, 4.01, 2.89**; 1.05 | | 2.1; 1.1 |
+
+With no loss, one relay or the other has every piece after 1.9 to 2.1 s, and workers can take it from there. The rest is the relays' copies to each other.
+
+### Publishing
+
+Each row is one run of three deltas. The stores share one disk, as real ones don't.
+
+`python -m benchmarks.ranks --versions 3 OPTIONS`
+
+| Options | Weights | `publish`: median (range) | | Goal |
+|---|---|---|---|---|
+| `--hidden 6144 --layers 1` | 0.96 GB | 0.85 s (0.85 to 0.88) | | |
+| `--hidden 6144 --layers 16 --ranks 16` | 15.4 GB | 2.14 s (2.11 to 2.29) | **2.5 times** one rank's | 1.5 times |
+| `--layers 7 --threads 16 --kernel`, with `TMPDIR=/dev/shm` | 12 GB | 0.86 s (0.84 to 0.88) | **69%** of the bare kernel's speed | 85% |
+
+The 16 ranks had coded their shards after 1.72 s, and bare writes of that delta's three copies take this disk 1.49 s.
+In the last row the stores keep their pieces in memory.
+
+### A whole worker
+
+A worker has 20 GB and 16 threads, and fetches from two relays over TLS. Each row is from one run. The restart's ran earlier code, on a VM whose host was busy. The last column is a projection.
+
+`python -m benchmarks.worker --size-gb 20 --threads 16,8`
+
+| | 20 GB | Goal | Projected to 140 GB |
+|---|---|---|---|
+| A version, median of three | 1.45 s (1.22 to 1.50) | | **10.2 s**, against a goal of 8 |
+| Its speed, as a share of the bare kernel's | **70%** | 85% | |
+| A restart, one version behind | 3.26 s, and 4.96 s on 8 threads | 3.9 s on 16 | **19 s**, against a goal of 15 |

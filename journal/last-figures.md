@@ -35,6 +35,30 @@ A delta has crossed after 1.6 to 1.9 s, the last worker has built it after 5.7, 
 With a store and a relay destroyed together, the relays counted 1.00 copies, but the link carried 1.25 and 1.50 times a delta of 0.33 MB. That count runs until both replacements have caught up,
 so it has their handshakes and what they fetch. We did not tell those from pieces that died with the relay.
 
+## The stand-in
+
+**The commit measured is 57d31795**, here and for the faults, the link, the keyframe, publishing, forwarding, many tensors and the codec. It ran in turn with 6cb05e6 and 9cd58aa on one idle 32-core Zen 3 VM,
+with the new seed 60217 and no warm-up. Each commit ran its own harness. 9cd58aa has no TLS, and its keyframe crosses the links at their own rate, not at ten times that.
+
+| In order | Median | Each delta | A delta, MB | `publish` | The keyframe |
+|---|---|---|---|---|---|
+| 6cb05e6 | 4.51 | 4.51, 5.28, 4.46 | 32.7 | 3.28 | 68.9 |
+| 9cd58aa | 6.90 | 6.34, 6.90, 6.93 | 45.5 | 2.66 | 107.5 |
+| 57d31795 | 2.94 | 2.98, 2.90, 3.26, 2.87 | 33.1 | 2.21 | 21.6 |
+| XOR + zstd | 10.14 | 10.1, 9.7, 12.9 | | | |
+| 6cb05e6 | 5.23 | 4.79, 5.23, 5.60 | 32.7 | 3.54 | 39.1 |
+| 9cd58aa | 6.91 | 6.29, 6.91, 6.92 | 45.5 | 2.74 | 108.2 |
+| 57d31795 | 2.95 | 2.80, 3.43, 3.00, 2.91 | 33.1 | 2.19 | 22.2 |
+| 6cb05e6 | 4.61 | 4.39, 4.89, 4.61 | 32.7 | 3.12 | 41.2 |
+| 9cd58aa | 6.63 | 6.98, 6.46, 6.63 | 45.5 | 2.67 | 108.2 |
+| 57d31795 | 3.02 | 2.87, 3.19, 2.95, 3.09 | 33.1 | 2.15 | 21.8 |
+
+That is 1.6 times as fast as 6cb05e6, 2.3 times as fast as 9cd58aa, and **3.4** times as fast as XOR + zstd, where the aim was 4. Every byte and rollout was right.
+[The slow first delta](last-piece.md#old-and-new-on-one-vm) did not come back here. It did once with 60 small workers, under a profiler: it crossed after 4.6 s, not 1.7, and the link carried 1.22 times its bytes.
+
+**The delta of 1.6 GB took 3.9 to 4.2 s here, and [2.0 to 3.0](earlier-figures.md#a-delta-of-16-gb-over-10-gbits) earlier on a Zen 5.** The region had every piece after 1.95 s in both, so the difference is in the relays' copies to each other.
+We suspect the slower cores and the shared disk, but did not run both commits on one machine. The whole worker of 20 GB had given no figure when our time on the VM ended.
+
 ## The codec
 
 The benchmarks' speeds and picture are now from a Zen 5 core. These are the other runs, in GB a second to encode / apply.
