@@ -10,6 +10,7 @@ import json
 import os
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 Digests = dict[str, int]  # by tensor
@@ -54,6 +55,18 @@ def of_file(path: Path, ranks: int) -> Digests:
 
         jobs = [pool.submit(of_shard, name, rank) for name in header for rank in range(ranks)]
         return summed(job.result() for job in jobs)
+
+
+def of_folder(folder: Path, pattern: str) -> Digests:
+    """By each file's path within it."""
+
+    def of_one(path: Path) -> Digests:
+        with suppress(FileNotFoundError):  # Files come and go.
+            return {str(path.relative_to(folder)): _digest(0, [path.read_bytes()])}
+        return {}
+
+    with ThreadPoolExecutor(os.cpu_count()) as pool:
+        return summed(pool.map(of_one, folder.glob(pattern)))
 
 
 def _digest(rank: int, blocks: Iterable[bytes | memoryview]) -> int:

@@ -24,14 +24,14 @@ from typing import Any, TypeVar
 import weightrelay
 from benchmarks.machines.clock import read_offset, tell_time
 from benchmarks.machines.gauges import Connections, resolved
-from benchmarks.machines.large import bare_link, digests, disks, flat_store
+from benchmarks.machines.large import bare_link, digests, disks, flat_store, silence
 from benchmarks.machines.large.barrier import Barrier, connect_when_up, serve_barrier
 from benchmarks.machines.large.llama import Shard
 from benchmarks.machines.large.plan import Fault, Member, Plan, read_plan
 from benchmarks.machines.records import Digested, Marked, append
 from benchmarks.machines.watcher import SPELL_S, Load
 from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
-from weightrelay.config import load_cluster, split_address
+from weightrelay.config import is_loopback, load_cluster, split_address
 from weightrelay.errors import Stale
 from weightrelay.local import etcd
 from weightrelay.monitor.collector import history
@@ -139,16 +139,22 @@ class Node:
 
     def _suffer(self, fault: Fault, start_at: float) -> None:
         self._sleep_until(start_at + fault.after_s)
+        os.kill(self.pid, signal.SIGSTOP)
         if fault.kind == "freeze":
-            os.kill(self.pid, signal.SIGSTOP)
+            self.mark(fault.step, "struck", **self.gauges())
             time.sleep(fault.for_s)
+            self.mark(fault.step, "back")
             os.kill(self.pid, signal.SIGCONT)
-        else:
+            return
+        others = {it.host for it in self.plan.members if not is_loopback(it.host)}
+        with silence.towards(others - {self.member.host}):
+            self.mark(fault.step, "struck", **self.gauges())
             self._life.close()
             for folder in (self.folders.data / self.name, self.cluster.shm_dir(self.name)):
                 shutil.rmtree(folder, ignore_errors=True)
             time.sleep(fault.for_s)
-            self._life.enter_context(self._process())
+        self.mark(fault.step, "back")
+        self._life.enter_context(self._process())
 
     @contextmanager
     def _process(self) -> Iterator[None]:
@@ -316,6 +322,15 @@ class Store(Counted):
     def prepare(self, step: int) -> None:
         """One version meets the stores' compaction, as it would if they were 90 s apart."""
         self._wait_for_room(step, 1, lambda: self._ask_stores(lambda stores: stores.prune(1)))
+
+    def check(self, step: int, version: int) -> None:
+        self.mark(step, "stored", files=self._digests(f"{version}-*/*"))
+
+    def finish(self) -> None:
+        self.mark(0, "kept", files=self._digests("*/*"))
+
+    def _digests(self, pattern: str) -> digests.Digests:
+        return digests.of_folder(self.folders.data / self.name / "attempts", pattern)
 
 
 class Relay(Counted):

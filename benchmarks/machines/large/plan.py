@@ -48,7 +48,7 @@ class Member(msgspec.Struct, frozen=True):
 
 
 class Fault(msgspec.Struct, frozen=True, array_like=True):
-    """A node that is destroyed is killed, and comes back with no files and no buffers."""
+    """A node that is destroyed falls silent with its machine, and comes back empty."""
 
     kind: Literal["destroy", "freeze"]
     name: str

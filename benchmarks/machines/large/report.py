@@ -11,7 +11,7 @@ from typing import Any, get_args
 
 from benchmarks.machines.audit import Records
 from benchmarks.machines.large import digests
-from benchmarks.machines.large.plan import Member, Plan, Role
+from benchmarks.machines.large.plan import Fault, Member, Plan, Role
 from benchmarks.machines.records import Answered, Digested, Long, Marked, Record
 
 Figures = dict[str, Any]
@@ -78,6 +78,8 @@ class Run:
             "wrongs": self.wrongs(),
             "buffers": sum(node.startswith("worker") for node, _ in self._digests),
             "rollouts": self._outcomes(),
+            "files_by_copies": Counter(self._copies_kept()),
+            "faults": list(map(self._fault, self._plan.faults)),
             "keyframe": keyframe,
             "deltas": {key: _spread(delta[key] for delta in deltas) for key in keys},
             **bare_times(self._marks),
@@ -114,7 +116,45 @@ class Run:
             wrongs["went_back"] += versions != sorted(versions)
         outcomes = self._outcomes()
         wrongs["refused"] = outcomes["refused"] + outcomes["failed"]
+        wrongs["lost_files"] = sum(copies < 2 for copies in self._copies_kept())
         return wrongs
+
+    def _copies_kept(self) -> list[int]:
+        """How many stores end with each file that two held when its version was served."""
+        kept = [it["files"] for it in self._marks["kept", 0].values()]
+        (log,) = self._marks["log", len(self._steps)].values()
+        newest = log["keyframes"][-1]  # What came before a compaction may have been released.
+        return [
+            sum(files.get(name) == digest for files in kept)
+            for step in self._steps[newest if newest > 1 else 0 :]
+            for (name, digest), holders in Counter(
+                file for it in self._marks["stored", step].values() for file in it["files"].items()
+            ).items()
+            if holders >= 2
+        ]
+
+    def _fault(self, fault: Fault) -> Figures:
+        """It struck in mid-transfer if the node had taken in some of the version, and pieces were
+        still to come."""
+        name, step = fault.name, fault.step
+        member = next(it for it in self._plan.members if it.name == name)
+        before, struck, back = (self._marks[it, step][name] for it in ("before", "struck", "back"))
+        called_at = min(call["called_at"] for call in self._marks["published", step].values())
+        arrivals = [
+            at + self._offset_s(node, step)
+            for hop in ("link", "relay", "worker")
+            for node, at in self._events.get((f"{hop} piece", step + 1), [])
+            if (hop == "link" if member.role == "store" else node == name)
+        ]
+        return {
+            "fault": f"{fault.kind} {name}",
+            "version": step + 1,
+            "struck_s": struck["at"] - called_at,
+            "back_s": back["at"] - called_at,
+            "received_bytes": struck["received_bytes"] - before["received_bytes"],
+            "pieces_before": sum(at < struck["at"] for at in arrivals),
+            "pieces_after": sum(at >= struck["at"] for at in arrivals),
+        }
 
     def _held(self, member: Member, step: int) -> digests.Digests:
         record = self._digests.get((member.name, step))
@@ -179,6 +219,9 @@ class Run:
             "made_in_s": max(rank["took_s"] for rank in made),
             "publish_s": ends["publish returns"] - called_at,
             "time_to_fleet_s": ends["rollouts get it"] - called_at,
+            "served_s": {
+                it.name: self._served_at(it.name, step) - called_at for it in self._first_hosts
+            },
             "link_copies": sum(copies("link_bytes", "relay", "worker")) / self._plan.regions,
             "sent_copies": sum(copies("sent_bytes", "store")) / self._plan.regions,
             "busiest_host_copies": max(copies("received_bytes", "worker"), default=0),
@@ -196,12 +239,13 @@ class Run:
     def _role(self, role: Role) -> Figures:
         """CPU is for one delta, from just before the call until it is served."""
         names = {member.name for member in self._plan.having(role)}
+        struck = {(fault.name, fault.step) for fault in self._plan.faults}
         figures = {
             key: _spread(
                 spent
                 for step in self._steps[1:]
                 for node, spent in self._spent(key, step, "after", step).items()
-                if node in names
+                if node in names and (node, step) not in struck
             )
             for key in ("cpu_s", "first_thread_cpu_s", "machine_cpu_s", "stolen_s")
         }
