@@ -46,7 +46,7 @@ def plan(
     replicas: Annotated[int | None, Option(min=1, help="The workers are divided.")] = None,
     regions: Annotated[int, Option(min=1, help="Relays and replicas are dealt in turn.")] = 1,
     fault: Annotated[
-        list[str] | None, Option(help="As 'destroy|freeze NAME STEP AFTER_S FOR_S'.")
+        list[str] | None, Option(help="As 'destroy|freeze NAME STEP AFTER_MB FOR_S'.")
     ] = None,
     narrowed: Annotated[int, Option(min=1, help="Divides every dimension, to rehearse.")] = 1,
     changed: float = 0.03,

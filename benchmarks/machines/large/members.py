@@ -45,6 +45,7 @@ T = TypeVar("T")
 
 _NOTICE_S = 0.5  # from a barrier to the start, so that the far side has heard and read its gauges
 _SERVED_WITHIN_S = 900.0
+_LOOK_EVERY_S = 0.02
 _MOST_DELTAS_FOR_COMPACTION = 30
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 _BARE_CONNECTIONS = 6  # of each receiver, at least
@@ -95,11 +96,12 @@ class Node:
                 break
             start_at = max(facts["now"] + _NOTICE_S, start_at + plan.every_s)
             self._sleep_until(start_at - _NOTICE_S)
-            self.mark(step, "before", offset=offset, **self.gauges())
+            before = self.gauges()
+            self.mark(step, "before", offset=offset, **before)
             self._sleep_until(start_at)
             for fault in plan.faults:
                 if (fault.name, fault.step) == (self.name, step):
-                    self._suffer(fault, start_at)
+                    self._suffer(fault, before["received_bytes"])
             facts = barrier.meet(**self.take_part(step))
             self.mark(step, "after", **self.gauges(), disk_bytes=self._disk_bytes())
             self.check(step, facts["version"])
@@ -137,8 +139,9 @@ class Node:
         self._life.enter_context(self._process())
         return self._life
 
-    def _suffer(self, fault: Fault, start_at: float) -> None:
-        self._sleep_until(start_at + fault.after_s)
+    def _suffer(self, fault: Fault, earlier_bytes: float) -> None:
+        while self.gauges()["received_bytes"] - earlier_bytes < fault.after_mb * 1e6:
+            time.sleep(_LOOK_EVERY_S)
         os.kill(self.pid, signal.SIGSTOP)
         if fault.kind == "freeze":
             self.mark(fault.step, "struck", **self.gauges())

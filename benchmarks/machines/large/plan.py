@@ -53,7 +53,7 @@ class Fault(msgspec.Struct, frozen=True, array_like=True):
     kind: Literal["destroy", "freeze"]
     name: str
     step: int
-    after_s: float  # the call of `publish`
+    after_mb: float  # that the node has received in this step, so that it is in mid-transfer
     for_s: float
 
     @classmethod
