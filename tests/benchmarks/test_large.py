@@ -14,7 +14,7 @@ from benchmarks.machines.large import digests
 from benchmarks.machines.large.llama import Shard, llama_shapes
 from benchmarks.machines.large.plan import read_plan
 from benchmarks.machines.large.report import Run
-from benchmarks.machines.records import Answered, Digested, Record, Spell, read_all
+from benchmarks.machines.records import Answered, Digested, Marked, Record, Spell, read_all
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.weights.dtypes import DTYPES
 
@@ -95,3 +95,13 @@ def test_a_tiny_run_is_right_and_its_report_would_say_if_it_were_not(tmp_path: P
     assert wrongs([*others, flipped]) == {"wrong_tensors"}
     assert wrongs([*true, replace(answer, hash="other")]) == {"wrong_tags"}
     assert wrongs([*true, refusal]) == {"refused"}
+    last = max(it.step for it in true if isinstance(it, Marked) and it.mark == "published")
+    log = Marked("trainer-1", last + 1, "log", {"keyframes": [1]})
+    stores_silent = [it for it in true if not (isinstance(it, Marked) and it.mark == "stored")]
+    stored = Marked("store-1", last, "stored", {"files": {"piece": 1}})
+    for second, found in (1, set()), (2, {"lost_files"}):
+        kept = [
+            Marked(store, 0, "kept", {"files": {"piece": digest}})
+            for store, digest in (("store-1", 1), ("store-2", second))
+        ]
+        assert wrongs([*stores_silent, log, stored, *kept]) == found

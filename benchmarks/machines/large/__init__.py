@@ -6,5 +6,5 @@
 
 `run` starts the machine's nodes, and all machines then keep step through a barrier. So a version
 is made, and the hosts' bytes are checked, only between the times that are measured.
-See journal/full-size.md and journal/three-stores.md.
+See full-size.md, three-stores.md and three-regions.md in journal/.
 """

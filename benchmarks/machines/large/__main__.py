@@ -117,7 +117,7 @@ def run(
 
 @app.command()
 def report(folder: Folder, records: RecordsFolder) -> None:
-    """Prints the figures as JSON. Fails for a wrong byte or tag, or a rollout that was refused."""
+    """Prints the figures as JSON. Fails for a wrong byte or tag, a lost file, or a refusal."""
     made = read_plan(folder)
     if made.having("worker"):
         figures = Run(made, read_all(records), read_events(made, records)).figures()

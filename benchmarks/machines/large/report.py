@@ -120,31 +120,29 @@ class Run:
         return wrongs
 
     def _copies_kept(self) -> list[int]:
-        """How many stores end with each file that two held when its version was served."""
+        """How many stores end with each file that any held when its version was served."""
         kept = [it["files"] for it in self._marks["kept", 0].values()]
         (log,) = self._marks["log", len(self._steps)].values()
         newest = log["keyframes"][-1]  # What came before a compaction may have been released.
-        return [
-            sum(files.get(name) == digest for files in kept)
+        files = {
+            file
             for step in self._steps[newest if newest > 1 else 0 :]
-            for (name, digest), holders in Counter(
-                file for it in self._marks["stored", step].values() for file in it["files"].items()
-            ).items()
-            if holders >= 2
-        ]
+            for store in self._marks["stored", step].values()
+            for file in store["files"].items()
+        }
+        return [sum(it.get(name) == digest for it in kept) for name, digest in files]
 
     def _fault(self, fault: Fault) -> Figures:
-        """It struck in mid-transfer if the node had taken in some of the version, and pieces were
-        still to come."""
+        """The counts show whether it struck in mid-transfer. A store logs no uploads, so its
+        pieces are those that crossed any link. Those of any other node are its own."""
         name, step = fault.name, fault.step
-        member = next(it for it in self._plan.members if it.name == name)
         before, struck, back = (self._marks[it, step][name] for it in ("before", "struck", "back"))
         called_at = min(call["called_at"] for call in self._marks["published", step].values())
         arrivals = [
             at + self._offset_s(node, step)
             for hop in ("link", "relay", "worker")
             for node, at in self._events.get((f"{hop} piece", step + 1), [])
-            if (hop == "link" if member.role == "store" else node == name)
+            if (hop == "link" if name.startswith("store") else node == name)
         ]
         return {
             "fault": f"{fault.kind} {name}",
@@ -201,10 +199,12 @@ class Run:
         for history in self._marks["history", step].values():
             stages = (it for it in history["stages"] if it["node"] == "publisher")
             ends |= {f"rank 0: {it['name']}": called_at + it["ended_s"] for it in stages}
+        next_at = min(it["at"] for it in self._marks["before", step + 1].values())
         for (kind, its_version), events in self._events.items():
             if its_version == version:
                 times = sorted(at + self._offset_s(node, step) for node, at in events)
-                picks = {"first": 0, "middle": len(times) // 2, "last": -1}
+                times = [at for at in times if at < next_at]  # A node that was lost copies it anew.
+                picks = {"first": 0, "middle": len(times) // 2, "last": -1} if times else {}
                 ends |= {f"{word} {kind}": times[index] for word, index in picks.items()}
 
         def copies(key: str, *roles: Role) -> list[float]:
