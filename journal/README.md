@@ -122,6 +122,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [separate-machines](separate-machines.md): real machines, and real power cuts
 - [full-size](full-size.md): 141 GB on 89 machines, with groups of stores
 - [three-stores](three-stores.md): 141 GB on 36 machines, with three stores and two relays
+- [three-regions](three-regions.md): 141 GB on 64 machines, while stores, relays and hosts are destroyed and frozen
 - [lent-disks](lent-disks.md): a store's disk, striped over small machines
 - [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
 - [earlier-figures](earlier-figures.md): every figure from before the faster kernel

@@ -79,8 +79,4 @@ These are on run 1's machines.
 A store's loop spends 1.9 s on a delta here, and a relay's 2.5 s. On an idle machine a relay's spends 0.8 s, with no workers. So even with real NICs the loops' work for each piece would be close to the limit, and 3 s is not assured.
 After the last piece, a host needs 0.4 to 0.5 s to swap.
 
-## Under faults
-
-`--regions 3 --replicas 3 --fault 'destroy store-1 2 0.08 12'` kills that store 0.08 s into step 2, and starts it empty 12 s later. We have only rehearsed this, once, with 220 MB on one machine and no shaping.
-A store, a relay and a host were each destroyed and frozen in turn. Every byte was right, every whole replica served each version within 2.3 s, and only a replica that had lost a host refused. It has not run at full size.
-A node's CPU is misreported for the step in which it is destroyed.
+[A later run](three-regions.md) has three regions, and faults.
