@@ -29,6 +29,7 @@ from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.node import Worker
 from weightrelay.worker.serving import rollouts
+from weightrelay.worker.serving.wanted import ANY, Wanted
 
 # Of a swap: a host begins to write its standby buffer, has verified it, or has swapped to it.
 STEPS = ("building", "staging", "swapping")
@@ -128,8 +129,8 @@ class Replicas(RealFleet):
             swap()
             self._spring_host_trap(name, "swapping")
 
-        async def watched_admit() -> Pin:
-            head, pin = self.ledger.true_head, await admit()
+        async def watched_admit(wanted: Wanted = ANY) -> Pin:
+            head, pin = self.ledger.true_head, await admit(wanted)
             self.ledger.admitted(name, pin.version, head, self.shape.lease_s)
             return pin
 
