@@ -25,7 +25,7 @@ def begin(site: Site) -> tuple[str, str, str]:
     site.start("eu-workers", "--name", "w", f"--address={worker}")
     for host in (relay, c, b):
         site.start(host)
-    site.wait_for(b, f"members: {a}:2380 doesn't answer")
+    site.wait_for(b, f"members: {a}:2380 doesn't answer, or has other keys")
     assert not site.pids(b, "etcd") and not site.pids(c, "etcd")
     site.start(a)
     site.settle()

@@ -1,4 +1,6 @@
+import contextlib
 from collections import Counter
+from collections.abc import Sequence
 from enum import StrEnum
 from typing import Annotated
 
@@ -18,7 +20,9 @@ from weightrelay.cli.options import (
 from weightrelay.cli.worker import find_engine
 from weightrelay.config import Node, find_node, load_cluster
 from weightrelay.doctor.checks import Doctor
+from weightrelay.errors import BadConfig
 from weightrelay.local.units import parse_size
+from weightrelay.machine.folders import Machine, host_of, read_machine
 from weightrelay.net.keyring import Role
 from weightrelay.worker.unlisted import default_name, find_worker
 
@@ -48,6 +52,10 @@ def run(
 ) -> None:
     """Check this host before it joins. Run it as the node's user, with the node's own flags."""
     cluster = load_cluster(config, data_root)
+    machine = Machine()
+    with contextlib.suppress(BadConfig):  # It need not be a machine's folder.
+        machine = read_machine(config.parent)
+    region = region or machine.region
     node: Node | None = None
     match role:
         case HostRole.WORKER:
@@ -55,14 +63,19 @@ def run(
                 cluster, name, region, address, replica=replica, part=part, tensors=tensors
             )
         case HostRole.RELAY:
-            node = find_node(cluster.relays, name or default_name())
+            node = find_node(cluster.relays, name or _name_on(machine, cluster.relays))
         case HostRole.STORE:
-            node = find_node(cluster.stores, name or default_name())
+            node = find_node(cluster.stores, name or _name_on(machine, cluster.stores))
     doctor = Doctor(cluster, Role(role), node, parse_size(size or "0"), find_engine)
     verdicts = uvloop.run(_report(doctor))
     fitness = "not fit" if verdicts["fail"] else "fit"
     typer.echo(f"{fitness} to be a {role}: {verdicts['fail']} failed, {verdicts['warn']} warned")
     raise typer.Exit(1 if verdicts["fail"] else 0)
+
+
+def _name_on(machine: Machine, nodes: Sequence[Node]) -> str:
+    here = [node.name for node in nodes if host_of(node.address) == machine.host]
+    return here[0] if len(here) == 1 else default_name()
 
 
 async def _report(doctor: Doctor) -> Counter[str]:

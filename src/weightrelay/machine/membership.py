@@ -122,7 +122,7 @@ class Membership:
                     return self._found(own, self._members(listed))  # It saw all tickets first.
                 absent.append(f"{other.peer_address} has a log but no majority")
             else:
-                absent.append(f"{other.peer_address} doesn't answer with this cluster's keys")
+                absent.append(f"{other.peer_address} doesn't answer, or has other keys")
         if not absent:
             return self._found(own, founders)
         self._say(

@@ -131,7 +131,10 @@ class Keyring:
             self._failed_loads += 1
             problem = f"can't load {self._folder}/{{trust,{self.role}}} ({error})"
             if self._loaded is None:
-                raise BadConfig(f"{problem}: copy them from where `init` ran") from None
+                advice = f"use a folder that has the {self.role}'s keys"
+                raise BadConfig(
+                    f"{problem}: {advice}, or copy them from where `init` ran"
+                ) from None
             self._trouble.note(BadConfig(f"{problem}: keeping the keys that were loaded before"))
 
     def client_context(self, peer: Role) -> ssl.SSLContext | None:

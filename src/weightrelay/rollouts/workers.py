@@ -22,12 +22,14 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.reports import MAX_REPORT_BYTES, RegistryReport
 from weightrelay.rollouts.balancer import LOST_S, Balancer
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of, map_bounded
 
 Prompt = str | list[int] | list[dict[str, Any]]  # text, token ids, or a chat's messages
 
 _LOOK_EVERY_S = 3.0
 _RETRY_S = 0.25
+_WARN_EVERY_S = 30.0
 _AT_ONCE = 512  # Each is a connection, and a process may often have only 1,024 files open.
 
 
@@ -86,6 +88,7 @@ class _Batch:
         self._options, self._patience_s = options, patience_s
         self._balancer = Balancer()
         self._relay_errors: dict[str, str] = {}
+        self._warn_at_s = now_s() + _WARN_EVERY_S
 
     async def run(self, prompts: list[Prompt]) -> list[Rollout]:
         made: dict[int, Rollout] = {}
@@ -123,12 +126,17 @@ class _Batch:
                 finally:
                     balancer.running[worker] -= 1
             if now_s() > deadline_s:
-                reasons = [failure or balancer.why_none(now_s()), *self._relay_errors.values()]
                 raise Unavailable(
-                    f"no worker gave a rollout within {self._patience_s:g} s"
-                    f" ({'; '.join(reasons[:3])}): see `weightrelay status`"
+                    f"no worker gave a rollout within {self._patience_s:g} s {self._why(failure)}"
                 )
+            if now_s() >= self._warn_at_s:
+                self._warn_at_s = now_s() + _WARN_EVERY_S
+                logger.warning("a rollout is waiting for a worker %s", self._why(failure))
             await asyncio.sleep(_RETRY_S)
+
+    def _why(self, failure: str) -> str:
+        reasons = [failure or self._balancer.why_none(now_s()), *self._relay_errors.values()]
+        return f"({'; '.join(reasons[:3])}): see `weightrelay status --all`"
 
     async def _ask(self, worker: str, prompt: Prompt) -> Rollout:
         gateway: Any = _Gateway(self._session, self._client.url(worker))
