@@ -143,6 +143,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [unlanded](unlanded.md): work that never passed CI, and the bugs that it found
 - [changed-formats](changed-formats.md): formats, messages, settings and commands that the fixes changed
 - [faults-at-900](faults-at-900.md): 900 workers on one machine, under faults
+- [first-use](first-use.md): a try from the README alone, its verdict and its stumbles
 
 **Bugs**
 
