@@ -55,6 +55,10 @@ class Settings(_Section, frozen=True):
     disk_limit_bytes: Count = 1 << 40
     # Idle nodes check their disk or their active buffer for rot, and rest this long between passes.
     scrub_pause_s: Seconds = 10.0
+    # The share of each region's workers that may be silent or slow to start, while `status` and the
+    # alerts stay quiet. It is 0 because a silent worker may be cut off and stale, for which
+    # `status` promises to exit with 1. Set it where hosts are preempted. See journal/preemption.md.
+    missing_workers_share: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.0
     shm_dir: Folder = "/dev/shm"
     # How many threads code or build a version. By default, one for each core of the process.
     threads: Count | None = None

@@ -152,3 +152,44 @@ def test_a_worker_that_is_stuck_does_not_hide_how_slow_the_others_are(
     found.workers[0].state, found.workers[0].connected_s = state, connected_s
     *_, gauge = gauges(found, [record(8, 0, 4), record(9, 1, 32)])
     assert [sample.value for sample in gauge.samples] == [wanted_s]
+
+
+GONE = {"state": "unreachable", "members_tag": 1}
+SLOW_TO_START = {"state": "starting", "version": 0, "connected_s": 400}
+
+
+def preempted(*troubled: dict[str, Any], share: float = 0.25) -> FleetStatus:
+    """Of the first region's ten workers."""
+    found = healthy(10)
+    for worker, fields in zip(found.workers, troubled, strict=False):
+        for field, value in fields.items():
+            setattr(worker, field, value)
+    return fleet.conclude(found, {8: 120, 9: 30}, share)
+
+
+@pytest.mark.parametrize(
+    ("troubled", "share", "excused", "expected"),
+    [
+        ([GONE, SLOW_TO_START], 0.25, 2, set()),
+        ([GONE], 0, 0, {"timely"}),
+        ([GONE, GONE, SLOW_TO_START], 0.25, 0, {"timely"}),
+        ([GONE, {"state": "stale"}], 0.25, 1, {"fresh"}),
+        ([GONE, {"version": 8}], 0.25, 1, {"timely"}),
+        ([SLOW_TO_START | {"connected_s": 1801}], 0.25, 0, {"timely"}),
+        ([GONE] * 9 + [{"state": "draining"}], 0.99, 0, {"timely"}),
+    ],
+)
+def test_the_verdict_and_the_metrics_excuse_only_a_regions_share_of_missing_workers(
+    troubled: list[dict[str, Any]], share: float, excused: int, expected: set[str]
+) -> None:
+    found = preempted(*troubled, share=share)
+    assert {risk.promise for risk in found.risks} == expected
+    [nodes] = (it.samples for it in gauges(found, []) if it.name == "weightrelay_fleet_nodes")
+    assert sum(it.value for it in nodes if it.labels["state"] == "excused") == excused
+    assert sum(it.value for it in nodes if it.labels["role"] == "worker") == 30
+
+
+def test_an_excused_worker_holds_up_only_a_change_of_members() -> None:
+    found = preempted(GONE)
+    assert not list(unaware(found, [], tag=1))
+    assert "us-worker-0 is silent" in next(unaware(found, [], tag=2))

@@ -68,6 +68,24 @@ def test_new_workers_and_those_counted_before_are_not_counted(tmp_path: Path) ->
     assert (three.workers, three.last_worker) == (1, "own")
 
 
+def starting(name: str) -> Report:
+    return Report(Condition(name, 0, None, "starting", None, False, 99))
+
+
+def test_a_worker_is_timed_only_for_versions_committed_after_its_start(tmp_path: Path) -> None:
+    """Its engine came up between the two commits, and then it was late."""
+    first, late = served("new", 1, 15, told=0), served("new", 3, 1)
+    two, three = spreads(tmp_path, served("old", 2, 19), starting("new"), first, late)
+    assert (two.workers, two.last_worker) == (1, "old")
+    assert (three.last_worker, three.served_s) == ("new", pytest.approx(9, abs=3))
+
+
+def test_a_worker_that_comes_back_under_its_name_is_not_timed_for_its_start(tmp_path: Path) -> None:
+    lives = served("host", 2, 19), starting("host"), served("host", 3, 1, told=0)
+    two, three = spreads(tmp_path, *lives)
+    assert (two.workers, three.workers) == (1, 0)
+
+
 @pytest.mark.parametrize("ago_s", [-1.0, 1e300, float("nan")])
 def test_a_time_that_would_spoil_the_history_is_refused(ago_s: float) -> None:
     with pytest.raises(Corrupt):

@@ -105,6 +105,9 @@ def _summary(found: FleetStatus) -> Table:
     groups = ("etcd", found.etcd), ("stores", found.stores), ("relays", found.relays)
     counts = (f"{kind} {sum(n.state == 'up' for n in its)}/{len(its)}" for kind, its in groups)
     rows.add_row("up", ", ".join(counts))
+    if short := [region for region in found.regions if region.missing]:
+        counts = (f"{it.name} {it.missing}/{it.workers} ({it.may_miss} allowed)" for it in short)
+        rows.add_row("missing", f"{', '.join(counts)}, by missing_workers_share")
     if shares := [f"{node.name} {node.disk_share:.0%}" for node in _with_disks(found)]:
         rows.add_row("disks", ", ".join(shares))
     return rows

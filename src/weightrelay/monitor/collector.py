@@ -80,7 +80,7 @@ class StatusCollector:
         fleet_status.workers.sort(key=_in_order)
         self._joined = {_at(worker): worker.name for worker in fleet_status.workers}
         make_readable(fleet_status, self._names())
-        return fleet.conclude(fleet_status, ages_s)
+        return fleet.conclude(fleet_status, ages_s, cluster.settings.missing_workers_share)
 
     async def history(self, count: int, up_to: int | None = None) -> list[VersionRecord]:
         """The last `count` versions that are remembered, oldest first."""

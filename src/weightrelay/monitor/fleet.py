@@ -17,6 +17,7 @@ from weightrelay.storage.stores import COPIES
 
 LATE_S = 20.0  # of the 30 s in which a connected worker is to serve a version
 JOINING_S = 90.0  # for one that has just started, or come back
+LONGEST_START_S = 1800.0  # No share of missing workers excuses a start that takes longer.
 DISK_WARNING_SHARE = 0.75
 _SETTLING_S = 5.0  # Two machines vouch for a version before its commit, and say so a little after.
 
@@ -91,6 +92,7 @@ class WorkerReport(NodeReport, kw_only=True):
     replica: str | None = None  # A worker that holds the whole model is a replica of its own name.
     part: str | None = None
     waits_for: tuple[str, ...] = ()  # the hosts that keep its replica from serving or swapping
+    is_excused: bool = False  # It is missing, and its region may miss that many.
 
     @property
     def is_following(self) -> bool:
@@ -104,6 +106,13 @@ class WorkerReport(NodeReport, kw_only=True):
         has_had_long = min(self.lag_s, self.connected_s) > JOINING_S
         return has_had_long and self.state in ("serving", "starting")
 
+    @property
+    def is_missing(self) -> bool:
+        """What preemption makes of a host: it is silent, and then its engine is slow to start."""
+        if self.state == "starting":
+            return self.is_late and self.connected_s <= LONGEST_START_S
+        return self.state == "unreachable"
+
 
 class RegionReport(msgspec.Struct, kw_only=True):
     name: str
@@ -111,6 +120,8 @@ class RegionReport(msgspec.Struct, kw_only=True):
     workers: int = 0  # but for those that have stopped
     serving: int = 0
     at_head: int = 0
+    missing: int = 0  # silent, or slow to start
+    may_miss: int = 0  # by `missing_workers_share`
     # Of the worker that is furthest behind, among those that are heard from and have a version.
     lag_versions: int = 0
     lag_s: float = 0.0
@@ -156,7 +167,9 @@ def refusing_hosts(fleet_status: FleetStatus) -> list[WorkerReport]:
     return [it for it in stale if (it.region, it.replica, it.part) not in served]
 
 
-def conclude(fleet_status: FleetStatus, ages_s: Mapping[int, float]) -> FleetStatus:
+def conclude(
+    fleet_status: FleetStatus, ages_s: Mapping[int, float], missing_share: float = 0.0
+) -> FleetStatus:
     """Fills in what follows from the nodes' reports, given the ages of the last few versions."""
     head = fleet_status.head.version if fleet_status.head else 0
     for worker in fleet_status.workers:
@@ -165,11 +178,10 @@ def conclude(fleet_status: FleetStatus, ages_s: Mapping[int, float]) -> FleetSta
             lacked_s = (age_s for version, age_s in ages_s.items() if version > worker.version)
             worker.lag_s = round(max(lacked_s, default=0.0), 1)
     for region in fleet_status.regions:
-        _sum_up_region(
-            region,
-            [worker for worker in fleet_status.workers if worker.region == region.name],
-            head,
-        )
+        workers = [worker for worker in fleet_status.workers if worker.region == region.name]
+        _sum_up_region(region, workers, head)
+        is_gone = head > 0 and not region.serving
+        _excuse_missing(region, workers, 0.0 if is_gone else missing_share)
     settled = max((v for v, age_s in ages_s.items() if age_s > _SETTLING_S), default=0)
     fleet_status.copies = _copies(
         fleet_status.stores, range(max(1, fleet_status.floor), min(settled, head) + 1)
@@ -209,6 +221,14 @@ def _sum_up_region(region: RegionReport, workers: list[WorkerReport], head: int)
     region.at_head = sum(worker.version >= head for worker in following)
     region.lag_versions = max((worker.lag_versions for worker in following), default=0)
     region.lag_s = max((worker.lag_s for worker in following), default=0.0)
+
+
+def _excuse_missing(region: RegionReport, workers: list[WorkerReport], share: float) -> None:
+    """The verdict, the page and the alerts all go by this. Beyond the share, nobody is excused."""
+    region.missing = sum(worker.is_missing for worker in workers)
+    region.may_miss = int(round(share * region.workers, 6))  # In floats, 0.29 * 100 is under 29.
+    for worker in workers:
+        worker.is_excused = worker.is_missing and region.missing <= region.may_miss
 
 
 def _copies(stores: list[StoreReport], versions: range) -> int:
@@ -285,10 +305,11 @@ def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
             yield Risk("timely", f"{region.name} is short of a relay: {_names(down)}")
         if not region.is_known and len(down) < len(relays):
             yield Risk("timely", f"no relay of {region.name} says how its workers stand")
+    counted = [worker for worker in fleet_status.workers if not worker.is_excused]
     troubles: list[tuple[Promise, str, Iterable[WorkerReport]]] = [
-        ("fresh", "stale, and refusing", (w for w in fleet_status.workers if w.state == "stale")),
-        ("timely", "not answering", (w for w in fleet_status.workers if w.state == "unreachable")),
-        ("timely", "late", (w for w in fleet_status.workers if w.is_late)),
+        ("fresh", "stale, and refusing", (w for w in counted if w.state == "stale")),
+        ("timely", "not answering", (w for w in counted if w.state == "unreachable")),
+        ("timely", "late", (w for w in counted if w.is_late)),
     ]
     for promise, what, found in troubles:
         if workers := list(found):

@@ -12,6 +12,7 @@ from weightrelay.monitor.fleet import (
     WORKER_STATES,
     FleetStatus,
     NodeReport,
+    WorkerReport,
     refusing_hosts,
 )
 from weightrelay.monitor.history import VersionRecord
@@ -42,14 +43,15 @@ def gauges(fleet_status: FleetStatus, history: Sequence[VersionRecord]) -> Itera
 
 
 def targets(fleet_status: FleetStatus, role: str) -> list[dict[str, Any]]:
-    """For `http_sd_configs`. A node that has gone silent stays, so that it is seen to be down."""
+    """For `http_sd_configs`. A node that has gone silent stays, so that it is seen to be down,
+    unless it is a worker that may be missing."""
     return [
         {
             "targets": [node.url.partition("//")[2]],
             "labels": {"role": role, "node": node.name, "region": node.region or ""},
         }
         for node in _nodes(fleet_status)[role]
-        if node.url and node.state != "stopped"
+        if node.url and _state(node) not in ("stopped", "excused")
     ]
 
 
@@ -102,9 +104,14 @@ def _census(fleet_status: FleetStatus) -> Counter[tuple[str, ...]]:
     census = Counter[tuple[str, ...]]()
     for role, nodes in _nodes(fleet_status).items():
         for node in nodes:
-            for state in WORKER_STATES if role == "worker" else _STATES:
-                census[role, node.region or "", state] += node.state == state
+            for state in (*WORKER_STATES, "excused") if role == "worker" else _STATES:
+                census[role, node.region or "", state] += _state(node) == state
     return census
+
+
+def _state(node: NodeReport) -> str:
+    """A state of their own keeps excused workers out of every alert that counts by state."""
+    return "excused" if isinstance(node, WorkerReport) and node.is_excused else node.state
 
 
 def _nodes(fleet_status: FleetStatus) -> dict[str, Sequence[NodeReport]]:

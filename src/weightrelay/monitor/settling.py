@@ -65,6 +65,7 @@ def unaware(
     """Those whom an edit of `cluster.toml` is not known to have reached. It has this `tag`.
 
     A silent worker may be running, and silent for that very reason. `lost_workers` may be left out.
+    `missing_workers_share` excuses none, since a preempted host comes back with the file it had.
     """
     workers = [it for it in fleet_status.workers if it.state not in ("stopped", "draining")]
     heard: list[NodeReport] = [it for it in workers if it.state not in _SILENT]

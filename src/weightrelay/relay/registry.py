@@ -68,6 +68,7 @@ class _Entry:
     address: str
     heard_at_s: float
     connected_at_s: float = 0.0
+    started_at_s: float = -math.inf  # when it first served, which is infinite until it has
     questions: int = 0  # that the relay is holding
 
     @property
@@ -250,6 +251,11 @@ class WorkerRegistry:
         entry.connected_at_s = now - condition.connected_s - 1  # It has rounded down.
         if is_new:
             entry.report, entry.reported_at_s = report, now
+        if condition.state == "starting" or not (known or condition.version):
+            entry.started_at_s = math.inf
+        elif entry.started_at_s == math.inf and condition.version:
+            entry.started_at_s = max(entry.ended_s().values(), default=now)
+        if is_new:
             self._note_served(entry, counted_version)
         return entry
 
@@ -314,7 +320,7 @@ class WorkerRegistry:
 
     def _row(self, entry: _Entry) -> Row:
         version, took_s, slowest = entry.report.condition.version, None, None
-        if entry.report.ago_s and self._was_connected(entry, version):
+        if entry.report.ago_s and self._is_timed(entry, version):
             stages_s = charged(entry.ended_s(self._watcher.committed_at_s[version]))
             took_s = round(sum(stages_s.values()), 2)
             stage = max(stages_s, key=stages_s.__getitem__)
@@ -328,20 +334,20 @@ class WorkerRegistry:
         ended_at_s, served = entry.ended_s(), entry.condition.version
         for version, spread in self._open.items():
             is_new = counted_version < version <= served
-            if is_new and ended_at_s and self._was_connected(entry, version):
+            if is_new and ended_at_s and self._is_timed(entry, version):
                 spread.workers += 1
                 if max(ended_at_s.values()) > spread.served_s:
                     spread.last_worker, spread.sender = entry.condition.name, entry.report.sender
                     spread.worker_s = ended_at_s
                 self._record(spread)
 
-    def _was_connected(self, entry: _Entry, version: int) -> bool:
-        return entry.connected_at_s <= self._watcher.committed_at_s.get(version, -math.inf)
+    def _is_timed(self, entry: _Entry, version: int) -> bool:
+        """Whether it had connected and started by the commit. Nobody starts before version 1."""
+        since_s = max(entry.connected_at_s, entry.started_at_s if version > 1 else -math.inf)
+        return since_s <= self._watcher.committed_at_s.get(version, -math.inf)
 
     def _is_owed(self, entry: _Entry, version: int) -> bool:
-        is_bootstrapping = entry.condition.version == 0 and version > 1
-        lacks = entry.condition.version < version and not is_bootstrapping
-        return lacks and self._was_connected(entry, version)
+        return entry.condition.version < version and self._is_timed(entry, version)
 
     def _record(self, spread: Spread) -> None:
         if (committed_at_s := self._watcher.committed_at_s.get(spread.version)) is None:
