@@ -1,8 +1,10 @@
 # From the repository's root:
 #   docker build -f deploy/Dockerfile -t weightrelay:0.2.0 .
 #   docker build -f deploy/Dockerfile -t weightrelay-etcd:3.5.28 --target etcd .
+#   docker build -f deploy/Dockerfile -t weightrelay-vllm:0.2.0 --target vllm --build-arg VLLM=YOURS .
 # The Debian release fixes its packages' versions, and constraints.txt those of Python's.
 # hadolint global ignore=DL3008
+ARG VLLM=vllm/vllm-openai:v0.32.0
 
 # Debian's etcd is too old: it can give stale reads. etcd's own image has no shell for the guard.
 FROM gcr.io/etcd-development/etcd:v3.5.28 AS etcd-release
@@ -12,6 +14,12 @@ COPY --from=etcd-release /usr/local/bin/etcd /usr/local/bin/etcdctl /usr/local/b
 COPY deploy/etcd-guard /usr/local/bin/etcd-guard
 USER 10001:10001
 ENTRYPOINT ["etcd-guard", "/var/lib/etcd/log", "etcd"]
+
+# Your own image of vLLM, in which our extension can be imported. It keeps its packages' versions.
+FROM ${VLLM} AS vllm
+COPY LICENSE README.md pyproject.toml setup.py /tmp/weightrelay/
+COPY src /tmp/weightrelay/src
+RUN python3 -m pip install --no-cache-dir /tmp/weightrelay/
 
 FROM python:3.11-bookworm AS build
 WORKDIR /build

@@ -30,7 +30,16 @@ class Box:
         environment: Mapping[str, str],
         prefix: Sequence[str] = (),
     ) -> None:
-        shared = ["/usr", "/bin", "/lib", "/lib64", sys.base_prefix, sys.prefix, ROOT / "src"]
+        shared = [
+            "/usr",
+            "/bin",
+            "/lib",
+            "/lib64",
+            "/sys",
+            sys.base_prefix,
+            sys.prefix,
+            ROOT / "src",
+        ]
         shared += ["/etc/alternatives", "/etc/ld.so.cache", "/etc/nsswitch.conf", "/etc/ssl"]
         options = [
             *("--die-with-parent", "--unshare-pid", "--as-pid-1"),  # Its children end with it.
@@ -39,6 +48,7 @@ class Box:
             *mounts,
             *(word for path in shared for word in _at(path, path)),
             *_at(Path(sys.prefix, "bin/weightrelay"), "/opt/weightrelay/bin/weightrelay"),
+            *_at(Path(sys.prefix, "bin/vllm"), "/opt/weightrelay/bin/vllm"),
             *_at(DEPLOY / "probe", "/opt/weightrelay/bin/probe"),
             *_at(DEPLOY / "etcd-guard", "/opt/weightrelay/bin/etcd-guard"),
             *("--remount-ro", "/", "--chdir", "/"),

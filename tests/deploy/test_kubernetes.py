@@ -4,7 +4,8 @@ import os
 import re
 import ssl
 import subprocess
-from contextlib import ExitStack
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ import yaml
 import weightrelay
 from tests.cluster.kit import cli, send, set_machines
 from tests.deploy.box import DEPLOY, ROOT, USER, Box, needs_root, owned_folder
+from tests.deploy.documents import snippets
 from tests.deploy.programs import program
 from tests.waiting import wait_until
 from weightrelay.config import Settings
@@ -23,7 +25,9 @@ from weightrelay.local.probe import Probe
 
 MANIFESTS = sorted(DEPLOY.glob("kubernetes/*/*.yaml"))
 OBJECTS = [each for path in MANIFESTS for each in yaml.safe_load_all(path.read_text())]
-WORKLOADS = [each for each in OBJECTS if "template" in each["spec"]]
+[VLLM] = [it for it in OBJECTS if "template" in it["spec"] and it["metadata"]["name"] == "eu-vllm"]
+WORKLOADS = [each for each in OBJECTS if "template" in each["spec"] and each is not VLLM]
+PAGE = "docs/kubernetes.md"
 ENTRYPOINT = ["tini", "--", "weightrelay"]
 
 
@@ -41,7 +45,7 @@ def test_the_manifests_fit_the_schema() -> None:
 
 def test_no_name_waits_for_readiness_and_no_drain_is_cut_short() -> None:
     services = {each["metadata"]["name"]: each for each in OBJECTS if each["kind"] == "Service"}
-    for workload in WORKLOADS:
+    for workload in [*WORKLOADS, VLLM]:
         if name := workload["spec"].get("serviceName"):
             assert services[name]["spec"]["publishNotReadyAddresses"]
         if workload["metadata"]["name"] not in ("etcd", "monitor"):
@@ -49,18 +53,31 @@ def test_no_name_waits_for_readiness_and_no_drain_is_cut_short() -> None:
             assert grace_s > Settings().stop_timeout_s + 15
 
 
-class Pod:
-    def __init__(self, name: str, workload: Any, place: Placement, folder: Path) -> None:
+def test_vllm_has_the_workers_buffers_and_our_classes_and_outlasts_its_drain() -> None:
+    spec = VLLM["spec"]["template"]["spec"]
+    for container in spec["containers"]:
+        assert {"name": "buffers", "mountPath": Settings().shm_dir} in container["volumeMounts"]
+    worker_s, vllm_s = (it["lifecycle"]["preStop"]["sleep"]["seconds"] for it in spec["containers"])
+    assert worker_s + Settings().stop_timeout_s < vllm_s < spec["terminationGracePeriodSeconds"]
+    documented = next(it.code for it in snippets("docs/engines.md") if "vllm serve" in it.code)
+    given = {word for it in spec["containers"][1]["args"] for word in it.split("=")}
+    assert set(documented.partition("vllm serve")[2].split()) - {"\\"} <= given
+
+
+class Container:
+    def __init__(
+        self, name: str, workload: Any, place: Placement, folder: Path, index: int = 0
+    ) -> None:
         spec = workload["spec"]["template"]["spec"]
         assert spec["securityContext"]["runAsUser"] == spec["securityContext"]["fsGroup"] == USER
-        [self._container], self.ip = spec["containers"], place.ip
+        self._container, self.ip = spec["containers"][index], place.ip
         fields = {
             "metadata.name": name,
             "spec.nodeName": f"host-of-{name}",
             "status.podIP": self.ip,
         }
         environment = {"WEIGHTRELAY_CONFIG": "/etc/weightrelay/cluster.toml"} | {
-            each["name"]: each.get("value") or fields[each["valueFrom"]["fieldRef"]["fieldPath"]]
+            each["name"]: each.get("value") or _value(each["valueFrom"], fields, folder)
             for each in self._container.get("env", [])
         }
         volumes = {volume["name"]: volume for volume in spec["volumes"]}
@@ -90,11 +107,18 @@ class Pod:
         wait_until(lambda: self.passes(kind), f"the {kind} probe of {self.command[:6]}")
 
 
+def _value(source: Any, fields: dict[str, str], lab: Path) -> str:
+    if secret := source.get("secretKeyRef"):
+        return Path(lab, "keys", secret["name"], secret["key"]).read_text()
+    return fields[source["fieldRef"]["fieldPath"]]
+
+
 def _make_volume(volume: Any, path: Path, lab: Path) -> str:
     """Files belong to root, and are reached through links, as in a real pod."""
     source = volume.get("configMap") or volume.get("secret")
     if source is None:
-        owned_folder(path)
+        if not path.exists():  # A pod's containers share it.
+            owned_folder(path)
         return "--bind"
     (path / "..1").mkdir(parents=True)
     (path / "..data").symlink_to("..1")
@@ -108,30 +132,28 @@ def _make_volume(volume: Any, path: Path, lab: Path) -> str:
     return "--ro-bind"
 
 
-def _init_as_the_readme_says(folder: Path) -> None:
-    readme = (DEPLOY / "README.md").read_text()
-    [script] = re.findall(r"^(in=.*?^weightrelay init .*?[^\\])$", readme, re.M | re.S)
+def init_as_the_page_says(folder: Path) -> None:
+    page = (ROOT / PAGE).read_text()
+    [script] = re.findall(r"^(in=.*?^weightrelay init .*?[^\\])$", page, re.M | re.S)
     subprocess.run(["bash", "-ec", script], cwd=folder.parent, check=True)
+    set_machines(folder / "cluster.toml")
 
 
-def _permit_as_the_readme_says(member: Pod, capfd: pytest.CaptureFixture[str]) -> None:
-    [command] = re.findall(r"exec \$pod -- (.*)", (DEPLOY / "README.md").read_text())
+def permit_as_the_page_says(member: Container, capfd: pytest.CaptureFixture[str]) -> None:
+    [command] = re.findall(r"exec \$pod -- (.*)", (ROOT / PAGE).read_text())
     wait_until(lambda: command in capfd.readouterr().err, "the empty member to ask for a permit")
     assert not member.passes("startup")
     assert member.box.run(command.split()).returncode == 0
 
 
-@needs_root
-def test_the_pods_make_a_cluster_that_serves(
-    tmp_path: Path, capfd: pytest.CaptureFixture[str]
-) -> None:
-    for name in ("curl", "tini"):
-        program(name)
-    _init_as_the_readme_says(lab := tmp_path / "lab")
-    set_machines(lab / "cluster.toml")
+@contextmanager
+def network(
+    lab: Path, templates: list[Any]
+) -> Iterator[tuple[ExitStack, Mapping[str, Placement], dict[str, Container]]]:
+    """Each pod's place, and its first container, which is yet to be started."""
     workloads = {
         f"{each['metadata']['name']}-{number + 1}": each
-        for each in WORKLOADS
+        for each in templates
         for number in range(each["spec"].get("replicas", 2))
     }
     with ExitStack() as stack:
@@ -142,7 +164,18 @@ def test_the_pods_make_a_cluster_that_serves(
             for name, each in workloads.items():
                 domain = f"{each['metadata']['name']}.weightrelay.svc.cluster.local"
                 print(places[name].ip, f"{name}.{domain}", name, file=names)
-        pods = {name: Pod(name, each, places[name], lab) for name, each in workloads.items()}
+        pods = {name: Container(name, each, places[name], lab) for name, each in workloads.items()}
+        yield stack, places, pods
+
+
+@needs_root
+def test_the_pods_make_a_cluster_that_serves(
+    tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    for name in ("curl", "tini"):
+        program(name)
+    init_as_the_page_says(lab := tmp_path / "lab")
+    with network(lab, WORKLOADS) as (stack, places, pods):
         # Last of all etcd, without which nothing is ready: each must be seen alive all the same.
         members = [pod for name, pod in pods.items() if name.startswith("etcd")]
         for group in ([pod for pod in pods.values() if pod not in members], members):
@@ -151,13 +184,14 @@ def test_the_pods_make_a_cluster_that_serves(
                 pod.box.start(pod.command)
                 stack.callback(pod.box.close)
                 if pod in members:
-                    _permit_as_the_readme_says(pod, capfd)
+                    permit_as_the_page_says(pod, capfd)
             for pod in group:
                 pod.wait_for("startup")
                 assert pod.passes("liveness")
         worker = pods["worker-1"]
         assert not worker.passes("readiness")
-        _publish(lab, places["store-1"])
+        assert not cli("synth", lab / "weights", "--size=2MB", "--versions=1").returncode
+        publish(lab, places["store-1"], lab / "weights/v000.safetensors")
         for pod in pods.values():
             pod.wait_for("readiness")
 
@@ -171,8 +205,7 @@ def test_the_pods_make_a_cluster_that_serves(
             assert pod in members or pod.box.stop() == 0
 
 
-def _publish(lab: Path, place: Placement) -> None:
-    assert not cli("synth", lab / "weights", "--size=2MB", "--versions=1").returncode
+def publish(lab: Path, place: Placement, weights: Path) -> None:
     inside = ["bwrap", "--dev-bind", "/", "/", "--ro-bind", lab / "hosts", "/etc/hosts"]
-    publish = ["weightrelay", "publish", "weights/v000.safetensors", "--config=cluster.toml"]
-    subprocess.run([*place.prefix, *map(str, inside), *publish], cwd=lab, check=True)
+    command = ["weightrelay", "publish", str(weights), "--config=cluster.toml"]
+    subprocess.run([*place.prefix, *map(str, inside), *command], cwd=lab, check=True)
