@@ -101,6 +101,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 **Running it**
 
 - [status](status.md): how the fleet reports on itself
+- [preemption](preemption.md): who may be missing, ranks under Slurm, and a worker beside vLLM's pod
 - [silent-workers](silent-workers.md): remembering workers that fall silent, and hearsay
 - [protocol-number](protocol-number.md): how two releases refuse each other
 - [metrics](metrics.md): metrics, alerts and logs
