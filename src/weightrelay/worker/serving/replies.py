@@ -138,6 +138,8 @@ class Passed(_Events):
         super().__init__(http, load)
         self._load, self._cut, self._holds_back = load, call.cut, holds_back
         self.is_complete = False
+        if call.path.endswith("/render"):
+            self._tag = {}  # It is sent on as a request, which a tag would tie to one version.
 
     async def add(self, answer: Json | Event) -> None:
         if isinstance(answer, Event):
