@@ -28,8 +28,9 @@ from tests.deploy.test_kubernetes import (
     permit_as_the_page_says,
     publish,
 )
-from tests.engines.vllm_kit import CPU_WORKER, ENVIRONMENT
+from tests.engines.vllm_kit import ENVIRONMENT
 from tests.waiting import wait_until
+from weightrelay.integrations.vllm.description import CPU_WORKER
 from weightrelay.local.probe import Probe
 
 _PROMPT = [504, 3575, 282, 4649, 314]

@@ -100,7 +100,9 @@ async def status_of_liars(cluster: Cluster, rng: random.Random) -> Monitor:
         raise Corrupt(rng.choice(TEXTS))
 
     async def read_head(_: object) -> Any:
-        return draw(LogState, rng)
+        while True:  # Field by field, since two lists of chains are seldom valid in one draw.
+            with contextlib.suppress(Corrupt):
+                return LogState(*(draw(it.type, rng) for it in msgspec.structs.fields(LogState)))
 
     with (
         patch.object(Questions, "reports", reports),

@@ -77,7 +77,7 @@ def test_a_worker_is_timed_only_for_versions_committed_after_its_start(tmp_path:
     first, late = served("new", 1, 15, told=0), served("new", 3, 1)
     two, three = spreads(tmp_path, served("old", 2, 19), starting("new"), first, late)
     assert (two.workers, two.last_worker) == (1, "old")
-    assert (three.last_worker, three.served_s) == ("new", pytest.approx(9, abs=3))
+    assert three.last_worker == "new" and three.served_s == pytest.approx(9, abs=3)
 
 
 def test_a_worker_that_comes_back_under_its_name_is_not_timed_for_its_start(tmp_path: Path) -> None:

@@ -19,6 +19,8 @@ def test_a_dead_store_is_not_waited_for_again_after_room_has_been_made(
     cluster, asked = Cluster(cluster="test", etcd=[], stores=nodes), list[str]()
     client = Mock(cluster=cluster, transfer=AsyncMock(return_value=b""))
     client.is_suspect = lambda address: address == "dead:1" and not is_back
+    stores = Stores(cluster, client)
+    vars(stores)["read_head"] = AsyncMock(return_value=Mock(keeps=()))  # for the error's advice
 
     async def write(address: str) -> Answerer:
         asked.append(address)
@@ -27,7 +29,7 @@ def test_a_dead_store_is_not_waited_for_again_after_room_has_been_made(
         return Answerer("well")
 
     with pytest.raises(NoSpace, match="it is silent"):
-        asyncio.run(Stores(cluster, client)._on_two_making_room(write))
+        asyncio.run(stores._on_two_making_room(write))
     assert (asked.count("full:1"), asked.count("dead:1")) == (3, tries)
 
 
