@@ -15,7 +15,18 @@ import zlib
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-from tests.audit import ailments, check, doctored, incidents, replicas, starts, swaps, tangles, uses  # noqa: F401 (they add scenarios)
+from tests.audit import (  # noqa: F401 (they add scenarios)
+    ailments,
+    check,
+    doctored,
+    incidents,
+    machines,
+    replicas,
+    starts,
+    swaps,
+    tangles,
+    uses,
+)
 from tests.audit.rig import Rig
 from tests.audit.scenarios import SCENARIOS
 

@@ -25,7 +25,8 @@ _BRIEF = """exact survives power hashed unmixed forward tagged timely cut_off be
 relay_crash quick small keyframes -"""
 _DOCUMENTS = """unserved numbered fenced publishable no_hang submit resumes export repaired rollback restore bad_log fresh_start
 available catch_up pins quiet_link copies bad_peer nothing_old disk two_buffers no_space memory_rot disk_rot layout masters files ranks - minimum gateway segments - engine_fails
-alive drain status doors - rotation - moved - bucket link_limit joining patch - - - - - - - - quantized"""
+alive drain status doors - rotation - moved - bucket link_limit joining patch - - - - - - - - quantized
+restarts no_orphans rejoins own_keys kept one_version named relay_export missing takeover"""
 _REPLICAS = "together waits returns like_one - - -"
 _STARTS = "takes_up spoiled orphaned checkpoint wrong_start from_file cold"
 _ENGINES = "spans goes_on short outlives waves routes"
@@ -1772,3 +1773,132 @@ class Checker(History):
                 e["w"],
                 f"answered {e['route']} with {e['code']}",
             )
+
+    # What machines.py exercises.
+
+    def check_run(self):
+        for e in self.of["came_up"]:
+            at, took = (e["t0"], e["node"]), e["t"] - e["t0"]
+            name, limit = ("restarts", 45) if e["how"] == "role" else ("rejoins", CATCH_UP_S)
+            self.expect(
+                name,
+                e["up"] and took <= limit,
+                *at,
+                f"was {'up' if e['up'] else 'still down'} after {took:.0f} s, with its {e['disk']} disk",
+                during=(e["t0"], e["t"]),
+                excused_by=max(2.5, took - limit),
+            )
+            if e["disk"] != "own":
+                rest = "exact tagged numbered forward fresh_start export repaired publishable"
+                self.expect_none(name, self.breaches(rest, e["t0"]), *at, f"{e['disk']} disk")
+        for e in self.of["run_ended"]:
+            took = e["t"] - e["t0"]
+            self.expect(
+                "no_orphans",
+                not e["left"] and (e["how"] == "SIGKILL" or (e["code"] == 0 and took <= 35)),
+                e["t0"],
+                e["node"],
+                f"exited with {e['code']} {took:.0f} s after {e['how']}, and left {e['left']}",
+            )
+        for e in self.of["folder"]:
+            parts = ("trust", *e["roles"])
+            due = {key for path, key in e["made"].items() if path.split("/")[0] in parts}
+            held = {key for path, key in e["holds"].items() if not path.endswith(".toml")}
+            self.expect("own_keys", held == due, e["t"], parts[1], f"holds {sorted(e['holds'])}")
+
+    def check_kept(self):
+        """No age excuses the export of a version that `keep` holds."""
+        hash_of = {v["tag"]: v["hash"] for v in self.versions}
+        for c in self.commands("keep"):
+            self.expect("kept", c["code"] == 0, c["t0"], "keep", f"failed: {c['why']}")
+        for c in self.commands("export"):
+            asked = [
+                it["arguments"]
+                for it in self.commands("keep")
+                if it["version"] == c["version"] and it["t0"] < c["t"]
+            ]
+            if asked and "--let-go" not in asked[-1]:
+                self.expect(
+                    "kept" + " relay_export" * ("--region" in c["arguments"]),
+                    c.get("seen") == hash_of[c["version"]],
+                    c["t0"],
+                    "export",
+                    f"did not give the kept version {c['version']}: {c['why']}",
+                )
+
+    def check_named(self):
+        hash_of = {v["tag"]: v["hash"] for v in self.versions}
+        for e in self.of["named"] + self.of["named_pin"]:
+            worker, wanted = e["w"], e["wanted"]
+            least, most = wanted.get("weights_version", 0), min(wanted.values(), default=NEVER)
+            at, is_live = (e["t0"], worker), worker in self.workers
+            text = f"{e['e']} for {wanted} got {e['code']} {e.get('tag') or e.get('why')}"
+            if e["code"] == 200:
+                self.expect(
+                    "named" + " one_version" * (not is_live),
+                    least <= e["tag"] <= most
+                    and e["hash"] == hash_of.get(e["tag"])
+                    and (e["seen"] == e["hash"] if "seen" in e else self.is_exact(e))
+                    and not e.get("other_tags")
+                    and not (is_live and self.behind(e["tag"], e["t0"]) > 3),
+                    *at,
+                    f"{text}, or other bits",
+                )
+            elif is_live and self.is_sound(worker, e["t0"] - LEASE_S, e["t"], e["t"]):
+                had = self.had(worker, e["t0"])
+                if had > most and e["e"] == "named":
+                    self.expect("named", e["code"] == 400, *at, text)
+                elif least <= had and e["t"] + 2 < self.got(worker, most + 1):
+                    self.expect("named", False, *at, text, during=(e["t0"] - LEASE_S, e["t"]))
+
+    def check_one_version(self):
+        """After each start it is due as any worker is. From then on it refuses only other versions."""
+        for start in self.of["eval"]:
+            worker, tag = start["w"], start["tag"]
+            asked = [e for e in self.of["named"] + self.of["named_pin"] if e["w"] == worker]
+            served, downs = [e for e in asked if e["code"] == 200], self.faults_of(worker, "down")
+            for e in asked:
+                at, text = (e["t0"], worker), f"{e['wanted']} got {e.get('tag') or e.get('why')}"
+                if e["code"] == 200:
+                    self.expect("one_version", e["wanted"] and e["tag"] == tag, *at, text)
+                elif e["wanted"] == {"weights_version": tag} and not self.faults_in(
+                    e["t0"], e["t"], downs
+                ):
+                    up = max(f["until"] for f in downs if f["until"] < e["t0"])
+                    due = min([up + CATCH_UP_S, *(it["t"] for it in served if it["t0"] > up)])
+                    self.expect("one_version", e["t0"] < due, *at, text)
+            is_back = any(e["t0"] > downs[-1]["until"] for e in served)
+            self.expect("one_version", is_back, self.end, worker, "never served again")
+
+    def check_missing(self):
+        """A worker is surely silent 20 s after it went."""
+        share = self.settings.get("missing_workers_share")
+        for c in self.commands("status") if share else ():
+            since = c["t0"] - 20
+            gone = set.intersection(*(net.out for net in self.nets(since, c["t"], sure=False)))
+            gone &= set(self.workers)
+            sizes, missing = (Counter(map(self.region, it)) for it in (self.workers, gone))
+            too_many = any(count > share * sizes[region] for region, count in missing.items())
+            is_all = all(f.get("node") in gone for f in self.faults_in(since, c["t"]))
+            if too_many or (gone and is_all):
+                self.expect(
+                    "missing",
+                    c["code"] == int(too_many) and gone <= set(c.get("listed", ())),
+                    c["t0"],
+                    "status",
+                    f"exited with {c['code']} without {sorted(gone)}, and listed {c.get('listed')}: {c['why']}",
+                    during=(since, c["t"]),
+                )
+
+    def check_takeover(self):
+        """One that opens again in the same process has closed first."""
+        for e in self.of["takeover"]:
+            at, answer = (e["t0"], "trainer"), e["answer"]
+            notices = [line for line in e["said"].splitlines() if "has taken over" in line]
+            named = [f"process {e['old']} " in line for line in notices]
+            self.expect(
+                "takeover", named == [True] * (e["old"] != e["new"]), *at, f"said {notices}"
+            )
+            if answer:
+                told = answer.get("error") == "Fenced" and f"process {e['new']} " in answer["why"]
+                self.expect("takeover", told, *at, f"the one before it got {answer}")

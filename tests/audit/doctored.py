@@ -412,6 +412,58 @@ def _(h):
     return changed(e, tokens=[*e["tokens"][:-1], e["tokens"][-1] ^ 1])
 
 
+@lie("restarts")
+def _(h):
+    return changed(last(h.of["came_up"], lambda e: e["how"] == "role"), up=False)
+
+
+@lie("rejoins")
+def _(h):
+    return changed(last(h.of["came_up"], lambda e: e["disk"] != "own"), up=False)
+
+
+@lie("no_orphans")
+def _(h):
+    return changed(h.of["run_ended"][-1], left=[["etcd"]])
+
+
+@lie("own_keys")
+def _(h):
+    e = last(h.of["folder"], lambda e: e["roles"] == ["worker"])
+    return changed(e, holds=e["holds"] | {"spare": e["made"]["trainer/signing.key"]})
+
+
+@lie("kept", "relay_export")
+def _(h):  # It had gone, as any version of its age may.
+    kept = h.commands("keep")[0]["version"]
+    e = last(h.commands("export"), lambda c: (c["version"], c["shows"]) == (kept, "relay_export"))
+    return changed(e, code=1, seen=None)
+
+
+@lie("one_version")
+def _(h):  # It answered a request that named no version.
+    worker = h.of["eval"][0]["w"]
+    return changed(last(h.of["named"], lambda e: (e["w"], e["code"]) == (worker, 200)), wanted={})
+
+
+@lie("named")
+def _(h):
+    e = last(h.of["named"], lambda e: e["code"] == 200)
+    return changed(e, wanted={"max_weights_version": e["tag"] - 1})
+
+
+@lie("missing")
+def _(h):
+    if "missing_workers_share" not in h.settings:
+        raise ValueError
+    return lambda e: e | {"code": 0} if e.get("command") == "status" else e
+
+
+@lie("takeover")
+def _(h):
+    return changed(h.of["takeover"][0], said="")
+
+
 assert set(LIES) == set(check.ID_OF), set(LIES) ^ set(check.ID_OF)
 
 

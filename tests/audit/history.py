@@ -329,7 +329,7 @@ class History:
             event["model"] = models.get(
                 (event["tag"], event["hash"]), models.get(event["tag"], by_hash)
             )
-        self.parts = [e for e in self.of["guest"] if e["code"] == 200]
+        self.parts = [e for e in self.of["guest"] + self.of["named"] if e["code"] == 200]
         self.spanned, self.routed = (
             [e for e in self.of[kind] if e["code"] == 200] for kind in ("spanned", "routed")
         )

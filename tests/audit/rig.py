@@ -21,6 +21,7 @@ import time
 import traceback
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from unittest.mock import patch
 
@@ -30,6 +31,7 @@ from msgspec.structs import replace
 import weightrelay
 from tests.audit import weights
 from tests.audit.clients import Record
+from tests.audit.lab import Lab
 from tests.net.by_hand import status_of
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
@@ -94,6 +96,7 @@ class Rig:
         own_disks=False,
         slow_uploads=False,
         bucket=False,
+        lab=False,
         settings=None,
     ):
         self.name, self.seed, self.tmp, self.out = name, seed, Path(tmp), Path(out)
@@ -111,7 +114,7 @@ class Rig:
             for key, value in (settings or {}).items()
         }
         self.net = Namespaces(self.rate, ROUND_TRIPS_S)
-        self.c = LocalCluster(
+        self.c = (partial(Lab, settings=self.settings) if lab else LocalCluster)(
             self.tmp / "cluster",
             regions,
             workers,
@@ -122,6 +125,7 @@ class Rig:
         )
         self.c.hosts["trainer-2"] = Host("trainer-2", "trainer")
         self.regions, self.config = self.c.regions, str(self.c.config_path)
+        self.operator = self.c.dir / "machines/operator/cluster.toml" if lab else self.config
         self.ids, self.recipes, self.head, self.has = itertools.count(1), [], 0, {}
         self.last_rollback = None  # until its hold is lifted
         self.off, self.blocks, self.tasks, self.children, self.mounted = set(), [], set(), [], set()
@@ -400,8 +404,8 @@ class Rig:
 
     # The command line.
 
-    async def cli(self, command, *arguments, limit=150, **notes):
-        t0 = now()
+    async def cli(self, command, *arguments, limit=150, config=None, **notes):
+        t0, only_reads = now(), command in ("status", "wait", "export")
         child = await asyncio.create_subprocess_exec(
             sys.executable,
             "-B",
@@ -410,7 +414,7 @@ class Rig:
             command,
             *map(str, arguments),
             "--config",
-            self.config,
+            config or (self.operator if only_reads else self.config),
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
         )
@@ -448,6 +452,7 @@ class Rig:
             event |= {
                 "head": (status["head"] or {}).get("version"),
                 "why": str(status["risks"])[:300],
+                "listed": [worker for worker in self.workers() if f'"{worker}"' in out],
             }
         elif command == "export" and event["code"] == 0 and "--folder" in arguments:
             files = {
@@ -519,8 +524,10 @@ class Rig:
             self.has[worker] = max(self.has.get(worker, 0), event["tag"] or 0)
         self.log("guest" if worker in self.guests and e != "across" else e, **event)
 
-    def rollout(self, worker, tokens=2, interval=0.01, minimum=None, across=False, route=None):
-        """`route` is one of the engine's own, which takes a completion's body."""
+    def rollout(
+        self, worker, tokens=2, interval=0.01, minimum=None, across=False, route=None, wanted=None
+    ):
+        """`route` is one of the engine's own, which takes a completion's body. `wanted` names a version."""
         prompt, limit = os.urandom(6).hex(), 50 + tokens * interval
         body = {"max_tokens": tokens, "token_interval_s": interval}
 
@@ -575,6 +582,8 @@ class Rig:
         }
         body |= {"across_versions": True} if across else {}
         e, notes["route"] = "spanned" if across else "routed" if route else "roll", route
+        if wanted is not None:
+            e, notes["wanted"], body = "named", wanted, body | wanted
         if route or prompt[1] < "8":
             body["prompt"] = prompt
             return self._request(
