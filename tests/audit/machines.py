@@ -275,3 +275,21 @@ async def preemption(r):
     await r.versions(1)
     await take_over(None)
     await r.versions(1)
+
+
+@scenario(100, **LAB, workers=2)
+async def run_rejoins(r):
+    """Two servers come back in a row, with their disks. Just after the second asks etcd to let it in, the first dies again."""
+    first, second, _ = r.rng.sample(STORES, 3)
+    start = await end(r, second)
+    await restart(r, first)
+    before, joining = len(r.c.log_path(second).read_text()), r.spawn(start())
+    while "joins the others" not in r.c.log_path(second).read_text()[before:]:
+        await sleep(0.02)
+    await r.rest(0.5, 1)
+    start = await end(r, first)
+    await sleep(10)
+    await together(r.publish(), joining)
+    await start()
+    await wait(r)
+    await r.versions(1)
