@@ -367,6 +367,29 @@ All 78 scenarios ran on one commit, with seed 895786, 20 at once on 32 idle core
 | `cold_region` | B8 | Ten workers served a version after up to 34.3 s. It was published while their keyframe still crossed, and an ideal link needed 29.7 s, so it was just not excused. |
 | `small_tensors` | B17 | Known. One delta took 132,988 bytes, where 131,893 were allowed. |
 
+## Runs 41 to 47: `init` and `run`, evals and preemption
+
+D58 to D67 were listed from the documents alone. Their six scenarios make the cluster with `init`, and start each machine's copied folder with `run`. Each takes 1 to 2 minutes, with a model of 14 MB. None was unsure.
+
+| Run | Seed | Scenarios | Verdict |
+|---|---|---|---|
+| 41 | 778423 | `run_roles`, `run_machines`, `run_blackouts` | All held, in 65 faults, 30 publishes and 822 rollouts. |
+| 42 | 27848 | a draft of `run_rejoins` | All held, which proved little: it struck at a line that the log had from the cluster's founding, and so too early. |
+| 43 | 314603 | `evals`, `preemption` | `evals` held, with 959 cases of D64. `preemption` didn't start, as the tree had no `missing_workers_share` yet. |
+| 44 | 27848 | `run_rejoins` | **D60 broke.** With two sound servers up, `publish` raised `Unavailable`, and 317 of 424 rollouts were refused. |
+| 45 | 27848 | `run_rejoins`, with the fix | All held, with no refusal. |
+| 46 | 871676 | `preemption` | D66 held. D67 was called broken in 1 of 4 cases, by a mistake of the checker's. |
+| 47 | 417159 | those of run 41, with the fix | All held, in 65 faults, 32 publishes and 888 rollouts. |
+
+**Run 44.** `run` has a member of etcd that restarts removed and added again. etcd removes it at once, but adds it only when the other two have been in touch for 5 s. So after a power cut, or two restarts in a row,
+the log had two members for up to 5 s. One of those died then. The removed member exited at each start, though its disk was whole, and the cluster was still down when the scenario gave up after 90 s.
+The fix is that a member with data first watches the others' majority for 5 s, which every such restart now costs. Two requests still lie between removal and addition, and no scenario hits that moment.
+
+**Run 46.** The check counted lines with "has taken over", and so also the fenced publisher's own report of its failure. It now looks for the notice's words as the manual gives them, and still demands exactly one, which names the old process.
+The same record was judged again, and D67 held.
+
+No scenario here has a bucket, a rotation or a `restore` under `run`, a kept version across a `restore`, the headers that name a version, or the alerts under preemption.
+
 ## How long it takes
 
 In seconds, with the cluster's start: 204 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.

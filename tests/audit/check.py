@@ -1894,7 +1894,9 @@ class Checker(History):
         """One that opens again in the same process has closed first."""
         for e in self.of["takeover"]:
             at, answer = (e["t0"], "trainer"), e["answer"]
-            notices = [line for line in e["said"].splitlines() if "has taken over" in line]
+            notices = [
+                line for line in e["said"].splitlines() if "this publisher has taken over" in line
+            ]
             named = [f"process {e['old']} " in line for line in notices]
             self.expect(
                 "takeover", named == [True] * (e["old"] != e["new"]), *at, f"said {notices}"
