@@ -16,6 +16,7 @@ make the log's token, so no member of an earlier log is heard.
 import contextlib
 import hashlib
 import json
+import math
 import secrets
 import shutil
 import socket
@@ -42,6 +43,9 @@ _POLL_S = 0.5
 _ASK_S = 2.0
 # Members that are all running have elected a leader by then, or can't without this one.
 _ELECTION_S = 15.0
+# etcd removes a member at once, but adds one only if the rest have been in touch for 5 s. Between
+# the two, the log needs all of the rest, so a member with data keeps its seat for that long.
+_IN_TOUCH_S = 5.0
 
 
 def peer_address(address: str) -> str:
@@ -89,12 +93,15 @@ class Membership:
         return has_data
 
     def _with_data(self) -> list[str]:
-        deadline_s = time.monotonic() + _ELECTION_S
+        deadline_s, in_touch_at_s = time.monotonic() + _ELECTION_S, math.inf
         while True:
             cluster, others = self._read_config()
-            if through := self._in_majority(others):
-                if command := self._join(cluster, others, through):
+            through, now_s = self._in_majority(others), time.monotonic()
+            in_touch_at_s = min(in_touch_at_s, now_s + _IN_TOUCH_S) if through else math.inf
+            if through:
+                if now_s >= in_touch_at_s and (command := self._join(cluster, others, through)):
                     return command
+                deadline_s = time.monotonic() + _ELECTION_S
             elif 2 * (1 + sum(map(self._is_in_reach, others))) <= len(cluster.etcd):
                 self._say(f"etcd waits to hear from {', '.join(it.peer_address for it in others)}")
                 deadline_s = time.monotonic() + _ELECTION_S
