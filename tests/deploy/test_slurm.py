@@ -2,9 +2,11 @@
 
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import weightrelay
 from tests.conftest import Launch
@@ -26,6 +28,12 @@ export SLURM_STEP_NUM_TASKS=$SLURM_NTASKS SLURM_STEP_TASKS_PER_NODE=$SLURM_NTASK
 for ((rank = 1; rank < SLURM_NTASKS; rank++)); do SLURM_PROCID=$rank "$@" & done
 exec "$@"
 """
+
+
+@pytest.fixture(autouse=True)
+def activated(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A job inherits the environment in which it is submitted."""
+    monkeypatch.setenv("PATH", f"{sys.prefix}/bin", prepend=":")
 
 
 def test_a_job_of_workers_serves_what_a_job_of_ranks_publishes(
