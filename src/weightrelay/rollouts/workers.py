@@ -24,6 +24,7 @@ from weightrelay.rollouts.balancer import LOST_S, Balancer
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of, map_bounded
+from weightrelay.runtime.threads import run_apart
 
 Prompt = str | list[int] | list[dict[str, Any]]  # text, token ids, or a chat's messages
 
@@ -47,9 +48,10 @@ class Workers:
         """One finished rollout for each prompt, in order, with its token ids and logprobs.
 
         Every token is of `min_version` or a later one. `options` are the request's other fields.
+        A `seed` is the first prompt's, and rises by one with each, so that equal prompts differ.
         """
         batch = self.agenerate(prompts, min_version=min_version, max_tokens=max_tokens, **options)
-        return asyncio.run(batch)
+        return run_apart(batch)
 
     async def agenerate(
         self, prompts: Iterable[Prompt], *, min_version: int, max_tokens: int, **options: Any
@@ -58,6 +60,7 @@ class Workers:
         if isinstance(prompts, str):
             raise BadConfig("give a list of prompts, even of one")
         cluster = load_cluster(self._config)
+        options = (options.pop("extra_body", None) or {}) | options
         options.setdefault("model", cluster.engine.model if cluster.engine else "policy")
         options |= {"min_weights_version": min_version, "max_tokens": max_tokens}
         keys, headers = (
@@ -94,7 +97,9 @@ class _Batch:
         made: dict[int, Rollout] = {}
 
         async def make(number: int) -> None:
-            made[number] = await self._finish(prompts[number])
+            seed = self._options.get("seed")
+            options = self._options | ({} if seed is None else {"seed": seed + number})
+            made[number] = await self._finish(prompts[number], options)
 
         watches = (self._watch(relay.address) for relay in self._client.cluster.relays)
         await first_of(map_bounded(range(len(prompts)), make, width=_AT_ONCE), *watches)
@@ -111,14 +116,14 @@ class _Batch:
                 self._relay_errors[relay] = str(error)
             await asyncio.sleep(_LOOK_EVERY_S)
 
-    async def _finish(self, prompt: Prompt) -> Rollout:
+    async def _finish(self, prompt: Prompt, options: dict[str, Any]) -> Rollout:
         """Patience begins anew at the first failure, which may come late in a long rollout."""
         balancer, failure, deadline_s = self._balancer, "", now_s() + self._patience_s
         while True:
             if worker := balancer.choose(now_s()):
                 balancer.running[worker] += 1
                 try:
-                    return await first_of(self._ask(worker, prompt), self._loss_of(worker))
+                    return await first_of(self._ask(worker, prompt, options), self._loss_of(worker))
                 except Unavailable as error:
                     balancer.rest(worker, now_s())
                     deadline_s = deadline_s if failure else now_s() + self._patience_s
@@ -138,14 +143,14 @@ class _Batch:
         reasons = [failure or self._balancer.why_none(now_s()), *self._relay_errors.values()]
         return f"({'; '.join(reasons[:3])}): see `weightrelay status --all`"
 
-    async def _ask(self, worker: str, prompt: Prompt) -> Rollout:
+    async def _ask(self, worker: str, prompt: Prompt, options: dict[str, Any]) -> Rollout:
         gateway: Any = _Gateway(self._session, self._client.url(worker))
         given: Any = prompt
         if given and isinstance(given[0], dict):
             roll_out = partial(segments.chat, messages=given, logprobs=True)
         else:
             roll_out = partial(segments.complete, prompt=given, logprobs=0)
-        rollout = await roll_out(gateway, **self._options)
+        rollout = await roll_out(gateway, **options)
         if rollout.finish_reason == "abort":
             raise Unavailable("it has cut the rollout short")
         return rollout

@@ -5,9 +5,9 @@ import contextlib
 import os
 import queue
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from weightrelay.runtime.host import cpu_quotas
 from weightrelay.runtime.tasks import outlast
@@ -49,6 +49,24 @@ def background_pool(threads: int) -> ThreadPoolExecutor:
             os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), 10)
 
     return ThreadPoolExecutor(threads, initializer=give_way)
+
+
+def run_apart(work: Coroutine[Any, Any, T]) -> T:
+    """`asyncio.run` on a thread of its own. The caller's may have a loop, as a notebook's has."""
+    runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
+    loop = runner.get_loop()
+    task = loop.create_task(work)
+
+    def run() -> T:
+        with runner:
+            return loop.run_until_complete(task)
+
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            return pool.submit(run).result()
+        finally:  # The caller may have been interrupted.
+            with contextlib.suppress(RuntimeError):  # The loop has closed.
+                loop.call_soon_threadsafe(task.cancel)
 
 
 async def in_thread(pool: Executor | None, work: Callable[..., T], *args: object) -> T:
