@@ -27,6 +27,8 @@ A member that has forgotten what it agreed to can undo a commit. A replacement m
 | Grow from one member | That one, once emptied, founds a second log. |
 | **Found a log only when every member shows a fresh ticket, and otherwise join as a new member** | Chosen. It needs no step and no further port. |
 
+The next two paragraphs are the first design, which [L26](bugs/l26-old-disk-votes.md) and [L27](bugs/l27-sound-member-erased.md) replaced.
+
 A member can't tell that its own disk is old. So it is removed and added again at every start at which the others have a majority. That costs seconds, since the log is small.
 For that moment etcd has two members, so if one of those is then lost for good, the log must be restored, where a plain restart would have kept a majority.
 

@@ -1,6 +1,7 @@
 """`cluster.toml`: one file that describes the whole cluster, and is the same on every machine."""
 
 import ipaddress
+import os
 import tomllib
 import zlib
 from collections import Counter
@@ -224,18 +225,21 @@ class Cluster(_Section, frozen=True, kw_only=True):
 
     @property
     def keys_dir(self) -> Path | None:
-        return Path(self.root_dir, self.security.keys_dir) if self.security.keys_dir else None
+        return self.path_of(self.security.keys_dir) if self.security.keys_dir else None
 
     def relays_of(self, region: str) -> list[RegionNode]:
         return [relay for relay in self.relays if relay.region == region]
 
+    def path_of(self, setting: str) -> Path:
+        return _path_from(Path(self.root_dir), setting)
+
     def data_dir(self, node: Node) -> Path:
-        return Path(self.root_dir, node.data_dir or Path(self.data_root, node.name))
+        return self.path_of(node.data_dir or f"{self.data_root}/{node.name}")
 
     def shm_dir(self, worker_name: str) -> Path:
         """Holds a worker's two buffers and the socket that readers attach to."""
         folder = f"weightrelay-{self.cluster}-{worker_name}"
-        return Path(self.root_dir, self.settings.shm_dir, folder)
+        return self.path_of(self.settings.shm_dir) / folder
 
     def to_toml(self) -> str:
         return tomli_w.dumps(msgspec.to_builtins(msgspec.structs.replace(self, source=None)))
@@ -246,7 +250,7 @@ def load_cluster(path: str | Path, data_root: Path | None = None) -> Cluster:
     text = read_config(path)
     source = ConfigFile.of(path, text) if path.is_file() else None  # A pipe can be read only once.
     cluster = parse_cluster(text, path)
-    root = str(data_root.absolute()) if data_root else cluster.data_root
+    root = str(_path_from(Path(), str(data_root)).absolute()) if data_root else cluster.data_root
     return msgspec.structs.replace(cluster, source=source, data_root=root)
 
 
@@ -263,7 +267,16 @@ def parse_cluster(text: str, path: Path) -> Cluster:
         _check(cluster)
     except (ValueError, RecursionError, msgspec.ValidationError, BadConfig) as error:
         raise BadConfig(f"fix {path}: {error}") from None
-    return msgspec.structs.replace(cluster, root_dir=str(path.absolute().parent / cluster.root_dir))
+    root = _path_from(path.absolute().parent, cluster.root_dir)
+    return msgspec.structs.replace(cluster, root_dir=str(root))
+
+
+def _path_from(start: Path, path: str) -> Path:
+    """A leading ~ is the home. Data in a folder that is really named so must not be left behind."""
+    literal, expanded = start / path, start / os.path.expanduser(path)  # noqa: PTH111
+    if expanded != literal and os.path.lexists(literal):
+        raise BadConfig(f"{path} means {expanded}: move the folder {literal.absolute()} there")
+    return expanded
 
 
 NodeT = TypeVar("NodeT", bound=Node)

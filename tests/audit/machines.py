@@ -282,6 +282,8 @@ async def run_rejoins(r):
     """Two servers come back in a row, with their disks. Just after the second asks etcd to let it in, the first dies again."""
     first, second, _ = r.rng.sample(STORES, 3)
     start = await end(r, second)
+    [member] = r.c.data_dir(first).glob("weightrelay/*/etcd-*")
+    (member / "accept-loss").touch()  # Without the operator's word, it would wait for the second.
     await restart(r, first)
     before, joining = len(r.c.log_path(second).read_text()), r.spawn(start())
     while "joins the others" not in r.c.log_path(second).read_text()[before:]:

@@ -29,6 +29,7 @@ class Site:
         self.folder, self.lab = folder, folder / "lab"
         subnet = loopback_ip(str(folder)).rpartition(".")[0]
         self.hosts = [f"{subnet}.{number}" for number in range(2, 10)]
+        self.variables: dict[str, str] = {}
         self.runs: dict[str, subprocess.Popen[bytes]] = {}
 
     def init(self, *options: str) -> None:
@@ -42,6 +43,9 @@ class Site:
 
     def home(self, machine: str) -> Path:
         return self.folder / "homes" / machine
+
+    def data(self, machine: str) -> Path:
+        return self.home(machine) / ".local/state/weightrelay/lab"
 
     def copy(self, machine: str) -> Path:
         given = self.home(machine) / "given"
@@ -58,7 +62,7 @@ class Site:
                 [sys.executable, "-m", "weightrelay", *words],
                 stdout=log,
                 stderr=log,
-                env=environment,
+                env=environment | self.variables,
                 cwd=self.folder,
             )
 

@@ -1,42 +1,52 @@
-"""When a member with data gives up its seat, on virtual time."""
+"""Whose turn it is to start, when the members of etcd have no majority."""
 
-import math
-from pathlib import Path
-from types import SimpleNamespace
+from itertools import product
 
 import pytest
 
-from tests.machine.kit import Site
-from weightrelay.machine.membership import Membership
+from weightrelay.machine.peers import Peer, Running, Waiting, unheard, why_not_next
+from weightrelay.machine.wal import Disk
+
+LOG, SEAT = 7, 1
+RUNNING = Running(LOG, frozenset([SEAT]))
 
 
-def start(site: Site, majorities: list[tuple[float, float]]) -> float | None:
-    """When it asks to be removed, if the others have a majority only at these times."""
-    own, clock, asked = site.hosts[0], [0.0], []
-    (wal := Path(site.folder, "etcd/data/member/wal")).mkdir(parents=True, exist_ok=True)
-    (wal / "0.wal").touch()
-    member = Membership(site.lab / "cluster.toml", f"{own}:2379", own, site.folder / "etcd")
-
-    def join(*_: object) -> list[str]:
-        asked.append(sum(clock))
-        return ["etcd"]
-
-    def in_majority(_: object) -> bool:
-        return any(since <= sum(clock) < until for since, until in majorities)
-
-    with pytest.MonkeyPatch.context() as patch:
-        time = SimpleNamespace(monotonic=lambda: sum(clock), sleep=clock.append)
-        patch.setattr("weightrelay.machine.membership.time", time)
-        patch.setattr(member, "_is_running", lambda _: True)
-        patch.setattr(member, "_in_majority", in_majority)
-        patch.setattr(member, "_join", join)
-        member.command()
-    return min(asked, default=None)
+def waiting(last: tuple[int, int], log: int = LOG, seat: int = SEAT, failures: int = 0) -> Waiting:
+    return Waiting(None, [], Disk(log, seat, last), failures)
 
 
-def test_a_member_keeps_its_seat_until_etcd_would_add_it_again(site: Site) -> None:
-    hosts = ",".join(site.hosts[:3])
-    site.init("--name=lab", f"--etcd={hosts}", f"--store={hosts}", f"--relay=eu={site.hosts[3]}")
-    assert start(site, [(0, math.inf)]) == 5
-    assert start(site, [(0, 3), (14, 17), (20, math.inf)]) == 25
-    assert start(site, [(0, 3)]) is None
+def next_of(**peers: Peer) -> list[str]:
+    with_data = (at for at, it in peers.items() if isinstance(it, Waiting) and it.disk)
+    return [at for at in with_data if not unheard(at, peers) and not why_not_next(at, peers)]
+
+
+@pytest.mark.parametrize("count", [1, 3, 5])
+def test_just_a_majority_starts_and_the_longest_log_is_first(count: int) -> None:
+    for lasts in product([(2, 5), (2, 9), (3, 6)], repeat=count):
+        logs = dict(zip("abcde", lasts, strict=False))
+        peers: dict[str, Peer] = {at: waiting(last) for at, last in logs.items()}
+        started = []
+        while turn := next_of(**peers):
+            [member] = turn
+            peers[member] = RUNNING
+            started.append(logs[member])
+        assert started == sorted(lasts, reverse=True)[: count // 2 + 1]
+
+
+@pytest.mark.parametrize("third", [None, Waiting(None, []), Running(LOG + 1, frozenset())])
+def test_two_wait_for_a_third_that_does_not_say_what_it_holds(third: Peer) -> None:
+    assert not next_of(a=waiting((2, 5)), b=waiting((2, 5)), c=third)
+    assert not next_of(a=waiting((2, 5)), b=RUNNING, c=third)
+
+
+def test_an_empty_disk_or_one_of_an_earlier_log_holds_nobody_up() -> None:
+    for third in Waiting("ticket", []), waiting((9, 99), log=LOG - 1):
+        assert next_of(a=waiting((2, 6)), b=waiting((2, 5)), c=third) == ["a"]
+        assert next_of(a=RUNNING, b=waiting((2, 5)), c=third) == ["b"]
+
+
+def test_a_member_that_cannot_start_is_passed_over_unless_it_may_have_a_commit() -> None:
+    sound = waiting((2, 5))
+    assert next_of(a=RUNNING, b=sound, c=waiting((2, 5), failures=1)) == ["b"]
+    assert next_of(a=RUNNING, b=sound, c=waiting((2, 6), seat=SEAT + 1, failures=1)) == ["b"]
+    assert next_of(a=RUNNING, b=sound, c=waiting((2, 6), failures=1)) == ["c"]

@@ -2,18 +2,25 @@
 
 import signal
 import socket
+import ssl
 import subprocess
 import sys
+from contextlib import closing
+from http.client import HTTPSConnection
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.cluster.kit import assert_one_clear_line, cli
 from tests.machine.kit import Site
-from weightrelay.config import load_cluster
+from tests.waiting import wait_until
+from weightrelay.config import WorkerNode, load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.machine.folders import read_machine
 from weightrelay.machine.roles import check_ports, servers, workers
 from weightrelay.machine.supervisor import Role
+from weightrelay.net.keyring import tls_context
 from weightrelay.net.service import PASSED_ON
 
 ELSEWHERE = "192.0.2.1"  # No machine has this address, and nothing here calls it.
@@ -63,6 +70,46 @@ def test_the_shared_folder_finds_the_worker_that_is_listed_here(lab: Site) -> No
     options = dict.fromkeys(("name", "address", "replica", "part", "tensors"))
     [role] = workers(load_cluster(config), config, "us", [], options)
     assert role.command()[-1] == "--name=us-worker-2"
+
+
+def test_a_name_that_does_not_resolve_picks_no_role(
+    lab: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail(*_: object, **__: object) -> None:
+        raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+
+    config = lab.lab / "machines/eu-workers/cluster.toml"
+    late = WorkerNode(name="w", address="gpu.lab:7402", region="eu", replica="r", part="1/2")
+    cluster, resolve = replace(load_cluster(config), workers=[late]), socket.getaddrinfo
+    monkeypatch.setattr(
+        socket,
+        "getaddrinfo",
+        lambda host, *rest, **named: (fail if host == "gpu.lab" else resolve)(host, *rest, **named),
+    )
+    options = dict.fromkeys(("name", "address", "replica", "part", "tensors"))
+    with pytest.raises(BadConfig, match=r"gpu\.lab doesn't resolve"):
+        workers(cluster, config, "eu", [], options)
+    assert workers(cluster, config, "eu", [], options | {"name": "other"})[0].name == "other"
+
+
+def test_etcd_gets_no_proxy_and_the_nodes_keep_theirs(lab: Site) -> None:
+    host = lab.hosts[0]
+    lab.variables = dict.fromkeys(("https_proxy", "HTTPS_PROXY", "all_proxy"), f"http://{host}:1")
+    lab.start(host)
+    wait_until(lambda: len(lab.pids(host)) == 2, "both roles")
+    for role, count in ("etcd", 0), ("store", 3):
+        variables = Path(f"/proc/{lab.pids(host, role)[0]}/environ").read_text()
+        assert variables.count(f"=http://{host}:1") == count
+
+
+def test_a_peer_may_call_from_an_address_that_no_certificate_names(lab: Site) -> None:
+    host, keys = lab.hosts[0], lab.lab / "keys"
+    lab.start(host)
+    wait_until(lambda: lab.member_ids(host), "etcd")
+    tls = tls_context(ssl.PROTOCOL_TLS_CLIENT, keys / "etcd/tls.pem", keys / "trust/etcd-ca.pem")
+    with closing(HTTPSConnection(host, 2380, source_address=(lab.hosts[7], 0), context=tls)) as it:
+        it.request("GET", "/members")
+        assert it.getresponse().status == 200
 
 
 def test_run_ends_with_the_cause_if_nothing_can_start(lab: Site) -> None:

@@ -22,6 +22,7 @@ from weightrelay.config import Node, find_node, load_cluster
 from weightrelay.doctor.checks import Doctor
 from weightrelay.errors import BadConfig
 from weightrelay.local.units import parse_size
+from weightrelay.machine.data import load_for_machine
 from weightrelay.machine.folders import Machine, host_of, read_machine
 from weightrelay.net.keyring import Role
 from weightrelay.worker.unlisted import default_name, find_worker
@@ -51,10 +52,10 @@ def run(
     ] = None,
 ) -> None:
     """Check this host before it joins. Run it as the node's user, with the node's own flags."""
-    cluster = load_cluster(config, data_root)
     machine = Machine()
     with contextlib.suppress(BadConfig):  # It need not be a machine's folder.
         machine = read_machine(config.parent)
+    cluster = (load_cluster if machine == Machine() else load_for_machine)(config, data_root)
     region = region or machine.region
     node: Node | None = None
     match role:

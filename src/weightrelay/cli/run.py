@@ -1,19 +1,19 @@
-import os
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
 from weightrelay.cli import worker
-from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.local.folder import locked
 from weightrelay.local.processes import Processes
+from weightrelay.machine.data import check_outside, in_home, load_for_machine
 from weightrelay.machine.folders import CONFIG, read_machine
 from weightrelay.machine.roles import check_ports, servers, workers
 from weightrelay.machine.supervisor import Supervisor
 from weightrelay.runtime.host import is_on_network
 from weightrelay.runtime.logging import logger, start_logging
+from weightrelay.runtime.writing import make_folder
 
 PARSING = {"allow_extra_args": True, "ignore_unknown_options": True}
 
@@ -35,9 +35,9 @@ def run(
     if str(folder).startswith("-"):
         raise BadConfig(f"give the folder first, and {folder} after it")
     machine, config = read_machine(folder), (folder / CONFIG).absolute()
-    chosen_root = data_root or _configured_root(load_cluster(config))
-    root = (chosen_root or _default_root(load_cluster(config))).expanduser()
-    cluster = load_cluster(config, root)
+    cluster = load_for_machine(config, data_root)
+    root = Path(cluster.data_root)
+    is_default = not data_root and root == in_home(cluster)
     start_logging("run")
     if machine.region:
         options = _worker_options(config, machine.region, context.args)
@@ -48,14 +48,18 @@ def run(
         )
     else:
         roles = servers(cluster, config, str(machine.host))
+    names = {role.name for role in roles}
+    nodes = (it for it in (*cluster.stores, *cluster.relays, *cluster.workers) if it.name in names)
+    own_dirs = [cluster.data_dir(node) for node in nodes if node.data_dir]
+    check_outside(folder, own_dirs if is_default else [root, *own_dirs])
     name = machine.host or roles[0].name
     # A worker of one version may have the live worker's name, but never its address.
     lock = root / ".running" / (machine.host or roles[0].addresses[0])
     try:
-        lock.mkdir(parents=True, exist_ok=True)
+        make_folder(lock)
     except OSError as error:
         raise BadConfig(f"can't use {root}: {error.strerror}; give another --data-root") from None
-    if machine.host and not chosen_root and is_on_network(root):
+    if machine.host and is_default and is_on_network(root):
         raise BadConfig(f"{root} is on a shared file system: give a local disk as --data-root")
     second = ", or give a second worker its own --name and --address" * bool(machine.region)
     with (
@@ -65,17 +69,6 @@ def run(
         check_ports(roles)
         logger.info("running %s, with data in %s", ", ".join(it.name for it in roles), root)
         Supervisor(roles, processes).run()
-
-
-def _configured_root(cluster: Cluster) -> Path | None:
-    is_set = cluster.data_root != Cluster(cluster="", etcd=[], stores=[]).data_root
-    return Path(cluster.root_dir, cluster.data_root) if is_set else None
-
-
-def _default_root(cluster: Cluster) -> Path:
-    """Outside the machine's folder, which may be shared or read-only, and is copied over."""
-    state = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
-    return Path(state, "weightrelay", cluster.cluster)
 
 
 def _worker_options(config: Path, region: str, words: list[str]) -> dict[str, Any]:

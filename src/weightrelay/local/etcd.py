@@ -98,6 +98,11 @@ def environment() -> dict[str, str]:
     return {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
 
 
+def direct_environment() -> dict[str, str]:
+    """For a member beyond loopback, which would send its peers' traffic to any proxy named here."""
+    return {key: it for key, it in environment().items() if not key.lower().endswith("_proxy")}
+
+
 def list_members(through: Probe) -> list[dict[str, Any]]:
     return list(through.ask_json("/v3/cluster/member/list", {})["members"])
 

@@ -3,49 +3,48 @@
 Raft is safe only if a member remembers all that it has agreed to, and nothing on a machine tells an
 old disk from a current one, or an emptied disk from a new one. So a member asks the others first:
 
-- If they have a majority, it is removed and added again as a new member, whatever its disk holds.
-- If it hears that they have none, and has data, it starts from that, since the log needs it.
+- If a majority works without it, that majority has every commit. The member starts from its disk,
+  and keeps its seat. Only if the disk is empty, or proves useless, does it join as a new member.
+- Otherwise it waits to hear from all the others, and then for its turn, which `peers` decides.
 - If every member is waiting with an empty disk, they found a new log.
-- Otherwise it waits.
+
+A member that has caught up under this very `run`, and still has the same files, asks nobody.
 
 An empty member shows a random *ticket* at its peer port, and founds the log under that name. The
 ticket is deleted once etcd has data, so no later disk can pass for a founder's. The tickets also
 make the log's token, so no member of an earlier log is heard.
 """
 
+import base64
 import contextlib
 import hashlib
 import json
-import math
+import os
 import secrets
 import shutil
-import socket
-import socketserver
 import ssl
-import threading
 import time
-from collections.abc import Iterator
 from dataclasses import replace
-from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from typing import Any
 
 from weightrelay.config import Cluster, join_address, load_cluster, split_address
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.local import etcd
+from weightrelay.local.folder import locked
 from weightrelay.local.probe import Probe
+from weightrelay.local.processes import Processes
+from weightrelay.machine.peer_port import ASK_S, look_at, showing
+from weightrelay.machine.peers import Peer, Running, Waiting, majority_of, unheard, why_not_next
+from weightrelay.machine.wal import Disk, read_disk, wal_files
 from weightrelay.net.keyring import tls_context
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.writing import replace_file, sync_folder
+from weightrelay.runtime.writing import make_folder, replace_file, sync_folder
 
-_TICKET_ROUTE = "/weightrelay/ticket"
 _POLL_S = 0.5
-_ASK_S = 2.0
-# Members that are all running have elected a leader by then, or can't without this one.
-_ELECTION_S = 15.0
-# etcd removes a member at once, but adds one only if the rest have been in touch for 5 s. Between
-# the two, the log needs all of the rest, so a member with data keeps its seat for that long.
-_IN_TOUCH_S = 5.0
+_TRIAL_S = 30.0
+# Under this key and its address, each member keeps the members that its cluster.toml lists.
+_LISTS = "/weightrelay-run/members/"
 
 
 def peer_address(address: str) -> str:
@@ -54,9 +53,11 @@ def peer_address(address: str) -> str:
 
 
 class Membership:
-    def __init__(self, config: Path, address: str, listen_ip: str, folder: Path) -> None:
-        self._config = config
-        self._ticket_path = folder / "ticket"
+    def __init__(
+        self, config: Path, address: str, listen_ip: str, folder: Path, flags: list[str]
+    ) -> None:
+        self._config, self._folder, self._ip, self._flags = config, folder, listen_ip, flags
+        self._ticket_path, self._permit_path = folder / "ticket", folder / "accept-loss"
         if (keys := load_cluster(config).keys_dir) is None:
             raise BadConfig(f"`run` starts etcd only with keys: set keys_dir in {config}")
         self._keys = keys
@@ -64,72 +65,152 @@ class Membership:
             folder.name, address, peer_address(address), folder / "data", keys, listen_ip
         )
         self._said = ""
+        self._failures = 0
+        self._has_passed_trial = False  # before its last start
+        self._announced: list[str] | None = None  # by the etcd that runs now
+        self._attended_at_s = 0.0
+        # The WAL's folder, once it has caught up. While that is open, no copy can get its inode.
+        self._caught_up_fd: int | None = None
+        self._written_at_ns = 0  # Old files that are put back in that folder bring their times.
         self._tls(ssl.PROTOCOL_TLS_SERVER)
 
     def command(self) -> list[str]:
         """Waits until the member may start."""
         self._said = ""
-        ticket = None if self.has_started() else self._ticket()
-        with self._showing(ticket):
-            if ticket is None:
-                return self._with_data()
-            while not (command := self._without_data(ticket)):
+        if self._has_kept_its_disk() and not self._failures:
+            command = self._from_disk(*self._read_config())
+        else:
+            command = self._wait()
+        make_folder(self._own.data_dir, 0o700)  # etcd syncs neither of these names.
+        make_folder(self._own.data_dir / "member", 0o700)
+        self._spend(self._permit_path)
+        return [*command, *self._flags]
+
+    def has_started(self) -> bool:
+        """Whether etcd has data. If it has, the ticket is spent."""
+        if has_data := bool(wal_files(self._own.data_dir)):
+            self._spend(self._ticket_path)
+        return has_data
+
+    def attend(self) -> None:
+        """Tells the others which members this machine's file lists, as that changes.
+
+        The write goes through this member, so it also shows that the member has caught up.
+        """
+        if time.monotonic() < self._attended_at_s + _POLL_S:
+            return
+        self._attended_at_s = time.monotonic()
+        self._written_at_ns = max(self._written_at_ns, self._last_write_ns())
+        with contextlib.suppress(Unavailable, BadConfig):
+            listed = [self._own.url(peer_address(it)) for it in load_cluster(self._config).etcd]
+            if listed != self._announced:
+                key, value = _encode(_LISTS + self._own.address), _encode(" ".join(listed))
+                own = self._probe_here(self._own.address)
+                own.ask("/v3/kv/put", {"key": key, "value": value}, ASK_S)
+                self._announced, self._failures, self._has_passed_trial = listed, 0, False
+                self._hold_its_disk()
+
+    def note_exit(self, code: int) -> None:
+        """Being killed says nothing about its disk."""
+        self._failures += self._announced is None and code >= 0
+        self._announced = None
+
+    def _hold_its_disk(self) -> None:
+        for path in wal_files(self._own.data_dir)[-1:]:
+            before, self._caught_up_fd = self._caught_up_fd, os.open(path.parent, os.O_RDONLY)
+            if before is not None:
+                os.close(before)
+
+    def _has_kept_its_disk(self) -> bool:
+        if self._caught_up_fd is None or not (files := wal_files(self._own.data_dir)):
+            return False
+        is_same = os.path.samestat(os.fstat(self._caught_up_fd), files[-1].parent.stat())
+        return is_same and self._last_write_ns() >= self._written_at_ns
+
+    def _last_write_ns(self) -> int:
+        return max((it.stat().st_mtime_ns for it in wal_files(self._own.data_dir)), default=0)
+
+    def _wait(self) -> list[str]:
+        disk = read_disk(self._own.data_dir) if self.has_started() else None
+        ticket = None if disk else self._ticket()
+        usable = disk if disk and not self._is_disk_useless() else None
+
+        def state() -> Waiting:
+            return Waiting(ticket, sorted(load_cluster(self._config).etcd), disk, self._failures)
+
+        with showing(state, self._ip, split_address(self._own.peer_address)[1], self._tls):
+            while True:
+                cluster, others = self._read_config()
+                peers = {it.peer_address: look_at(self._probe(it.peer_address)) for it in others}
+                if through := self._in_majority(others, peers):
+                    command = self._beside_majority(cluster, others, through, usable)
+                elif ticket:
+                    command = self._found_if_all_are_empty(cluster, others, peers, ticket)
+                else:
+                    peers[self._own.peer_address] = state()
+                    command = self._from_disk(cluster, others) if self._is_next(peers) else None
+                if command:
+                    return command
                 time.sleep(_POLL_S)
-        return command
 
     def _ticket(self) -> str:
         if not self._ticket_path.exists():
-            self._ticket_path.parent.mkdir(0o700, parents=True, exist_ok=True)
+            make_folder(self._folder, 0o700)
             name = f"{self._own.name}-{secrets.token_hex(8)}"
             replace_file(self._ticket_path, name.encode(), durable=True)
         return self._ticket_path.read_text()
 
-    def has_started(self) -> bool:
-        """Whether etcd has data. If it has, the ticket is spent."""
-        has_data = any(self._own.data_dir.glob("member/wal/*.wal"))
-        if has_data and self._ticket_path.exists():
-            self._ticket_path.unlink()
-            sync_folder(self._ticket_path.parent)
-        return has_data
+    def _spend(self, path: Path) -> None:
+        if path.exists():
+            path.unlink()
+            sync_folder(self._folder)
 
-    def _with_data(self) -> list[str]:
-        deadline_s, in_touch_at_s = time.monotonic() + _ELECTION_S, math.inf
-        while True:
-            cluster, others = self._read_config()
-            through, now_s = self._in_majority(others), time.monotonic()
-            in_touch_at_s = min(in_touch_at_s, now_s + _IN_TOUCH_S) if through else math.inf
-            if through:
-                if now_s >= in_touch_at_s and (command := self._join(cluster, others, through)):
-                    return command
-                deadline_s = time.monotonic() + _ELECTION_S
-            elif 2 * (1 + sum(map(self._is_in_reach, others))) <= len(cluster.etcd):
-                self._say(f"etcd waits to hear from {', '.join(it.peer_address for it in others)}")
-                deadline_s = time.monotonic() + _ELECTION_S
-            elif time.monotonic() > deadline_s or not self._could_elect(others):
-                self._say("etcd starts from its own disk, as the others have no majority")
-                return etcd.command(self._own, [self._own, *others], cluster.cluster, joining=True)
-            time.sleep(_POLL_S)
+    def _from_disk(self, cluster: Cluster, others: list[etcd.Member]) -> list[str]:
+        if not self.has_started():  # With this command, an empty etcd would take the old seat.
+            raise BadConfig(f"{self._own.data_dir} was emptied while its member waited")
+        return etcd.command(self._own, [self._own, *others], cluster.cluster, joining=True)
 
-    def _without_data(self, ticket: str) -> list[str] | None:
-        cluster, others = self._read_config()
-        if through := self._in_majority(others):
-            return self._join(cluster, others, through)
+    # The others have no majority.
+
+    def _is_next(self, peers: dict[str, Peer]) -> bool:
+        if silent := unheard(self._own.peer_address, peers):
+            waits = f"etcd waits to hear from {', '.join(silent)}"
+            if len(peers) - len(silent) < majority_of(len(peers)):
+                self._say(waits)
+                return False
+            if not (self._permit_path.exists() or self._has_kept_its_disk()):
+                self._say(
+                    f"{waits}, which alone would have the last commits if a disk here is an old"
+                    " copy. Start `run` there. To go on without it, and accept that risk, do this"
+                    f" on each machine that says so: touch {self._permit_path}"
+                )
+                return False
+        if reason := why_not_next(self._own.peer_address, peers):
+            self._say(f"etcd waits, as {reason}")
+            return False
+        self._say("etcd starts from its own disk, as no member that waits has a longer log")
+        return True
+
+    def _found_if_all_are_empty(
+        self, cluster: Cluster, others: list[etcd.Member], peers: dict[str, Peer], ticket: str
+    ) -> list[str] | None:
         own, absent = replace(self._own, name=ticket), []
         founders = [own]
         for other in others:
-            shown = self._ask_peer(other.peer_address, _TICKET_ROUTE)
-            if shown and shown["ticket"] is None:
-                absent.append(f"{other.peer_address} has a log, and is starting")
-            elif shown and shown["members"] == sorted(cluster.etcd):
-                founders.append(replace(other, name=shown["ticket"]))
-            elif shown:
-                absent.append(f"{other.peer_address} lists other members in its cluster.toml")
-            elif listed := self._ask_peer(other.peer_address, "/members"):
-                if any(it.get("name") == ticket and not it.get("clientURLs") for it in listed):
-                    return self._found(own, self._members(listed))  # It saw all tickets first.
-                absent.append(f"{other.peer_address} has a log but no majority")
-            else:
-                absent.append(f"{other.peer_address} doesn't answer, or has other keys")
+            match peers[other.peer_address]:
+                case Waiting(ticket=None):
+                    absent.append(f"{other.peer_address} has a log, and is starting")
+                case Waiting(ticket=str(name), members=members) if members == sorted(cluster.etcd):
+                    founders.append(replace(other, name=name))
+                case Waiting():
+                    absent.append(f"{other.peer_address} lists other members in its cluster.toml")
+                case Running():
+                    listed = self._listed_by(other)
+                    if any(it.get("name") == ticket and not it.get("clientURLs") for it in listed):
+                        return self._found(own, self._members(listed))  # It saw all tickets first.
+                    absent.append(f"{other.peer_address} has a log but no majority")
+                case None:
+                    absent.append(f"{other.peer_address} doesn't answer, or has other keys")
         if not absent:
             return self._found(own, founders)
         self._say(
@@ -143,13 +224,34 @@ class Membership:
         token = hashlib.sha256(" ".join(sorted(it.name for it in founders)).encode()).hexdigest()
         return etcd.command(own, founders, token, joining=False)
 
-    def _join(
-        self, cluster: Cluster, others: list[etcd.Member], through: Probe
+    # The others have a majority.
+
+    def _in_majority(self, others: list[etcd.Member], peers: dict[str, Peer]) -> Probe | None:
+        """One of a majority whose members have each just applied a write, and so all before it."""
+        running = [it for it in others if isinstance(peers[it.peer_address], Running)]
+        needed, current = majority_of(len(others) + 1), []
+        for other in running if len(running) >= needed else ():
+            with contextlib.suppress(Unavailable):
+                probe = self._probe(other.address)
+                # There is no such key, and even a full etcd takes a deletion.
+                probe.ask("/v3/kv/deleterange", {"key": _encode(_LISTS)}, ASK_S)
+                current.append(probe)
+        return current[0] if len(current) >= needed else None
+
+    def _beside_majority(
+        self, cluster: Cluster, others: list[etcd.Member], through: Probe, disk: Disk | None
     ) -> list[str] | None:
         try:
+            seats = {int(it["ID"]) for it in etcd.list_members(through)}
+            if disk and disk.member_id in seats:
+                self._say("etcd joins the others from its own disk, as they have every commit")
+                return self._from_disk(cluster, others)
             if not self._make_room(others, through):
                 return None
-            self._say("etcd joins the others as a new member, and takes the log from them")
+            self._say(
+                "etcd joins the others as a new member, and takes the log from them."
+                " They let it in once all the rest are in touch"
+            )
             if not etcd.readmit(self._own, through):
                 return None
             members = self._members(etcd.list_members(through))
@@ -157,23 +259,75 @@ class Membership:
             return None
         with contextlib.suppress(FileNotFoundError):
             shutil.rmtree(self._own.data_dir)
+        self._failures, self._has_passed_trial = 0, False
         members = [it for it in members if it.peer_url != self._own.peer_url]
         return etcd.command(self._own, [self._own, *members], cluster.cluster, joining=True)
 
+    def _is_disk_useless(self) -> bool:
+        """etcd exits on a disk that is damaged, or older than the leader knows it to have been.
+
+        It also exits for reasons that a new member would share, such as a lack of room. So the disk
+        is blamed only if etcd ran on an empty folder both before and after it failed on this one.
+        """
+        before = self._has_passed_trial
+        self._has_passed_trial = self._failures > 0 and self._runs_on_an_empty_folder()
+        return before and self._has_passed_trial
+
+    def _runs_on_an_empty_folder(self) -> bool:
+        """As a member of a log that nobody else has, so that it neither votes nor serves."""
+        self._say("etcd exited before it had caught up, so it is tried on an empty folder")
+        _, others = self._read_config()
+        trial = replace(self._own, name="trial", data_dir=self._folder / "trial")
+        command = etcd.command(trial, [trial, *others], secrets.token_hex(8), joining=False)
+        with (
+            locked(self._folder, f"{self._folder} is in use") as lock_fd,
+            Processes(None, [trial.data_dir], lock_fd) as processes,
+        ):
+            processes.start(trial.name, [*command, *self._flags], None, etcd.direct_environment())
+            deadline_s = time.monotonic() + _TRIAL_S
+            while processes.running(trial.name) and time.monotonic() < deadline_s:
+                if isinstance(look_at(self._probe_here(trial.peer_address)), Running):
+                    return True
+                time.sleep(_POLL_S)
+        return False
+
     def _make_room(self, others: list[etcd.Member], through: Probe) -> bool:
-        """A member at a new address takes the place of the one that is no longer configured."""
+        """A member at a new address takes the place of the one that is no longer configured.
+
+        A replaced machine that comes back with its old folder sees just the same. So the other
+        members' files decide which of the two belongs.
+        """
         listed = {entry["peerURLs"][0]: entry for entry in etcd.list_members(through)}
         if self._own.peer_url in listed:
             return True
-        for url in listed.keys() - {other.peer_url for other in others}:
-            if Probe(address := url.partition("//")[2]).listens():
+        files = {it.address: urls for it in others if (urls := self._announced_by(it, through))}
+        strangers = listed.keys() - {other.peer_url for other in others}
+        against = [
+            address
+            for address, urls in files.items()
+            if self._own.peer_url not in urls or urls & strangers
+        ]
+        for url in strangers:
+            address = url.partition("//")[2]
+            if against or not files or Probe(address).listens():
                 self._say(
-                    f"etcd waits, as {address} is a member that {self._config} doesn't list:"
-                    " stop that one if this machine replaces it, or else copy this folder again"
+                    f"etcd waits, as {address} is a member that {self._config} doesn't list: if"
+                    " this machine replaces it, stop it, and copy the other members' folders to"
+                    " them. Otherwise this folder is out of date"
                 )
                 return False
             etcd.remove_member(listed[url], through)
-        return True
+        if against:
+            self._say(f"etcd waits, as the cluster.toml of {against[0]} doesn't list this member")
+        return not against
+
+    def _announced_by(self, other: etcd.Member, through: Probe) -> set[str]:
+        """The peer URLs of the members in its cluster.toml."""
+        reply = through.ask_json("/v3/kv/range", {"key": _encode(_LISTS + other.address)})
+        values = (base64.b64decode(it["value"]) for it in reply.get("kvs", []))
+        return {url for value in values for url in value.decode(errors="replace").split()}
+
+    # Asking.
 
     def _read_config(self) -> tuple[Cluster, list[etcd.Member]]:
         cluster = load_cluster(self._config)
@@ -189,28 +343,19 @@ class Membership:
         peers = {it["peerURLs"][0].partition("//")[2]: it.get("name") for it in listed}
         return [replace(self._own, name=name or at, peer_address=at) for at, name in peers.items()]
 
-    def _in_majority(self, others: list[etcd.Member]) -> Probe | None:
-        for other in filter(self._is_running, others):
-            probe = Probe(other.address, self._tls(ssl.PROTOCOL_TLS_CLIENT))
-            with contextlib.suppress(Unavailable):
-                probe.ask("/health", timeout_s=_ASK_S)
-                return probe
-        return None
-
-    def _could_elect(self, others: list[etcd.Member]) -> bool:
-        return 2 * sum(map(self._is_running, others)) > len(others) + 1
-
-    def _is_running(self, other: etcd.Member) -> bool:
-        return bool(self._ask_peer(other.peer_address, "/members"))
-
-    def _is_in_reach(self, other: etcd.Member) -> bool:
-        return self._is_running(other) or bool(self._ask_peer(other.peer_address, _TICKET_ROUTE))
-
-    def _ask_peer(self, address: str, route: str) -> Any:
+    def _listed_by(self, other: etcd.Member) -> list[dict[str, Any]]:
         with contextlib.suppress(Unavailable, ValueError):
-            probe = Probe(address, self._tls(ssl.PROTOCOL_TLS_CLIENT))
-            return json.loads(probe.ask(route, timeout_s=_ASK_S))
-        return None
+            return list(json.loads(self._probe(other.peer_address).ask("/members", None, ASK_S)))
+        return []
+
+    def _probe(self, address: str) -> Probe:
+        return Probe(address, self._tls(ssl.PROTOCOL_TLS_CLIENT))
+
+    def _probe_here(self, address: str) -> Probe:
+        """Behind NAT, this member listens at an address that its certificate doesn't name."""
+        context = self._tls(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname = False
+        return Probe(join_address(self._ip, split_address(address)[1]), context)
 
     def _tls(self, protocol: int) -> ssl.SSLContext:
         """The files are read for each use, since keys may be rotated while a member waits."""
@@ -224,42 +369,11 @@ class Membership:
         context.verify_mode = ssl.CERT_REQUIRED
         return context
 
-    @contextlib.contextmanager
-    def _showing(self, ticket: str | None) -> Iterator[None]:
-        tls, config, ip = self._tls, self._config, str(self._own.listen_ip)
-
-        class Handler(BaseHTTPRequestHandler):
-            def do_GET(self) -> None:
-                shown = {"ticket": ticket, "members": sorted(load_cluster(config).etcd)}
-                self.send_response(200 if self.path == _TICKET_ROUTE else 503)
-                self.send_header("Content-Length", str(len(body := json.dumps(shown).encode())))
-                self.end_headers()
-                self.wfile.write(body)
-
-            def log_message(self, *_: object, **__: object) -> None:
-                """Members that run call here several times a second."""
-
-        class Server(socketserver.ThreadingTCPServer):
-            address_family = socket.AF_INET6 if ":" in ip else socket.AF_INET
-            allow_reuse_address = daemon_threads = True
-            request_queue_size = 128
-
-            def finish_request(self, request: Any, client_address: Any) -> None:
-                request.settimeout(_ASK_S)
-                with (
-                    contextlib.suppress(OSError, BadConfig),
-                    tls(ssl.PROTOCOL_TLS_SERVER).wrap_socket(request, server_side=True) as secure,
-                ):
-                    super().finish_request(secure, client_address)
-
-        with Server((ip, split_address(self._own.peer_address)[1]), Handler) as server:
-            threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
-            try:
-                yield
-            finally:
-                server.shutdown()
-
     def _say(self, text: str) -> None:
         if text != self._said:
             self._said = text
             logger.info(text)
+
+
+def _encode(text: str) -> str:
+    return base64.b64encode(text.encode()).decode()

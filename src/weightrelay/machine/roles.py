@@ -5,15 +5,15 @@ import re
 import socket
 import subprocess
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from weightrelay.config import Cluster, Node, WorkerNode, join_address, split_address
+from weightrelay.config import Cluster, Node, join_address, split_address
 from weightrelay.doctor.etcd import judge_release
 from weightrelay.errors import BadConfig
-from weightrelay.local.etcd import etcd_on_path
+from weightrelay.local.etcd import direct_environment, etcd_on_path
 from weightrelay.local.probe import Probe
 from weightrelay.machine.folders import host_of
 from weightrelay.machine.membership import Membership, peer_address
@@ -24,6 +24,14 @@ from weightrelay.worker.unlisted import find_worker
 
 _GET_ETCD = "deploy/README.md says where to get one"
 _DEBIAN_S_OWN_NAME = "127.0.1.1"
+
+
+class _Elsewhere(BadConfig):
+    """A host is not this machine."""
+
+
+class _Unresolved(BadConfig):
+    """A host may or may not be this machine."""
 
 
 def servers(cluster: Cluster, config: Path, host: str) -> list[Role]:
@@ -39,8 +47,6 @@ def servers(cluster: Cluster, config: Path, host: str) -> list[Role]:
     if not (nodes or members):
         raise BadConfig(f"{config} lists nothing at {host}")
     ip = _own_ip(next((host_of(node.listen) for node in nodes if node.listen), host))
-    if members:
-        _check_etcd()
     roles = [_member(cluster, config, address, ip) for address in members]
     for node, kind in nodes.items():
         named = [f"--name={node.name}", f"--data-root={cluster.data_root}"]
@@ -56,13 +62,18 @@ def workers(
     Options that say which worker this is make it one, whatever is listed.
     """
     is_told = any(options.get(option) for option in ("name", "address", "version"))
-    names = [] if is_told else [node.name for node in _listed_here(cluster, region)]
+    names, unresolved = ([], []) if is_told else _listed_here(cluster, region)
     part = {option: options[option] for option in ("replica", "part", "tensors")}
     words = [f"--region={region}", f"--data-root={cluster.data_root}", *words]
     nodes = [
         find_worker(cluster, name, region, options["address"], **part)
         for name in names or [options["name"]]
     ]
+    if unresolved:
+        doubt = f"{unresolved[0]} doesn't resolve, so the worker listed there may be this machine's"
+        if not (nodes[0] in cluster.workers or options["replica"]):
+            raise BadConfig(f"{doubt}: try again once it does, or give this worker's --name")
+        logger.warning(doubt)
     return [
         _node(config, "worker", node, [*words, f"--name={node.name}"] if names else words)
         for node in nodes
@@ -89,36 +100,54 @@ def _node(config: Path, verb: str, node: Node, options: list[str]) -> Role:
 
 def _member(cluster: Cluster, config: Path, address: str, ip: str) -> Role:
     name = re.sub(r"[^\w.-]+", "-", f"etcd-{address}")
-    membership = Membership(config, address, ip, Path(cluster.data_root, name))
+    membership = Membership(config, address, ip, Path(cluster.data_root, name), _etcd_flags())
     ports = [split_address(it)[1] for it in (address, peer_address(address))]
     return Role(
         name,
         "etcd",
         [join_address(ip, port) for port in ports],
-        # At any lower level, a member whose peer is down buries the other roles' lines.
-        lambda: [*membership.command(), "--log-level=error"],
+        membership.command,
         membership.has_started,
+        direct_environment,
+        membership.attend,
+        membership.note_exit,
     )
 
 
-def _listed_here(cluster: Cluster, region: str) -> Iterator[WorkerNode]:
-    for worker in cluster.workers:
-        if worker.region == region:
-            try:
-                _own_ip(host_of(worker.address))
-            except BadConfig:
-                continue
-            yield worker
+def _etcd_flags() -> list[str]:
+    prefix = "experimental-" if _checked_etcd_version().startswith(("3.4.", "3.5.")) else ""
+    return [
+        # At any lower level, a member whose peer is down buries the other roles' lines.
+        "--log-level=error",
+        # A machine with two addresses, or behind NAT, calls from one that no certificate names.
+        # A peer still needs a certificate from etcd's own authority.
+        f"--{prefix}peer-skip-client-san-verification",
+    ]
 
 
-def _own_ip(host: str) -> str:
+def _listed_here(cluster: Cluster, region: str) -> tuple[list[str], list[str]]:
+    """The names of the workers that are listed at this machine, and the hosts that may be it."""
+    names, unresolved = [], []
+    for worker in (it for it in cluster.workers if it.region == region):
+        try:
+            _own_ip(host := host_of(worker.address), is_bound=worker.listen is None)
+        except _Unresolved:
+            unresolved.append(host)
+        except _Elsewhere:
+            continue
+        else:
+            names.append(worker.name)
+    return names, unresolved
+
+
+def _own_ip(host: str, *, is_bound: bool = True) -> str:
     """Binding tells whether an address is this machine's, and sends nothing."""
     try:
         found = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)
     except OSError as error:
-        raise BadConfig(f"this folder is for {host}, which doesn't resolve: {error}") from None
+        raise _Unresolved(f"this folder is for {host}, which doesn't resolve: {error}") from None
     for family, *_, place in found:
-        if place[0] == _DEBIAN_S_OWN_NAME != host:
+        if is_bound and place[0] == _DEBIAN_S_OWN_NAME != host:
             raise BadConfig(f"{host} is {place[0]} here, which others can't reach: fix /etc/hosts")
         try:
             socket.create_server(place, family=family).close()
@@ -127,13 +156,13 @@ def _own_ip(host: str) -> str:
                 raise
         else:
             return str(place[0])
-    raise BadConfig(
+    raise _Elsewhere(
         f"this folder is for {host}, and this machine doesn't have the address {found[0][4][0]}:"
         " run it there or, behind NAT, give that host's nodes a `listen` in cluster.toml"
     )
 
 
-def _check_etcd() -> None:
+def _checked_etcd_version() -> str:
     if not (program := etcd_on_path()):
         raise BadConfig(f"etcd is not on PATH (the demo's won't do): {_GET_ETCD}")
     said = subprocess.run([program, "--version"], capture_output=True, text=True, check=False)
@@ -144,3 +173,4 @@ def _check_etcd() -> None:
         raise BadConfig(f"{finding.text}; {finding.advice}, and {_GET_ETCD}")
     if finding.verdict == "warn":
         logger.warning("%s; %s", finding.text, finding.advice)
+    return version[1]

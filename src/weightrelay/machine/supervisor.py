@@ -1,15 +1,15 @@
 """Keeps a machine's roles running until it is told to stop. Each is watched by its own thread."""
 
+import os
 import queue
 import signal
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
 from weightrelay.errors import BadConfig, WeightRelayError
-from weightrelay.local import etcd
 from weightrelay.local.processes import Processes
 from weightrelay.local.signals import stop_signals
 from weightrelay.net.service import PASSED_ON
@@ -29,6 +29,9 @@ class Role:
     addresses: list[str]  # where it listens
     command: Callable[[], list[str]]  # It may wait, and is called before each start.
     has_started: Callable[[], bool]
+    environment: Callable[[], Mapping[str, str]] = os.environ.copy
+    attend: Callable[[], None] = lambda: None  # It is called again and again once it has started.
+    note_exit: Callable[[int], None] = lambda _: None
 
 
 class Supervisor:
@@ -103,14 +106,16 @@ class Supervisor:
         with self._starting:
             if self._stopping.is_set():
                 return None, "was stopped"
-            self._processes.start(role.name, command, None, etcd.environment())
+            self._processes.start(role.name, command, None, role.environment())
         logger.info(f"started {role.name}", extra={"pid": self._processes.pid(role.name)})
-        while started_s is None and self._processes.running(role.name):
+        while self._processes.running(role.name):
             with suppress(OSError):
-                started_s = time.monotonic() if role.has_started() else None
+                if started_s is not None:
+                    role.attend()
+                elif role.has_started():
+                    started_s = time.monotonic()
+                    self._hopeless.discard(role.name)
             time.sleep(_POLL_S)
-        if started_s is not None:
-            self._hopeless.discard(role.name)
-        code = self._processes.exit_code(role.name)
+        role.note_exit(code := self._processes.exit_code(role.name))
         ending = f"was killed by signal {-code}" if code < 0 else f"exited with {code}"
         return None if started_s is None else time.monotonic() - started_s, ending

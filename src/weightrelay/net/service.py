@@ -23,6 +23,7 @@ from weightrelay.net.server import Service, serving
 from weightrelay.runtime.logging import logger, start_logging
 from weightrelay.runtime.stopping import Drains, run_and_drain
 from weightrelay.runtime.unexpected import report_loop_error
+from weightrelay.runtime.writing import make_folder
 
 N = TypeVar("N", bound=Node)
 # How `weightrelay run` passes on a signal to stop. Slurm signals every process of a job, and the
@@ -116,7 +117,7 @@ def own_folder(path: Path) -> Iterator[None]:
 @contextlib.contextmanager
 def lock_folder(path: Path) -> Iterator[None]:
     """Makes the folder, and keeps a second process from using it."""
-    path.mkdir(0o750, parents=True, exist_ok=True)
+    make_folder(path, 0o750)
     fd = os.open(path, os.O_RDONLY)
     try:
         try:

@@ -74,6 +74,14 @@ def replace_file(path: Path, data: bytes, *, durable: bool) -> None:
         sync_folder(path.parent)
 
 
+def make_folder(path: Path, mode: int = 0o777) -> None:
+    """With its parents. A file outlasts a power cut only if each name above it does."""
+    if not path.is_dir():
+        make_folder(path.parent)
+        path.mkdir(mode, exist_ok=True)
+        sync_folder(path.parent)
+
+
 def sync_folder(path: Path) -> None:
     with SYNCS.watched():
         fd = os.open(path, os.O_RDONLY)

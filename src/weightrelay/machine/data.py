@@ -1,0 +1,64 @@
+"""Where a machine's roles keep their data."""
+
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+from weightrelay.config import Cluster, Node, load_cluster
+from weightrelay.errors import BadConfig
+from weightrelay.log.high_water_mark import HighWaterMark
+from weightrelay.machine.folders import host_of, plan_folders
+from weightrelay.net.service import lock_folder
+from weightrelay.runtime.writing import make_folder, sync_folder
+
+
+def load_for_machine(config: Path, data_root: Path | None) -> Cluster:
+    """With the root that `run` uses, as an absolute path."""
+    cluster = load_cluster(config, data_root)
+    is_set = cluster.data_root != Cluster(cluster="", etcd=[], stores=[]).data_root
+    return load_cluster(config, cluster.path_of(cluster.data_root) if is_set else in_home(cluster))
+
+
+def in_home(cluster: Cluster) -> Path:
+    """The default root."""
+    state = os.environ.get("XDG_STATE_HOME") or "~/.local/state"
+    return Path(state, "weightrelay", cluster.cluster).expanduser().absolute()
+
+
+def check_outside(folder: Path, places: Iterable[Path]) -> None:
+    """A machine's folder may be shared or read-only, and operators replace it."""
+    for place in places:
+        if any(it.resolve().is_relative_to(folder.resolve()) for it in (place, place.parent)):
+            raise BadConfig(
+                f"{place} is inside the machine's folder, and would be lost when that is replaced:"
+                " give a data_root or data_dir outside it, and move any data there first"
+            )
+
+
+def take_over_data(cluster: Cluster, node: Node) -> None:
+    """Moves a node's data here from where the other kind of systemd unit kept it.
+
+    A role's own unit has it in ROOT/NAME, and the unit of `run` in ROOT/FOLDER/NAME. Stores that
+    changed from one to the other would otherwise all start empty.
+    """
+    own = cluster.data_dir(node)
+    if node.data_dir or any(own.glob("*")):
+        return
+    [machine] = (
+        it.name for it in plan_folders(cluster) if it.machine.host == host_of(node.address)
+    )
+    root = own.parent
+    other = (root.parent if root.name == machine else root / machine) / node.name
+    try:
+        if not HighWaterMark(cluster.cluster, other).seen.revision:
+            return
+    except (BadConfig, NotADirectoryError):  # It is another cluster's, or no node's.
+        return
+    try:
+        with lock_folder(other):
+            make_folder(root)
+            other.rename(own)
+    except OSError as error:
+        raise BadConfig(f"{node.name}'s data is in {other}: move it to {own} ({error})") from None
+    for parent in (root, other.parent):
+        sync_folder(parent)

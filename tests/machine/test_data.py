@@ -1,0 +1,98 @@
+"""Where a machine's data goes, and that it is never left behind."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+import weightrelay
+from tests.cluster.kit import assert_one_clear_line, cli
+from tests.machine.kit import Site, publish
+from tests.waiting import wait_until
+from weightrelay.local.synth import Synth
+from weightrelay.net.service import lock_folder
+
+
+@pytest.fixture
+def lab(site: Site) -> Site:
+    a, b, relay = site.hosts[:3]
+    site.init("--name=lab", "--trial", f"--etcd={relay}", f"--store={a},{b}", f"--relay=eu={relay}")
+    return site
+
+
+def outcome(lab: Site, host: str) -> str:
+    lab.start(host)
+    wait_until(lambda: lab.runs[host].poll() or "listening on" in lab.log(host), "a start or none")
+    return lab.log(host)
+
+
+def test_a_tilde_is_the_home_and_data_under_a_folder_of_that_name_is_not_left(lab: Site) -> None:
+    host = lab.hosts[0]
+    lab.edit("etcd = ", 'data_root = "~/wr"\netcd = ')
+    outcome(lab, host)
+    assert (lab.home(host) / "wr/store-1").is_dir()
+    lab.kill(host)
+    (literal := lab.copy(host) / "~/wr").mkdir(parents=True)
+    assert f"move the folder {literal} there" in outcome(lab, host)
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("etcd = ", 'data_root = "wr"\netcd = '), ('"store-1",', '"store-1", data_dir = "wr",')],
+)
+def test_no_data_goes_inside_the_folder_that_operators_replace(
+    lab: Site, old: str, new: str
+) -> None:
+    lab.edit(old, new)
+    assert "is inside the machine's folder" in outcome(lab, lab.hosts[0])
+    assert not (lab.copy(lab.hosts[0]) / "wr").exists()
+
+
+def test_the_name_of_every_new_folder_is_synced(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    synced = set[Path]()
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.add(Path(f"/proc/self/fd/{fd}").readlink()))
+    with lock_folder(tmp_path / "state/lab/store-1"):
+        assert synced == {tmp_path, tmp_path / "state", tmp_path / "state/lab"}
+
+
+def test_the_doctor_checks_the_disk_that_run_would_use(lab: Site) -> None:
+    host = lab.hosts[0]
+    config = lab.copy(host) / "cluster.toml"
+    (lab.home(host) / ".local").touch()
+    lab.spawn(host, "doctor", "store", f"--config={config}")
+    lab.runs[host].wait(100)
+    assert f"can't write in {lab.home(host)}/.local" in lab.log(host)
+
+
+def test_stores_keep_their_versions_from_one_kind_of_unit_to_the_other(lab: Site) -> None:
+    stores, config = {"store-1": lab.hosts[0], "store-2": lab.hosts[1]}, lab.lab / "cluster.toml"
+
+    def start(as_roles: bool) -> None:
+        for name, host in stores.items():
+            root = lab.home(host) / "var"
+            if as_roles:
+                lab.spawn(
+                    host, "store", f"--config={config}", f"--name={name}", f"--data-root={root}"
+                )
+            else:
+                lab.start(host, f"--data-root={root}/{host}")
+        for host in stores.values():
+            lab.wait_for(host, "listening on")
+
+    lab.start(lab.hosts[2])
+    start(as_roles=True)
+    lab.settle()
+    with weightrelay.Publisher(config) as publisher:
+        publish(publisher, Synth(1_000_000, 0.03, 1))
+    beside = f"--data-root={lab.home(lab.hosts[0])}/var/{lab.hosts[0]}"
+    for as_roles in False, True:
+        for host in stores.values():
+            lab.kill(host)
+        start(as_roles)
+        for name, host in stores.items():
+            assert any(lab.home(host).glob(f"var/{'.' if as_roles else host}/{name}/attempts/*"))
+        lab.settle()
+    assert cli("export", "--config", config, "-o", lab.folder / "w.safetensors").returncode == 0
+    assert_one_clear_line(cli("store", "--config", config, "--name=store-1", beside), "is in use")
