@@ -245,6 +245,45 @@ def test_a_host_that_is_told_to_stop_finishes_its_share_of_a_rollout(
     assert exit_code(local, SECOND) == 0
 
 
+def test_a_host_that_is_told_to_stop_waits_for_a_stage_that_has_yet_to_begin(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(hosts_per_replica=2)
+    trainer = train(local)
+    local.wait_for_version(trainer.publish().number)
+    with pin(local, FIRST) as first:
+        os.kill(local.pid(SECOND), signal.SIGUSR1)
+        wait_until(lambda: f"waiting for {SECOND}" in refusal(local), "a refusal")
+        trainer.publish()  # It waits for its turn, in which an idle host would have gone.
+        with pin(local, SECOND, like=first) as second:
+            assert second.version == 1
+    assert exit_code(local, SECOND) == 0
+
+
+@pytest.mark.parametrize("hosts", [[FIRST], [FIRST, SECOND]], ids=["whole", "split"])
+def test_a_pin_that_names_its_hash_is_admitted_like_any_other(
+    launch: Launch, train: Train, hosts: list[str]
+) -> None:
+    local = launch(hosts_per_replica=len(hosts), settings=Settings(cutoff_s=4.0, drain_s=600.0))
+    trainer = train(local)
+    local.wait_for_version(trainer.publish().number)
+    with pin(local, hosts[-1]) as old:
+        local.wait_for_version(trainer.publish().number)
+        with pin(local, FIRST) as new:
+            pass
+        for name in hosts:
+            with pin(local, name, like=new) as again:
+                assert again.version == 2
+            with pytest.raises(weightrelay.Stale, match="not served"), pin(local, name, like=old):
+                pass
+    for relay in local.cluster.relays:
+        local.kill(relay.name)
+    wait_until(lambda: all("cut off" in refusal(local, it) for it in hosts), "the leases to end")
+    for name in hosts:
+        with pytest.raises(weightrelay.Stale, match="cut off"), pin(local, name, like=new):
+            pass
+
+
 def test_rot_on_one_host_stops_the_replica_until_it_is_repaired(
     launch: Launch, train: Train
 ) -> None:
@@ -339,6 +378,45 @@ def test_a_second_host_of_a_stage_stands_by_and_one_that_does_not_fit_is_told_wh
             old.close()
             wait_until(lambda: ask(local, spare).get("version") == head, "it to take over")
             assert_of_one_version(trainer, ask(local, first))
+
+
+def serving_hosts(local: LocalCluster, probe: Probe) -> list[str]:
+    return [part["worker"] for part in ask(local, probe).get("parts", [])]
+
+
+def test_a_spare_for_each_part_makes_no_second_replica(launch: Launch, train: Train) -> None:
+    local = launch(workers=0)
+    trainer = train(local)
+    trainer.publish()
+    with unlisted(local, "z2", "--part=2/2") as second, ExitStack() as old:
+        old.enter_context(unlisted(local, "z1", "--part=1/2"))
+        wait_until(lambda: serving_hosts(local, second) == ["z1", "z2"], "a rollout")
+        with unlisted(local, "a1", "--part=1/2") as one, unlisted(local, "a2", "--part=2/2") as two:
+            wait_until(lambda: "z1 has part 1/2" in ask(local, one).get("error", ""), "a spare")
+            wait_until(lambda: "z2 has part 2/2" in ask(local, two).get("error", ""), "a spare")
+            old.close()
+            wait_until(lambda: serving_hosts(local, one)[:1] == ["a1"], "it to take over")
+            assert_of_one_version(trainer, ask(local, one))
+
+
+@pytest.mark.parametrize("number", [1, 2])
+def test_a_spare_stands_in_for_a_listed_host_until_that_is_back(
+    launch: Launch, train: Train, number: int
+) -> None:
+    local = launch(hosts_per_replica=2, settings=Settings(cutoff_s=4.0))
+    local.wait_for_version(train(local).publish().number)
+    lost, other = (FIRST, SECOND) if number == 1 else (SECOND, FIRST)
+
+    def hosts() -> set[str]:
+        return {part["worker"] for part in rollout(local, other).json.get("parts", [])}
+
+    options = "--name=spare", "--replica=us-replica-1", f"--part={number}/2"
+    with joined(local, *options, port=next(_ports)) as (_, spare):
+        wait_until(lambda: "standing by" in ask(local, spare).get("error", ""), "a spare")
+        local.kill(lost)
+        wait_until(lambda: hosts() == {"spare", other}, "it to take over")
+        local.start(lost)
+        wait_until(lambda: hosts() == {lost, other}, "it to hand back")
 
 
 def test_the_first_host_follows_the_order_in_the_file(launch: Launch, train: Train) -> None:

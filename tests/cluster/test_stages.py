@@ -25,9 +25,9 @@ SETTINGS = Settings(cutoff_s=3.0, drain_s=1.0, scrub_pause_s=0.5)
 
 
 class Lab:
-    def __init__(self, launch: Launch, kind: str) -> None:
+    def __init__(self, launch: Launch, kind: str, settings: Settings = SETTINGS) -> None:
         engine = EngineSettings(kind)
-        self.local: LocalCluster = launch(settings=SETTINGS, engine=engine, hosts_per_replica=3)
+        self.local: LocalCluster = launch(settings=settings, engine=engine, hosts_per_replica=3)
         self.trainer = Trainer(self.local, size_bytes=1_000_000)
 
     def advance(self) -> None:
@@ -145,6 +145,21 @@ def test_a_later_host_that_is_stopped_waits_for_the_rollouts(launch: Launch) -> 
         lab.local.stop(LAST)
         lab.assert_sound(reply := running.result())
         assert reply.json["choices"][0]["finish_reason"] == "length"
+
+
+def test_no_request_goes_back_after_a_pin_on_a_later_host(launch: Launch) -> None:
+    lab = Lab(launch, FRAIL, Settings(cutoff_s=6.0, drain_s=6.0))
+    with lab.trainer.publisher, ThreadPoolExecutor() as pool:
+        lab.advance()
+        for _ in range(20):  # A drain admits only what it knows to be short.
+            lab.ask(max_tokens=2)
+        pool.submit(lab.ask, max_tokens=3000, token_interval_s=0.02)
+        lab.wait_for_engine(FIRST, "running", 1)
+        lab.trainer.publish()
+        wait_until(lambda: lab.local.status(LAST)["buffer_version"] == 2, "the swap")
+        with weightrelay.attach(lab.local.config_path, LAST).pin() as weights:
+            assert weights.version == 2
+        assert lab.assert_sound(lab.ask(max_tokens=2)) == 2
 
 
 def test_damage_on_a_later_host_has_every_stage_loaded_again(launch: Launch) -> None:

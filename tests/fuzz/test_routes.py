@@ -54,9 +54,11 @@ from weightrelay.protocol.announcements import (
     Stalled,
     locate,
 )
+from weightrelay.protocol.election import Candidacy
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Replicate
+from weightrelay.protocol.replica import Host
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.restarts import Restart
 from weightrelay.protocol.signed_head import HeadQuery
@@ -134,7 +136,8 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
     calls += [("GET", "/report", b""), ("GET", "/history/9/9", b"")]
     if name == RELAY:
         query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", report=REPORT))
-        calls.append(("POST", "/replica", packed(fuzz, "replica")))
+        candidacy = Candidacy("replica", Host("host", "127.0.0.1:9", "~mlp"), claims=False)
+        calls.append(("POST", "/replica", packed(fuzz, candidacy)))
         calls.append(("POST", "/goodbye", packed(fuzz, REPORT.condition)))
         calls.append(("POST", "/restart", packed(fuzz, Restart("worker", 2))))
         return fuzz.choose([*calls, *[("POST", "/head", query)] * 3])

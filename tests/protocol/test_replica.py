@@ -3,13 +3,25 @@
 import random
 from collections import deque
 from collections.abc import Callable
+from unittest.mock import patch
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
+from weightrelay.codec.packing import pack
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import Unavailable
+from weightrelay.protocol import messages
+from weightrelay.protocol.election import (
+    Candidacy,
+    Claims,
+    Roster,
+    first_part,
+    is_fitter,
+    may_claim,
+    possible_firsts,
+)
 from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.replica import (
@@ -19,12 +31,11 @@ from weightrelay.protocol.replica import (
     Host,
     Order,
     absent,
-    first_listed,
-    first_unlisted,
     objection,
 )
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.weights.parts import Part, Selection
 
 
 class Process:
@@ -255,36 +266,88 @@ def test_the_others_follow_the_head_and_refuse_while_a_host_bootstraps() -> None
 
 
 def hosts(*parts: str) -> list[Host]:
-    return [Host("zyxw"[index], "host:1", part) for index, part in enumerate(parts)]
+    return [Host("zyxw"[index], f"host:{index + 1}", part) for index, part in enumerate(parts)]
 
 
 def test_which_host_is_first() -> None:
-    stages, named = hosts("2/2", "1/2"), hosts("~a", "~b")
-    assert (first_listed(stages), first_listed(named[::-1])) == (stages[1], named[1])
-    layout = Layout([Tensor(name, DTYPES["U8"], (1,)) for name in "ab"])
-    assert [first_unlisted(own, stages, None) for own in stages] == [stages[1:]] * 2
-    assert [first_unlisted(own, named, layout) for own in named] == [named[:1]] * 2
-    with pytest.raises(Unavailable, match="no part holds tensor 'a'"):
-        first_unlisted(named[1], [], layout)
+    for first, other in (hosts("1/2", "2/2"), hosts("~a", "~b")):
+        rosters = [Roster([other, first], [])]
+        assert [may_claim(it, rosters, []) for it in (first, other)] == [True, False]
+        assert [possible_firsts(it, rosters, []) for it in (first, other)] == [[], [first]]
+    assert first_part(first, [other], listed=[other, first]) == other.part
     first, *others = hosts("1/2", "2/2", "2/3", "~a")
-    assert [not objection(host, [first], []) for host in others] == [True, False, False]
+    assert [not objection(host, [first]) for host in others] == [True, False, False]
 
 
-def test_a_part_has_one_host_and_the_listed_one_has_the_better_claim() -> None:
-    first, second, spare = hosts("1/2", "2/2", "2/2")
-    assert objection(spare, [first, second], []) and objection(spare, [first], [first, second])
-    assert not objection(second, [first, spare], [first, second])
-    assert not objection(second, [first, second], [])  # It has restarted.
-    first, second, twin = hosts("~a", "~b", "~b")
-    assert objection(twin, [first, second], [])
+def test_a_spare_gives_way_to_a_claim_unless_one_relay_has_invented_it() -> None:
+    first, spare, later = all_three = hosts("1/2", "1/2", "2/2")
+    claimed, vacant = Roster(all_three[::-1], [first]), Roster(all_three, [])
+    assert not may_claim(spare, [claimed, claimed], []) and not may_claim(spare, [], [])
+    assert may_claim(spare, [claimed, vacant], [])
+    assert possible_firsts(later, [claimed, claimed], []) == [first, spare]
+
+
+def test_a_claim_outlasts_the_lease_of_the_head_unless_it_is_given_up() -> None:
+    (first, spare), claims = hosts("1/2", "1/2"), Claims()
+
+    def ask(host: Host, now_s: float, *, is_claim: bool = False) -> list[Host]:
+        return claims.take(Candidacy("r", host, is_claim), now_s, 15.0)
+
+    assert ask(first, 0, is_claim=True) == ask(spare, 18) == [first]
+    assert claims.take(Candidacy("another", spare, False), 18, 15.0) == ask(spare, 19) == []
+    assert ask(first, 20, is_claim=True) and not ask(first, 20) and not ask(spare, 20)
+    ask(first, 21, is_claim=True)
+    claims.drop(first.name)
+    assert not ask(spare, 21)
+
+
+def test_a_part_goes_to_a_host_that_can_serve_and_then_to_the_listed_one() -> None:
+    entry = Entry(Attempt(1, 1, 1), "hash", b"", 0)
+    listed, spare = (Holding("r", it, (entry,), 0, None) for it in hosts("2/2", "2/2"))
+    assert is_fitter(listed, spare, [listed.host]) and not is_fitter(listed, spare, [])
+    assert not is_fitter(spare, listed, [listed.host])
+    assert is_fitter(spare, refusing := replace(listed, refusal="cut off"), [listed.host])
+    assert is_fitter(refusing, replace(spare, holds=(), refusal="starting"), [])
+    assert not is_fitter(spare, replace(refusing, is_draining=True), [])
 
 
 def test_a_host_does_not_join_beside_another_of_its_name() -> None:
     first, second = hosts("1/2", "2/2")
     clone = Host(second.name, "elsewhere:1", second.part)
-    for listed in ([], [first, second]):
-        assert f"{second.address} is also called" in str(objection(clone, [first, second], listed))
-        assert not objection(clone, [first], listed)
+    assert f"{second.address} is also called" in str(objection(clone, [first, second]))
+    assert not objection(clone, [first])
+    assert not objection(second, [first, second])  # It has restarted.
+
+
+def test_no_pattern_of_another_node_is_compiled_or_matched() -> None:
+    """Either can take for ever, and both would run on the event loop."""
+    layout = Layout([Tensor(name, DTYPES["U8"], (1,)) for name in "ab"])
+    entry = Entry(Attempt(1, 1, 1), "hash", b"", 0)
+    with patch("weightrelay.weights.parts.re", None):
+        own, liar = hosts("~a", "~(.*.*)*!")
+        roster = messages.decode(messages.encode(Roster([own, liar], [liar])), Roster)
+        assert possible_firsts(own, [roster], []) == [liar]
+        for packed in (pack(b"\x80"), pack(b"\xff" * 10**6), b"noise", b""):
+            bitmap = Holding("r", liar, (entry,), 0, None, 0, (packed,)).bitmap(entry, layout)
+            wait = absent({own: b"\x80", liar: bitmap}, [], [], layout)
+            assert wait and wait.reason.startswith("no part holds tensor 'b'")
+
+
+def test_a_version_that_one_host_cannot_build_does_not_keep_the_replica_from_the_next() -> None:
+    world = serving(2)
+    other = world.processes[1]
+    world.commit()
+    world.work()
+    world.send_down(other)
+    world.deliver_down(other)
+    other.agreement.note_failure()
+    assert other.agreement.to_build(other.held) == world.log.head  # It tries again meanwhile.
+    world.commit()
+    other.hear(world.log)
+    assert other.agreement.declined(other.held) == 2
+    world.settle()
+    world.assert_at_head()
+    assert other.replaced and other.replaced.version == 1
 
 
 def test_what_is_absent_is_named() -> None:
@@ -292,7 +355,8 @@ def test_what_is_absent_is_named() -> None:
     stages, named = hosts("1/3", "2/3", "3/3"), hosts("~0", "~1", "~[12]")
 
     def lack(present: list[Host], listed: list[Host], former: list[Host]) -> tuple[object, str]:
-        wait = absent(present, listed, former, layout)
+        bitmaps = (Selection(Part.parse(it.part), layout).bitmap for it in present)
+        wait = absent(dict(zip(present, bitmaps, strict=True)), listed, former, layout)
         return (wait.hosts, wait.reason) if wait else ((), "")
 
     hole = "not connected, so no part holds tensor 'layers.1.w'"

@@ -168,7 +168,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a host builds whatever the first host names", "replicas", "protocol/replica.py",
      " and target in self._heads and ", " and "),
     ("a staged version is not read again after a wait", "replicas", "worker/building/builder.py",
-     "_CHECK_LASTS_S = 1.0", "_CHECK_LASTS_S = 999.0"),
+     "if not replica.may_swap():\n                return False", "return replica.may_swap()"),
     ("a frozen host is noticed late", "stages", "worker/replica.py",
      "_SILENCE_S = 5.0", "_SILENCE_S = 7.0"),
 ]]

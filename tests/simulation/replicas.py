@@ -34,7 +34,6 @@ from weightrelay.worker.serving.wanted import ANY, Wanted
 # Of a swap: a host begins to write its standby buffer, has verified it, or has swapped to it.
 STEPS = ("building", "staging", "swapping")
 _NOTICED_S = 5 * 1.02  # on the slowest clock
-_CHECK_LASTS_S = 1 * 1.02
 _LOOK_S = 0.05
 _PATTERNS = {2: ("attn|embed", "mlp|lora|head"), 3: ("attn|embed", "mlp|head", "lora|layers.0")}
 
@@ -67,7 +66,6 @@ class Replicas(RealFleet):
         self.traps: dict[str, Callable[[str], object]] = {}
         self.ledger.parts = {name: self._worker_node(name).model_part for name in self.workers}
         self._rotted = Counter[str]()
-        self._staged_rot: dict[Buffer, tuple[float, bytes]] = {}  # when, and the bytes before
         self.lapses: dict[str, str] = {}  # A stage was refused, or cut, while the first was pinned.
 
     def _configure(self, trainer: str) -> Cluster:
@@ -88,28 +86,7 @@ class Replicas(RealFleet):
 
     def rot(self, name: str) -> None:
         self._rotted[name] += 1
-        buffers = self._workers[name]._buffers if name in self._workers else None
-        staged = buffers._standby if buffers and buffers.staged else None
-        sound = bytes(staged.data) if staged else b""
         super().rot(name)
-        if staged and staged.data != sound:
-            self._staged_rot.setdefault(staged, (self.world.now_s, sound))
-
-    def _put_off_fresh_rot(self, name: str, buffer: Buffer | None) -> None:
-        """A check stands for a second, so a flip within that time is as one just after the swap.
-        An older flip stays, and must have been found."""
-        if buffer is None or buffer not in self._staged_rot:
-            return
-        (flipped_s, sound), rotten = self._staged_rot.pop(buffer), bytes(buffer.data)
-
-        def flip_again() -> None:
-            buffer.data[:] = rotten
-            self._rotten.add(buffer)
-            self._rotted[name] += 1
-
-        if self.world.now_s - flipped_s <= _CHECK_LASTS_S and rotten != sound:
-            buffer.data[:] = sound
-            self.world.after(0, self.world.outside, flip_again)
 
     async def _work(self, name: str, worker: Worker) -> None:
         buffers, admit = worker._buffers, worker.admission.admit
@@ -117,15 +94,13 @@ class Replicas(RealFleet):
 
         async def watched_claim(layout: Layout) -> Buffer:
             self._spring_host_trap(name, "building")
-            self._staged_rot.pop(buffer := await claim(layout), None)
-            return buffer
+            return await claim(layout)
 
         def watched_stage(manifest: Manifest, checked_since_s: float) -> None:
             stage(manifest, checked_since_s)
             self._spring_host_trap(name, "staging")
 
         def watched_swap() -> None:
-            self._put_off_fresh_rot(name, buffers._standby)
             swap()
             self._spring_host_trap(name, "swapping")
 

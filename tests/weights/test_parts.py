@@ -1,7 +1,4 @@
-import re
 from itertools import pairwise, starmap
-from types import SimpleNamespace
-from unittest.mock import patch
 
 import pytest
 from hypothesis import given
@@ -79,18 +76,15 @@ def test_a_pattern_matches_anywhere_in_a_name() -> None:
 
 
 def test_parts_that_leave_a_tensor_out_are_refused_with_its_name() -> None:
+    def hole(layout: Layout, *parts: Part) -> str | None:
+        return left_out([Selection(part, layout).bitmap for part in parts], layout)
+
     layout = model(3, HEAD)
-    assert left_out(frozenset({Part(n, 5) for n in range(1, 6)}), layout) is None
-    assert left_out(frozenset({Part.by_name("^model"), Part.by_name("head")}), layout) is None
-    assert left_out(frozenset({Part.by_name("^model")}), layout) == f"no part holds tensor {HEAD!r}"
-    assert (
-        left_out(frozenset({Part(1, 3), Part(3, 3)}), layout)
-        == f"no part holds tensor {layer(1)!r}"
-    )
-    assert (
-        left_out(frozenset({Part(2, 3), Part(3, 3)}), model(3))
-        == f"no part holds tensor {layer(0)!r}"
-    )
+    assert hole(layout, *Part(1, 5).pipeline) is None
+    assert hole(layout, Part.by_name("^model"), Part.by_name("head")) is None
+    assert hole(layout, Part.by_name("^model")) == f"no part holds tensor {HEAD!r}"
+    assert hole(layout, Part(1, 3), Part(3, 3)) == f"no part holds tensor {layer(1)!r}"
+    assert hole(model(3), Part(2, 3), Part(3, 3)) == f"no part holds tensor {layer(0)!r}"
 
 
 @pytest.mark.parametrize("part", [WHOLE, Part(2, 12), Part.by_name("1/2"), Part.by_name("")])
@@ -98,10 +92,16 @@ def test_a_part_is_known_by_its_name(part: Part) -> None:
     assert Part.parse(str(part)) == part
 
 
-@pytest.mark.parametrize("name", ["0/2", "3/2", "2", "1/2/3", "-1/2", "1/9999", "~("])
+@pytest.mark.parametrize("name", ["0/2", "3/2", "2", "1/2/3", "-1/2", "1/9999"])
 def test_what_names_no_part_is_refused(name: str) -> None:
     with pytest.raises(BadConfig):
         Part.parse(name)
+
+
+@pytest.mark.parametrize("pattern", ["(", "(?a)(?u)x"])
+def test_a_pattern_that_does_not_compile_is_refused(pattern: str) -> None:
+    with pytest.raises(BadConfig):
+        Part.by_name(pattern)
 
 
 @given(st.lists(st.tuples(st.booleans(), st.integers(0, 7)), max_size=12), st.data())
@@ -121,23 +121,3 @@ def test_a_selection_finds_exactly_its_own_chunks(
     assert {n: selection.chunks(span) for n, span in spans.items()} == inside
     assert selection.touching(spans) == {n: span for n, span in spans.items() if inside[n]}
     assert [chunk.key for chunk in selection.layout.chunks] == [chunk.key for chunk in own]
-
-
-@pytest.mark.parametrize("pattern", [r"experts\.{}\.", r"layers\.{}\."])
-def test_checking_many_patterns_takes_a_few_searches_for_each_tensor(pattern: str) -> None:
-    """It runs on the event loop, and a host that is silent for 5 s counts as lost."""
-    searched: list[str] = []
-
-    def counting(text: str) -> SimpleNamespace:
-        def search(name: str) -> object:
-            searched.append(name)
-            return re.search(text, name)
-
-        return SimpleNamespace(search=search)
-
-    every = [f"model.layers.{n}.mlp.experts.{e}.weight" for n in range(48) for e in range(48)]
-    layout = Layout(Tensor(name, DTYPES["U8"], (8,)) for name in [*every, "value.weight"])
-    parts = frozenset(Part.by_name(pattern.format(number)) for number in range(48))
-    with patch("weightrelay.weights.parts.re", SimpleNamespace(compile=counting, Pattern=list)):
-        assert left_out(parts, layout) == "no part holds tensor 'value.weight'"
-    assert len(every) <= len(searched) <= 3 * len(every)

@@ -137,18 +137,12 @@ def test_a_host_builds_its_part_of_the_version_named_and_swaps_when_told(tmp_pat
     asyncio.run(play(Host(tmp_path)))
 
 
-def test_what_rots_while_a_version_is_staged_is_never_served(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    clock_s = [0.0]
-    monkeypatch.setattr(builder, "now_s", lambda: clock_s[0])
-
+def test_what_rots_while_a_version_is_staged_is_never_served(tmp_path: Path) -> None:
     async def play(host: Host) -> None:
         await host.serve_next()
         host.commit()
         async with host.staging(2) as turn:
             host.buffers.readable()[-1].data[100] ^= 1
-            clock_s[0] += 2
             await host.swap(turn)
 
     asyncio.run(play(Host(tmp_path)))

@@ -11,18 +11,20 @@ version by hash on each host, and a host that lacks it refuses. A worker that ho
 is a first host with no others.
 """
 
-from collections.abc import Iterable, Sequence
+import contextlib
+from collections.abc import Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
 
-from weightrelay.errors import BadConfig, Corrupt, Unavailable
+from weightrelay.codec import packing
+from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Natural
 from weightrelay.protocol.reports import MAX_TEXT, HostNames, PartName, Text, Word
 from weightrelay.weights.layout import Layout
-from weightrelay.weights.parts import MAX_PARTS, Part, left_out
+from weightrelay.weights.parts import Part, left_out
 
 _HEADS_KEPT = 16
 _MEND_HOLE = "add a host, or widen a part"
@@ -43,11 +45,8 @@ class Host(_Record, frozen=True):
         except BadConfig as error:  # It has come from another node, and must not end this one.
             raise Corrupt(str(error)) from None
 
-
-class HostList(_Record, frozen=True):
-    """The hosts of one replica that a relay has heard from."""
-
-    hosts: Annotated[list[Host], msgspec.Meta(max_length=MAX_PARTS)]
+    def goes_with(self, other: "Host") -> bool:
+        return Part.parse(self.part).goes_with(Part.parse(other.part))
 
 
 class Wait(_Record, frozen=True):
@@ -71,6 +70,16 @@ class Holding(_Record, frozen=True):
     declined: Natural  # a target that it will never build, so that a later one must be named
     refusal: Text | None  # why it would refuse a rollout, whatever the other hosts hold
     rot_count: Natural = 0  # how often it has found damage in a buffer that had been served
+    bitmaps: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=2)] = ()  # packed, as `holds`
+    is_draining: bool = False
+
+    def bitmap(self, entry: Entry, layout: Layout) -> bytes | None:
+        """The tensors that it has of that version, as in `Selection.bitmap`."""
+        packed = dict(zip(self.holds, self.bitmaps, strict=False)).get(entry, b"")
+        with contextlib.suppress(Corrupt):
+            if packed:
+                return packing.unpack(packed, len(layout.tensors) // 8 + 1, "a host's bitmap")
+        return b"" if entry in self.holds else None
 
 
 class Order(_Record, frozen=True):
@@ -81,7 +90,21 @@ class Order(_Record, frozen=True):
     kept: Entry | None  # the replaced version, while the first host has pins on it
     lack: Wait | None  # why the replica refuses
     delay: Wait | None  # why it has not swapped to the target
-    is_whole: bool = True  # Every part has a host that is connected.
+    first_host: Host | None = None
+    is_link_outdated: bool = False  # It has new keys, and will soon end this connection.
+
+
+class PinQuestion(_Record, frozen=True):
+    """Another host asks the first to admit a reader's pin."""
+
+    host: Host
+    exactly: tuple[int, str] | None  # the version and the hash, if the reader has named them
+
+
+class PinAnswer(_Record, frozen=True):
+    version: Natural
+    hash: Word
+    is_new: bool  # If not, it is a later stage of a rollout that is running.
 
 
 class Held(NamedTuple):
@@ -113,6 +136,7 @@ class Agreement:
         # Another host's word doesn't show that a version was committed, nor that it is new enough
         # for a host that has just started. So only heads that this host has read are built.
         self._heads: list[Entry] = []
+        self._failed: Entry | None = None  # the last target that it could not build
 
     def note_log(self, state: LogState | None) -> None:
         if state is None or state is self._state:
@@ -127,6 +151,10 @@ class Agreement:
     def note_bootstrap(self) -> None:
         """A bootstrap follows the head, and no delta leads back from there to an older target."""
         self._heads = self._heads[-1:]
+
+    def note_failure(self) -> None:
+        """The cause may be that version's alone, so it is declined once there is a later one."""
+        self._failed = self.order.target if self.order else None
 
     def to_build(self, held: Held) -> Entry | None:
         """The first host keeps to a staged version until a host declines it. Otherwise hosts that
@@ -196,6 +224,8 @@ class Agreement:
         return None
 
     def _can_build(self, target: Entry | None, held: Held) -> bool:
+        if target == self._failed and target not in self._heads[-1:]:
+            return False
         return target is not None and target in self._heads and target.version >= held.newest
 
     def _behind(self, held: Held) -> list[Holding]:
@@ -204,73 +234,43 @@ class Agreement:
         return [it for it in self.others.values() if it.holds and held.staged not in it.holds]
 
 
-def first_listed(listed: Sequence[Host]) -> Host | None:
-    """Of the replica's hosts in the configuration: that of part 1, or the first with a pattern."""
-    return next((host for host in listed if Part.parse(host.part).number == 1), None)
-
-
-def first_unlisted(own: Host, heard: Iterable[Host], layout: Layout | None) -> list[Host]:
-    """The hosts of part 1, among this one and those that a relay has heard from.
-
-    Of patterns, part 1 is the one that sorts first. That shows only once they are all there, so
-    this raises Unavailable while they leave a tensor out. No host takes over from a lost part 1.
-    """
-    others = sorted((host for host in heard if host.name != own.name), key=lambda it: it.name)
-    hosts = [own, *(host for host in others if _go_together(host, own))]
-    if others and not hosts[1:]:
-        raise Unavailable(objection(own, others, []))
-    parts = _parts_of(hosts)
-    if (ours := Part.parse(own.part)).pattern is None:
-        first_part = str(Part(1, ours.count))
-    elif layout is None:
-        return []
-    else:
-        if hole := left_out(parts, layout):
-            raise Unavailable(f"{hole}: {_MEND_HOLE}")
-        first_part = min(map(str, parts))
-    return [host for host in hosts if host.part == first_part]
-
-
-def objection(host: Host, present: Sequence[Host], listed: Sequence[Host]) -> str | None:
-    """Why a host may not join those that are present, of which the first host comes first.
-
-    A part has only one host, and one that is listed has the better claim.
-    """
+def objection(host: Host, present: Sequence[Host]) -> str | None:
+    """Why a host is not even a spare for those that are present. The first host comes first."""
     first = present[0]
     if host.name == first.name:
         return f"the first host is also called {host.name}: rename one"
     if twin := next((it for it in present if it.name == host.name and it != host), None):
         return f"the host at {twin.address} is also called {host.name}: rename one"[:MAX_TEXT]
-    if not _go_together(host, first):
+    if not host.goes_with(first):
         return f"its part does not go with that of {first.name}, which is {first.part}"[:MAX_TEXT]
-    for hosts in (listed, present):
-        if names := [it.name for it in hosts if it.part == host.part]:
-            why = f"standing by: {names[0]} has part {host.part}"[:MAX_TEXT]
-            return None if host.name in names else why
     return None
 
 
 def absent(
-    present: Sequence[Host], listed: Sequence[Host], former: Sequence[Host], layout: Layout
+    present: dict[Host, bytes | None],
+    listed: Sequence[Host],
+    former: Sequence[Host],
+    layout: Layout,
 ) -> Wait | None:
-    """What the connected hosts lack of a whole replica. The first host comes first in `present`.
-    `former` are hosts that have been connected, and they only lend their names."""
-    names, parts = {host.name for host in present}, _parts_of(present)
-    gone = {part: it.name for it in former if (part := Part.parse(it.part)) not in parts}
-    own, hole = Part.parse(present[0].part), left_out(parts, layout)
+    """What the connected hosts lack of a whole replica. The first host comes first in `present`,
+    which has the bitmap of each that holds the version. `former` are hosts that have been
+    connected, and they only lend their names."""
+    parts = {host.part for host in present}
+    gone = {it.part: it.name for it in former if it.part not in parts}
+    stages = map(str, Part.parse(next(iter(present)).part).pipeline)
+    hole = left_out(filter(None, present.values()), layout)
     missing = (
-        [host.name for host in listed if host.name not in names]
-        or [gone.get(stage, f"part {stage}") for stage in own.pipeline if stage not in parts]
+        [host.name for host in listed if host.part not in parts and not _is_among(host, present)]
+        or [gone.get(stage, f"part {stage}") for stage in stages if stage not in parts]
         or list(gone.values() if hole else ())
     )
+    if None in present.values():  # That host may be about to fill it: see `Agreement.lack`.
+        hole = None
     if missing:
         return Wait.on(missing, f"not connected, so {hole}" if hole else "not connected")
     return Wait((), f"{hole}: {_MEND_HOLE}"[:MAX_TEXT]) if hole else None
 
 
-def _parts_of(hosts: Iterable[Host]) -> frozenset[Part]:
-    return frozenset(Part.parse(host.part) for host in hosts)
-
-
-def _go_together(one: Host, other: Host) -> bool:
-    return Part.parse(one.part).goes_with(Part.parse(other.part))
+def _is_among(listed: Host, present: dict[Host, bytes | None]) -> bool:
+    """Its flags may give it another part than the file does."""
+    return any(host.name == listed.name for host in present)

@@ -254,8 +254,10 @@ class Relay:
 
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)
+        keys = self._client.keys
+        role = keys.role_of(request.get_extra_info("peercert")) if keys.is_secure else Role.WORKER
         # The report is taken first: the worker counts it as told even if it is then refused.
-        with self._registry.attending(query.address, query.report):
+        with self._registry.attending(query.address, query.report if role == Role.WORKER else None):
             if not query.urgent:  # One in a hurry may have no other relay.
                 self._open_requests.check_staying()
             answer = await self._watcher.answer(query)

@@ -24,8 +24,9 @@ from weightrelay.codec import packing
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
+from weightrelay.protocol.election import Candidacy, Claims, Roster
 from weightrelay.protocol.freshness import MAX_BEHIND
-from weightrelay.protocol.replica import Host, HostList
+from weightrelay.protocol.replica import Host
 from weightrelay.protocol.reports import (
     MAX_REPORT_BYTES,
     MAX_TEXT,
@@ -103,6 +104,7 @@ class WorkerRegistry:
             _key(row): (row, self._began_at_s - UNKNOWN_SILENCE_S) for row in self._saved
         }
         self._missed_a_sibling_at_s = -math.inf
+        self._claims = Claims()
         # Times here are on this relay's clock, since its idea of when the commit was may improve.
         # Those in the history's copies count from the commit.
         self._open = Recent[int, Spread](OPEN_VERSIONS)
@@ -177,6 +179,7 @@ class WorkerRegistry:
     def take_goodbye(self, condition: Condition) -> None:
         """It is taken for the worker last heard from under that name. If that is another worker,
         its next question puts the registry right."""
+        self._claims.drop(condition.name)
         for key, (row, _) in self._copies.items():
             if key[0] == condition.name:
                 self._copies[key] = replace(row, condition=condition), now_s()
@@ -208,14 +211,16 @@ class WorkerRegistry:
         return packed(RegistryReport(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
 
     async def get_replica(self, request: web.Request) -> web.Response:
-        """Hosts that no configuration lists find each other here."""
-        replica, hosts, now = messages.decode(await request.read(), str), [], now_s()
-        for row, heard_at_s in self._newest_rows().values():  # They may ask different relays.
+        """A replica's hosts find each other here, and their first host."""
+        asked, hosts, now = messages.decode(await request.read(), Candidacy), [], now_s()
+        # A claim is renewed every second, and needs no list. Hosts may ask different relays.
+        for row, heard_at_s in () if asked.claims else self._newest_rows().values():
             said, is_there = row.condition, now - heard_at_s < _VOUCHED_S
-            if said.replica == replica and said.part and is_there and not _has_left(said):
+            if said.replica == asked.replica and said.part and is_there and not _has_left(said):
                 with contextlib.suppress(Corrupt):
                     hosts.append(Host(said.name, row.address, said.part))
-        return web.Response(body=messages.encode(HostList(hosts[:MAX_PARTS])))
+        claimants = self._claims.take(asked, now, self._watcher.state.lease_s)
+        return web.Response(body=messages.encode(Roster(hosts[:MAX_PARTS], claimants)))
 
     async def get_restart(self, request: web.Request) -> web.Response:
         asked, now = messages.decode(await request.read(), Restart), now_s()

@@ -260,11 +260,6 @@ def layer_of(name: str) -> int | None:
     return int(match[1]) if match else None
 
 
-def within_layer(name: str) -> str:
-    """What follows the layer's number, or the whole name if it has none."""
-    return _LAYER.split(name, maxsplit=1)[-1]
-
-
 def as_column(chunks: range | Column) -> Column:
     return np.arange(chunks.start, chunks.stop) if isinstance(chunks, range) else chunks
 

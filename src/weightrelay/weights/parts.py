@@ -7,14 +7,16 @@ part also holds the model's small files.
 import re
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from functools import lru_cache
-from itertools import chain, islice, pairwise
+from functools import cached_property, lru_cache
+from itertools import pairwise
 from operator import attrgetter
 
+import numpy as np
+
 from weightrelay.errors import BadConfig
-from weightrelay.weights.layout import Chunk, Layout, Tensor, layer_of, within_layer
+from weightrelay.weights.layout import Chunk, Layout, Tensor, layer_of
 
 MAX_PARTS = 1024
 MAX_PATTERN_LENGTH = 1000
@@ -49,14 +51,15 @@ class Part:
             raise BadConfig(f"shorten the tensors' pattern to {MAX_PATTERN_LENGTH} characters")
         try:
             re.compile(pattern)
-        except (re.error, OverflowError, RecursionError) as error:
+        except (re.error, ValueError, OverflowError, RecursionError) as error:
             raise BadConfig(f"fix the tensors' pattern {pattern!r}: {error}") from None
         return cls(pattern=pattern)
 
     @classmethod
     def parse(cls, name: str) -> "Part":
-        """The inverse of `str`."""
-        return cls.by_name(name[1:]) if name.startswith("~") else cls.by_layer(name)
+        """The inverse of `str`. A pattern from another node may cost any time to compile or to
+        match, so it stays text: each host runs only its own, and tells the first what it holds."""
+        return cls(pattern=name[1:]) if name.startswith("~") else cls.by_layer(name)
 
     def __str__(self) -> str:
         return f"{self.number}/{self.count}" if self.pattern is None else f"~{self.pattern}"
@@ -106,6 +109,13 @@ class Selection:
             self.runs.append(range((self.runs.pop() if is_next else chunks).start, chunks.stop))
         self._stops = [run.stop for run in self.runs]
 
+    @cached_property
+    def bitmap(self) -> bytes:
+        """Which of the whole's weights it has, in their order."""
+        own = self.layout.numbers
+        is_own = np.fromiter((name in own for name in self.whole.weights.numbers), bool)
+        return np.packbits(is_own).tobytes()
+
     def clip(self, span: range) -> list[range]:
         """The runs of its own chunks among these."""
         runs, position = [], bisect_right(self._stops, span.start)
@@ -144,38 +154,15 @@ def select(part: Part, whole: Layout) -> Selection:
     return Selection(part, whole)
 
 
-@lru_cache(maxsize=4)
-def left_out(parts: frozenset[Part], layout: Layout) -> str | None:
-    """Names a tensor that is in none of the parts, which are stages of one pipeline or patterns."""
-    is_pipeline = next(iter(parts)).pattern is None
-    names = list(islice((_in_no_stage if is_pipeline else _unmatched)(parts, layout.weights), 2))
+def left_out(bitmaps: Iterable[bytes], layout: Layout) -> str | None:
+    """Names a tensor that is in none of these selections."""
+    tensors = layout.weights.tensors
+    held = np.zeros(len(tensors), np.uint8)
+    for bitmap in filter(None, bitmaps):
+        held |= np.unpackbits(np.frombuffer(bitmap, np.uint8), count=len(tensors))
+    names = [tensors[number].name for number in np.flatnonzero(held == 0)[:2]]
     others = " and others" if names[1:] else ""
     return f"no part holds tensor {names[0]!r}{others}" if names else None
-
-
-def _in_no_stage(stages: frozenset[Part], weights: Layout) -> Iterator[str]:
-    places = _places(weights)
-    seen = {name for stage in stages for name in places.of_stage(stage)}
-    for stage in next(iter(stages)).pipeline:
-        names = set(places.of_stage(stage)) - seen
-        yield from sorted(names, key=weights.numbers.__getitem__)
-        seen |= names
-
-
-def _unmatched(parts: frozenset[Part], weights: Layout) -> Iterator[str]:
-    """Trying 48 patterns on each of 140,000 names would stop the event loop for so long that the
-    hosts lost each other. So two are tried first: the one that took this tensor in another layer,
-    and the one that took the tensor before it."""
-    patterns = [re.compile(part.pattern or "") for part in parts]
-    last, by_kind = patterns[0], dict[str, re.Pattern[str]]()
-    for name in weights.numbers:
-        likely = by_kind.get(kind := within_layer(name), last)
-        for pattern in chain((likely, last), patterns):
-            if pattern.search(name):
-                last = by_kind[kind] = pattern
-                break
-        else:
-            yield name
 
 
 @dataclass(frozen=True)

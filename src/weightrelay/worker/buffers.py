@@ -104,6 +104,12 @@ class Buffers:
     def standby_pins(self) -> set[Pin]:
         return self._standby.pins if self._standby else set()
 
+    @property
+    def rollouts(self) -> list[Pin]:
+        """The pins on either buffer, but for an engine's own."""
+        pins = (*(self.active.pins if self.active else ()), *self.standby_pins)
+        return [pin for pin in pins if not pin.is_firm]
+
     def selection(self, manifest: Manifest) -> Selection:
         """What this host holds of that version."""
         return select(self.part, manifest.layout)
@@ -132,6 +138,12 @@ class Buffers:
                 pin.is_exact = True
                 return pin
         return None
+
+    def not_served(self, version: int, hash: str) -> Stale:
+        return Stale(
+            f"version {version} with hash {hash[:12]} is not served here, or its pins have"
+            f" ended: this host has version {self.version}"
+        )
 
     def keep(self, entry: Entry | None) -> None:
         """Holds one firm pin, on behalf of all those that the replica's first host has."""
@@ -181,7 +193,7 @@ class Buffers:
     async def drain(self, timeout_s: float) -> None:
         """Both, before the worker stops. An engine's own pin lasts to the end."""
         both = [buffer for buffer in (self.active, self._standby) if buffer]
-        await self.changes.until(lambda: all(p.is_firm for b in both for p in b.pins), timeout_s)
+        await self.changes.until(lambda: not self.rollouts, timeout_s)
         for buffer in both:
             self._revoke(buffer)
 

@@ -10,7 +10,6 @@ from weightrelay.errors import BadConfig, Stale
 from weightrelay.net.access import ANYONE, API_KEY, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
-from weightrelay.protocol import messages
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
@@ -99,8 +98,7 @@ class EngineWorker(Worker):
         await super().close()
 
     async def _drain_rollouts(self, timeout_s: float) -> None:
-        engine = self._loader if self.replica.is_first else self._stage
-        await gather_or_cancel(super()._drain_rollouts(timeout_s), engine.drain(timeout_s))
+        await gather_or_cancel(super()._drain_rollouts(timeout_s), self._loader.drain(timeout_s))
 
     def status(self, ready: bool) -> dict[str, Any]:
         load = self._loaded
@@ -132,12 +130,12 @@ class EngineWorker(Worker):
         return self._stage.last
 
     def routes(self) -> Routes:
-        routes, idle = super().routes(), web.post("/engine/idle", self._answer_when_idle)
+        routes = super().routes()
         return {
             **routes,
             (ANYONE,): [web.get("/health", self._answer_health)],
             (API_KEY,): self._gateway.routes(self._open_requests),
-            (Role.WORKER,): [*routes[Role.WORKER,], *self._stage.routes(), idle],
+            (Role.WORKER,): [*routes[Role.WORKER,], *self._stage.routes()],
         }
 
     async def more_metrics(self) -> bytes:
@@ -147,8 +145,3 @@ class EngineWorker(Worker):
         """Routers send rollouts wherever this succeeds, so a live engine is not enough."""
         await self.check_ready()
         return web.Response()
-
-    async def _answer_when_idle(self, _: web.Request) -> web.Response:
-        if self.replica.hosts[1:]:
-            await self._loader.until_idle(self._stop_timeout_s)
-        return web.Response(body=messages.encode(True))

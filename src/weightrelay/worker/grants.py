@@ -34,8 +34,8 @@ GREETING = msgspec.json.encode(
 
 
 class Exactly(msgspec.Struct, frozen=True):
-    version: int
-    hash: str | None  # Without it the pin is a new rollout, and is admitted like any other.
+    version: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+    hash: str | None  # With it, the pin may be a later stage of a rollout that is running.
 
 
 class Grant(msgspec.Struct, frozen=True):

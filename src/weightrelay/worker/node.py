@@ -20,7 +20,9 @@ from weightrelay.net.access import API_KEY, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import Role
+from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import Read
+from weightrelay.protocol.replica import Host, PinQuestion
 from weightrelay.protocol.reports import Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -64,7 +66,6 @@ class Worker:
             relays,
             self._watcher,
             self._buffers,
-            self._swarm,
             lambda: self.admission.check_host(now_s()),
         )
         self._builder: Builder | FixedBuilder
@@ -128,7 +129,9 @@ class Worker:
         await self._open_requests.drain(_LAST_REPLIES_S)
 
     async def _drain_rollouts(self, timeout_s: float) -> None:
-        await self._buffers.drain(timeout_s)
+        deadline_s = now_s() + timeout_s
+        await self.replica.drain(timeout_s)
+        await self._buffers.drain(deadline_s - now_s())
 
     def _state(self, ready: bool, *, has_served: bool) -> str:
         if self.admission.is_closed:
@@ -172,8 +175,19 @@ class Worker:
                     "/replica/rollout", self._open_requests.counted(rollouts.handle_forwarded)
                 ),
                 web.post("/replica/read", self._open_requests.counted(rollouts.handle_read)),
+                web.post("/replica/pin", self._admit_for_host),
+                web.post("/replica/idle", self._answer_when_unneeded),
             ],
         }
+
+    async def _admit_for_host(self, request: web.Request) -> web.Response:
+        asked = messages.decode(await request.read(), PinQuestion)
+        return web.Response(body=messages.encode(await self.admission.answer(asked)))
+
+    async def _answer_when_unneeded(self, request: web.Request) -> web.Response:
+        host = messages.decode(await request.read(), Host)
+        await self.replica.until_unneeded(host, self._stop_timeout_s)
+        return web.Response(body=messages.encode(True))
 
     async def close(self) -> None:
         if self._is_live and self.admission.is_closed:  # One that has failed ought to be missed.

@@ -1,53 +1,57 @@
 """A worker's connections to the other hosts of its replica. `protocol/replica.py` decides.
 
-Every other host keeps one connection to the first. A host that the configuration doesn't list asks
-its relays where the first host is.
+Every other host keeps one connection to the first, which it finds through its relays (`lease`).
+So does a spare, which is told what to build, but is not waited for.
 """
 
 import asyncio
 import contextlib
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
 
+from weightrelay.codec import packing
 from weightrelay.config import Cluster, WorkerNode
 from weightrelay.errors import Declined, Stale, Unavailable, WeightRelayError
 from weightrelay.net.channel import Channel, ChannelRoute
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
+from weightrelay.protocol.election import first_part, is_fitter, may_claim, possible_firsts
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.replica import (
     Agreement,
     Held,
     Holding,
     Host,
-    HostList,
     Order,
+    PinAnswer,
+    PinQuestion,
     Wait,
     absent,
-    first_listed,
-    first_unlisted,
     objection,
 )
 from weightrelay.protocol.reports import MAX_TEXT
 from weightrelay.protocol.restarts import Restart
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
-from weightrelay.storage.chain import Supply, named_manifest
-from weightrelay.weights.layout import Layout
 from weightrelay.weights.parts import MAX_PARTS
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.lease import FirstHostLease
 
 T = TypeVar("T")
 
 _HEARTBEAT_S = 1.0
 _SILENCE_S = 5.0  # after which a host counts as lost
+_RECONNECT_S = 0.05
 _MAX_REPLY_BYTES = 64 << 20
-_TRIED_OF_EACH_RELAY = 2  # so that a relay that lies can't hide the true first host for long
+
+_packed = lru_cache(maxsize=2)(packing.pack)
 
 
 class Replica:
@@ -60,23 +64,25 @@ class Replica:
         relays: Sources,
         watcher: HeadWatcher,
         buffers: Buffers,
-        supply: Supply,
         check_host: Callable[[], object],
     ) -> None:
         """`check_host` raises Stale if this host would refuse, whatever the others hold."""
         self._node, self._relays, self._client = node, relays, relays.client
         self._watcher, self._buffers, self._check_host = watcher, buffers, check_host
-        self._supply = supply
         self.name = node.replica or node.name
         self.host = _host_of(node)
         self._listed_in: Cluster | None = None
         self._listed_hosts: list[Host] = []
-        is_first = self.host.name == self._listed_first_host() or node.tensors is None
-        is_first &= node.model_part.number == 1
-        self._agreement = Agreement(is_first=is_first)
-        self.first_host = self.host if is_first else None  # the last that it has known of
-        self._hole: str | None = None  # why no relay's list of hosts has a first
+        self._agreement = Agreement(is_first=not self.is_split)
+        self._lease = FirstHostLease(self.name, self.host, relays, watcher, buffers.changes)
+        self.first_host = None if self.is_split else self.host  # the last that it has known of
+        self.has_engine_rollouts: Callable[[], object] = bool
+        self._is_draining = False
+        self._misfit: str | None = None  # why it goes with none of the hosts that relays know
+        self._resigned_at_s: float | None = None
+        self._handover: Wait | None = None
         self._channels: dict[Host, Channel] = {}
+        self._spares: dict[Channel, Holding] = {}
         self._former = Recent[str, Host](MAX_PARTS)
         self._absent: tuple[object, Wait | None] = None, None  # with what it was worked out from
 
@@ -100,6 +106,22 @@ class Replica:
                 forever("note the head", self._note_next_head),
             )
 
+    async def drain(self, timeout_s: float) -> None:
+        """Before the worker stops. Rollouts that the first host has admitted may yet need it."""
+        self._is_draining = True
+        if self.first_host and not self.is_first:
+            with contextlib.suppress(Stale, TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    await self.ask(self.first_host, "/replica/idle", self.host, bool)
+
+    async def until_unneeded(self, host: Host, timeout_s: float) -> None:
+        """On the first host: until no rollout needs that one, which makes the replica refuse."""
+
+        def is_idle() -> object:
+            return self._lack() and not (self._buffers.rollouts or self.has_engine_rollouts())
+
+        await self._buffers.changes.until(lambda: host not in self.hosts or is_idle(), timeout_s)
+
     def routes(self) -> list[ChannelRoute]:
         return [ChannelRoute("/replica/follow", self._lead, check=self._check_leads)]
 
@@ -116,6 +138,10 @@ class Replica:
 
     def note_bootstrap(self) -> None:
         self._current().note_bootstrap()
+
+    def note_failure(self) -> None:
+        self._agreement.note_failure()
+        self._buffers.changes.announce()
 
     def may_swap(self) -> bool:
         return self._agreement.may_swap(self._held())
@@ -152,6 +178,14 @@ class Replica:
             "waits_for": wait.hosts if wait else (),
         }
 
+    async def ask_for_pin(self, exactly: tuple[int, str] | None) -> PinAnswer:
+        """Has the first host admit it. Raises Stale."""
+        if wait := self._unconnected():
+            raise Stale(wait.reason)
+        assert self.first_host is not None
+        question = PinQuestion(self.host, exactly)
+        return await self.ask(self.first_host, "/replica/pin", question, PinAnswer)
+
     async def pin_exactly(self, version: int, hash: str) -> Pin:
         """For a rollout that the first host has admitted. It can overtake the order to swap."""
         buffers = self._buffers
@@ -164,10 +198,7 @@ class Replica:
         if wait := self._unconnected():
             raise Stale(wait.reason)
         if (pin := buffers.pin_exactly(version, hash)) is None:
-            raise Stale(
-                f"version {version} with hash {hash[:12]} is not served here, or its pins have"
-                f" ended: this host has version {buffers.version}"
-            )
+            raise buffers.not_served(version, hash)
         return pin
 
     async def ask(self, host: Host, path: str, question: object, kind: type[T]) -> T:
@@ -199,25 +230,31 @@ class Replica:
     def _lack(self) -> Wait | None:
         if not self.is_split:
             return None
-        return self._unconnected() or self._absent_hosts() or self._agreement.lack(self._held())
+        wait = self._unconnected() or self._absent_hosts() or self._agreement.lack(self._held())
+        if not wait and self.is_first and (why := self._lease.lack(self._buffers.version)):
+            return Wait.on([self.host.name], why)
+        return wait or self._handover
 
     def _unconnected(self) -> Wait | None:
         if self.is_first or self._agreement.order:
             return None
-        if self.first_host:
-            why = f"not connected, and {self._hole}" if self._hole else "not connected"
-            return Wait.on([self.first_host.name], why)
-        return Wait((), self._hole) if self._hole else Wait.on(["the first host"], "not connected")
+        if self._misfit:
+            return Wait((), self._misfit)
+        name = self.first_host.name if self.first_host else "the first host"
+        return Wait.on([name], "not connected")
 
     def _absent_hosts(self) -> Wait | None:
         """Checking the parts against the layout takes too long to repeat for each rollout."""
-        if not (self.is_first and (manifest := self._buffers.manifest)):
+        active, manifest = self._buffers.active, self._buffers.manifest
+        if not (self.is_first and active and manifest):
             return None
-        inputs = self.hosts, self._listed, list(self._former.values()), manifest.layout
+        others, former = list(self._agreement.others.values()), list(self._former.values())
         known, wait = self._absent
-        # The new inputs are kept either way, since equal layouts are slow to compare.
-        self._absent = inputs, wait if known == inputs else absent(*inputs)
-        return self._absent[1]
+        if known != (inputs := (others, self._listed, former, manifest.entry)):
+            present: dict[Host, bytes | None] = {self.host: active.selection.bitmap}
+            present |= {it.host: it.bitmap(manifest.entry, manifest.layout) for it in others}
+            self._absent = inputs, (wait := absent(present, self._listed, former, manifest.layout))
+        return wait
 
     # This host's state.
 
@@ -262,7 +299,72 @@ class Replica:
             await link.send([sent])
             await self._buffers.changes.until(has_changed, _HEARTBEAT_S)
 
+    async def _lead_or_follow(self) -> None:
+        own, rosters = self.host, await self._lease.withdraw()
+        hosts, trouble = possible_firsts(own, rosters, self._listed), "no relay knows of it"
+        others = [host for it in rosters for host in it.hosts if host.name != own.name]
+        fits = hosts or not others or any(map(own.goes_with, others))
+        self._misfit = None if fits else objection(own, others)
+        self.first_host = hosts[0] if hosts else self.first_host
+        for host in hosts:
+            try:
+                return await self._follow(host)
+            except WeightRelayError as error:
+                trouble = str(error)
+        gives_way = self._resigned_at_s and now_s() - self._resigned_at_s < _SILENCE_S
+        if gives_way or not may_claim(own, rosters, self._listed):
+            raise Unavailable(self._misfit or trouble)
+        await self._lease.take()
+        return await self._be_first()
+
     # On the first host.
+
+    async def _be_first(self) -> None:
+        self._agreement.is_first, self.first_host = True, self.host
+        self._announce()
+        try:
+            await first_of(self._lease.keep(), self._hand_over_parts())
+            logger.info("no longer the replica's first host")
+            self._resigned_at_s = now_s()
+        finally:
+            self._agreement.is_first, self.first_host, self._handover = False, None, None
+            self._channels.clear()
+            self._agreement.others.clear()
+            self._announce()
+
+    async def _hand_over_parts(self) -> None:
+        """To spares that have been fitter for a while. Returns when its own turn has come."""
+        changes, stop_s = self._buffers.changes, self._client.cluster.settings.stop_timeout_s
+
+        def has_changed() -> bool:
+            return self._outdone() != host
+
+        while True:
+            await asyncio.sleep(_HEARTBEAT_S)
+            if self._must_give_way_to([it.host for it in self._spares.values()]):
+                host: Host | None = self.host
+            elif not (host := self._outdone()) or await changes.until(has_changed, _SILENCE_S):
+                continue
+            assert host is not None
+            self._handover = Wait.on([host.name], "it is handing over to another host")
+            self._announce()
+            await self.until_unneeded(host, stop_s)
+            if host == self.host:
+                return
+            self._handover = None
+            self._drop(host)
+
+    def _must_give_way_to(self, hosts: list[Host]) -> bool:
+        """The file may have changed, or a host has come whose pattern sorts before this one's."""
+        return first_part(self.host, hosts, self._listed) != self.host.part
+
+    def _outdone(self) -> Host | None:
+        holders = (self._holding(), *self._agreement.others.values()) if self._spares else ()
+        return next((it.host for it in holders if self._fitter_spare(it)), None)
+
+    def _fitter_spare(self, holding: Holding) -> Host | None:
+        spares = (it for it in self._spares.values() if it.host.part == holding.host.part)
+        return next((it.host for it in spares if is_fitter(it, holding, self._listed)), None)
 
     def _check_leads(self) -> None:
         if not (self.is_split and self.is_first) or len(self._channels) >= MAX_PARTS:
@@ -277,16 +379,33 @@ class Replica:
     async def _keep_waiting(self, link: Channel, holding: Holding) -> Holding:
         """Until it may join. It is told why it may not, and what to build, so that a spare host is
         ready when its turn comes."""
-        while self.is_first and (
-            why := objection(holding.host, [self.host, *self._channels], self._listed)
-        ):
-            await link.send([replace(self._order(), kept=None, lack=Wait((), why))])
-            holding = await _receive(link, Holding)
-        return holding
+        try:
+            while self.is_first:
+                if not (why := objection(holding.host, [self.host, *self._channels])):
+                    self._spares[link] = holding
+                    if not (why := self._why_it_stands_by(holding)):
+                        return holding
+                await link.send([replace(self._order(link), kept=None, lack=Wait((), why))])
+                holding = await _receive(link, Holding)
+                self._spares.pop(link, None)
+        finally:
+            self._spares.pop(link, None)
+        raise Declined(f"{self.host.name} is no longer the first host")
+
+    def _why_it_stands_by(self, holding: Holding) -> str | None:
+        if (host := holding.host) in self._channels:
+            return None
+        if self._must_give_way_to([host]):
+            return f"waiting for {self.host.name}: it is handing over to another host"
+        holders = (it for it in (self.host, *self._channels) if it.part == host.part)
+        holder = next(holders, None) or self._fitter_spare(holding)
+        return f"standing by: {holder.name} has part {host.part}"[:MAX_TEXT] if holder else None
 
     async def _lead_host(self, link: Channel, holding: Holding) -> None:
-        """A host that has restarted replaces its old connection, which may still look open."""
+        """A host that has restarted, or has new keys, replaces its old connection."""
         host, others = holding.host, self._agreement.others
+        if host not in self._channels:
+            logger.info("%s, with part %s, has joined the replica", host.name, host.part)
         self._channels[host] = link
         self._former[host.name] = host
 
@@ -299,116 +418,83 @@ class Replica:
                     self._announce()
                 holding = await _receive(link, Holding)
 
-        logger.info("%s, with part %s, has joined the replica", host.name, host.part)
+        is_dropped = self._watcher.changes.until(lambda: host not in self._channels)
         try:
-            await first_of(listen(holding), self._send_changes(link, self._order))
+            telling = self._send_changes(link, lambda: self._order(link))
+            await first_of(is_dropped, listen(holding), telling)
         finally:
             if self._channels.get(host) is link:
-                logger.info("%s has left the replica", host.name)
-                del self._channels[host]
-                others.pop(host, None)
-                self._announce()
+                self._drop(host)
 
-    def _order(self) -> Order:
+    def _drop(self, host: Host) -> None:
+        logger.info("%s has left the replica", host.name)
+        self._channels.pop(host, None)
+        self._agreement.others.pop(host, None)
+        self._announce()
+
+    def _order(self, link: Channel) -> Order:
         held, refusal = self._held(), self._refusal()
         kept = next((pin.manifest.entry for pin in self._buffers.standby_pins), None)
         lack = self._lack() or (Wait.on([self.host.name], refusal) if refusal else None)
         order = self._agreement.make_order(held, kept, lack)
-        return replace(order, is_whole=self._absent_hosts() is None)
+        return replace(order, first_host=self.host, is_link_outdated=link.is_outdated())
 
     # On the others.
 
-    async def _lead_or_follow(self) -> None:
-        trouble = "no relay knows of it"
-        for host in await self._find_first_hosts():
-            self._agreement.is_first = host.name == self.host.name
-            self.first_host = self.host if self.is_first else host
-            self._announce()
-            if self.is_first:
-                return await self._until_another_is_first(host)
-            try:
-                async with self._client.connect(host.address, "/replica/follow", _SILENCE_S) as to:
-                    return await self._follow(host, to)
-            except WeightRelayError as error:
-                trouble = str(error)
-        raise Unavailable(self._hole or trouble)
+    async def _follow(self, host: Host) -> None:
+        """Raises if that host doesn't lead, and otherwise returns once it is lost.
 
-    async def _find_first_hosts(self) -> list[Host]:
-        """In the order to try them. A relay may be out of date, or wrong."""
-        own, part = self.host, self._node.model_part
-        if part.pattern is None and part.number == 1:
-            return [own]
-        if listed := first_listed(self._listed):
-            return [listed]
-        lists = await asyncio.gather(*map(self._ask_relay, self._relays.addresses))
-        layout = None if part.pattern is None else await self._newest_layout()
-        found: list[Host] = []
-        hole = None
-        for heard in lists:
-            try:
-                found += first_unlisted(own, heard, layout)[:_TRIED_OF_EACH_RELAY]
-            except Unavailable as error:
-                hole = str(error)[:MAX_TEXT]
-        self._hole = None if found else hole
-        return sorted(set(found), key=lambda it: (it.part, it != own, it.name, it.address))
-
-    async def _newest_layout(self) -> Layout | None:
-        """Hosts with no first host build nothing new. If they went by the version that they hold,
-        they would wait for ever for a tensor that the trainer has since dropped."""
-        manifest, state = self._buffers.staged or self._buffers.manifest, self._watcher.state
-        if manifest and state and state.head and state.version > manifest.version:
-            with contextlib.suppress(WeightRelayError, TimeoutError):
-                async with asyncio.timeout(_SILENCE_S):
-                    manifest = await named_manifest(self._supply, state.head)
-        return manifest.layout if manifest else None
-
-    async def _until_another_is_first(self, host: Host) -> None:
-        """The file may change, and unlisted hosts may have gathered round two first hosts."""
-        while True:
-            await asyncio.sleep(_HEARTBEAT_S if self._listed else _SILENCE_S)
-            order = self._order() if self.is_first else self._agreement.order
-            if self._listed or (order and not order.is_whole):
-                best = await self._find_first_hosts()
-                if best and best[0].name != host.name:
-                    return
-
-    def _listed_first_host(self) -> str | None:
-        return host.name if (host := first_listed(self._listed)) else None
-
-    async def _ask_relay(self, relay: str) -> list[Host]:
-        with contextlib.suppress(WeightRelayError):
-            body = messages.encode(self.name)
-            reply = await self._client.ask(relay, "POST", "/replica", body, timeout_s=_HEARTBEAT_S)
-            return messages.decode(reply, HostList).hosts
-        return []
-
-    async def _follow(self, host: Host, link: Channel) -> None:
-        agreement, buffers = self._agreement, self._buffers
-
-        async def listen() -> None:
-            while True:
-                order = await _receive(link, Order)
-                # A host that has to repair itself needs its standby buffer.
-                buffers.keep(None if buffers.damaged else order.kept)
-                if order != agreement.order:
-                    agreement.order = order
-                    self._channels[host] = link
-                    self._announce()
-
+        A connection that was made with old keys soon ends, which would fail the running rollouts.
+        So another takes its place before it is closed.
+        """
         try:
-            telling = self._send_changes(link, self._holding)
-            await first_of(listen(), telling, self._until_another_is_first(host))
+            async with contextlib.AsyncExitStack() as links:
+                while True:
+                    async with links.pop_all():
+                        opening = self._client.connect(host.address, "/replica/follow", _SILENCE_S)
+                        link = await links.enter_async_context(opening)
+                        await link.send([self._holding()])
+                        await self._take_order(link)
+                    telling = self._send_changes(link, self._holding)
+                    await first_of(self._take_orders_while_current(link), telling)
+        except WeightRelayError:
+            if not self._agreement.order:
+                raise
         finally:
-            agreement.order = None
-            self._channels.pop(host, None)
-            buffers.keep(None)
+            self._agreement.order = None
+            self._channels.clear()
+            self._buffers.keep(None)
             self._announce()
+        await asyncio.sleep(_RECONNECT_S)
+
+    async def _take_orders_while_current(self, link: Channel) -> None:
+        while not ((await self._take_order(link)).is_link_outdated or link.is_outdated()):
+            pass
+
+    async def _take_order(self, link: Channel) -> Order:
+        order, buffers = await _receive(link, Order), self._buffers
+        # A host that has to repair itself needs its standby buffer.
+        buffers.keep(None if buffers.damaged else order.kept)
+        if order != self._agreement.order and (host := order.first_host):
+            self._agreement.order, self.first_host = order, host
+            self._channels[host], self._former[host.name] = link, host
+            self._announce()
+        return order
 
     def _holding(self) -> Holding:
-        held = self._held()
-        declined, rot_count = self._current().declined(held), self._buffers.rot_count
-        holds = held._replace(is_damaged=self._buffers.is_rotten).sound
-        return Holding(self.name, self.host, holds, declined, self._refusal(), rot_count)
+        held, buffers = self._held(), self._buffers
+        holds = held._replace(is_damaged=buffers.is_rotten).sound
+        selections = {_entry(it.manifest): it.selection for it in buffers.readable()}
+        return Holding(
+            self.name,
+            self.host,
+            holds,
+            self._current().declined(held),
+            self._refusal(),
+            buffers.rot_count,
+            tuple(_packed(selections[it].bitmap) for it in holds),
+            self._is_draining,
+        )
 
 
 async def _receive(link: Channel, kind: type[T]) -> T:

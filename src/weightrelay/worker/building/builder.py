@@ -41,7 +41,6 @@ from weightrelay.worker.swarm.supply import Swarm
 
 _SAVE_S = 1.0  # for which a swap waits for the disk
 _MOST_PASSES = 3  # over every byte, in a row. Memory that fails them all is reported as trouble.
-_CHECK_LASTS_S = 1.0  # A staged version that has waited for longer is read again before the swap.
 _QUEUE_LASTS_S = 15.0  # after a long wait for pieces: enough for a drain and a build
 _DENSE_SHARE = 0.04  # of the weights: more than two usual deltas, and 5 s of the brief's link
 
@@ -97,8 +96,9 @@ class Builder:
                 self._swarm.changes.until(lambda: self._swarm.detour.way is not way),
             )
             self.trouble = None
-        except WeightRelayError as error:
+        except (WeightRelayError, OSError, MemoryError) as error:
             self.trouble = str(error)
+            self._replica.note_failure()
             if isinstance(error, Corrupt):  # What was cached is signed, and may still be the cause.
                 self._swarm.clear_cache()
             raise
@@ -273,16 +273,19 @@ class Builder:
             logger.warning("swapping without saving the log's state: the disk does not answer")
 
     async def _stage_and_agree(self, standby: Buffer, route: Route, target: Manifest) -> bool:
-        """Whether to swap now. If not, the replica has given this version up for another."""
+        """Whether to swap now. If not, the replica has given this version up for another.
+        After any wait for the other hosts, every byte is read again."""
         buffers, replica = self._buffers, self._replica
         while True:
             buffers.stage(target, await self._verify(standby, route, target))
-            self.trouble, staged_s = None, now_s()
+            self.trouble = None
+            if replica.may_swap():
+                return True
             await self._watcher.changes.until(
                 lambda: not buffers.staged or replica.may_swap() or replica.is_build_due()
             )
-            if not replica.may_swap() or now_s() - staged_s <= _CHECK_LASTS_S:
-                return replica.may_swap()
+            if not replica.may_swap():
+                return False
 
     async def _verify(self, standby: Buffer, route: Route, target: Manifest) -> float:
         """Returns when a pass began that only read, and found all of the buffer to be the target.

@@ -1,10 +1,14 @@
-"""The one door through which every rollout comes, over HTTP or from a process on the host."""
+"""The one door through which every rollout comes, over HTTP or from a process on the host.
+
+A replica's door is on its first host. The others refuse what they can tell it would, and ask it.
+"""
 
 import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 
 from weightrelay.errors import Stale
 from weightrelay.protocol.freshness import Verdict, judge
+from weightrelay.protocol.replica import PinAnswer, PinQuestion
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.worker.buffers import Buffers, Pin
@@ -53,11 +57,43 @@ class Admission:
     async def admit(self, wanted: Wanted = ANY) -> Pin:
         with counted():
             await self.confirm(arrived_at_s := now_s())
+            if not self.replica.is_first:
+                return await self._pin_what_is_served(wanted, arrived_at_s)
             while self.wait_for_engine and await self.wait_for_engine(arrived_at_s):
                 await self.confirm(arrived_at_s)
             self.check_wanted(wanted, self._buffers.version)
         self.newest_pinned = self._buffers.version
         return self._buffers.pin()  # Nothing may be awaited between the check and the pin.
+
+    async def admit_exactly(self, version: int, hash: str) -> Pin:
+        """It is a new rollout like any other, unless it is a later stage of one that still has its
+        pin on the first host."""
+        arrived_at_s, manifest = now_s(), self._buffers.manifest
+        if self.replica.is_first:
+            self.check(arrived_at_s)
+            if not manifest or (manifest.version, manifest.hash) != (version, hash):
+                raise self._buffers.not_served(version, hash)
+            return await self.admit(Wanted(version, version))
+        if (await self.replica.ask_for_pin((version, hash))).is_new:
+            await self.confirm(arrived_at_s, version)
+        return await self.replica.pin_exactly(version, hash)
+
+    async def answer(self, asked: PinQuestion) -> PinAnswer:
+        """On the first host, for a reader on another."""
+        if not self.replica.is_first or asked.host not in self.replica.hosts:
+            raise Stale(f"{asked.host.name} has no part in its replica")
+        if asked.exactly and asked.exactly in ((p.version, p.hash) for p in self._buffers.rollouts):
+            return PinAnswer(*asked.exactly, is_new=False)
+        with await (self.admit_exactly(*asked.exactly) if asked.exactly else self.admit()) as pin:
+            return PinAnswer(pin.version, pin.hash, is_new=True)
+
+    async def _pin_what_is_served(self, wanted: Wanted, arrived_at_s: float) -> Pin:
+        while True:
+            answer = await self.replica.ask_for_pin(None)
+            await self.confirm(arrived_at_s, answer.version)
+            self.check_wanted(wanted, answer.version)
+            if self._buffers.version <= answer.version:  # Otherwise a swap has overtaken it.
+                return await self.replica.pin_exactly(answer.version, answer.hash)
 
     def check_wanted(self, wanted: Wanted, version: int) -> None:
         """Raises unless the request may be answered here, by this version or a later one."""

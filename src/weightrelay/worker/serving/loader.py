@@ -107,6 +107,7 @@ class Loader:
         self.swap_pause_s = 0.0
         buffers.on_condemned = self._note_rot
         admission.wait_for_engine = self._delay_pin
+        self._replica.has_engine_rollouts = lambda: self._turns
 
     @property
     def version(self) -> int:
@@ -146,10 +147,6 @@ class Loader:
         """Before the worker stops, once it admits no more."""
         await self._changes.until(lambda: not self._turns, timeout_s)
         self._cut(self._turns)
-
-    async def until_idle(self, timeout_s: float) -> None:
-        """For another host of the replica, which is stopping, and so makes it refuse."""
-        await self._changes.until(lambda: self._replica.lack() and not self._turns, timeout_s)
 
     def delay(self) -> str | None:
         """What keeps the engine from the buffers' version."""

@@ -79,7 +79,7 @@ async def _pin_exactly(admission: Admission, reader: asyncio.StreamReader) -> Pi
     if asked.hash is None:
         await admission.until_version(wanted := Wanted(asked.version, asked.version), wait_s=0)
         return await admission.admit(wanted)
-    return await admission.replica.pin_exactly(asked.version, asked.hash)
+    return await admission.admit_exactly(asked.version, asked.hash)
 
 
 async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -116,13 +116,6 @@ class OwnStage:
             web.post(f"/engine/{name}", partial(self._handle, it)) for name, it in steps.items()
         ]
 
-    async def drain(self, timeout_s: float) -> None:
-        """Before the worker stops. The rollouts that need its stage are the first host's."""
-        if host := self._replica.first_host:
-            with contextlib.suppress(Stale, TimeoutError):
-                async with asyncio.timeout(timeout_s):
-                    await self._replica.ask(host, "/engine/idle", None, bool)
-
     async def _handle(
         self, step: Callable[[_Call], Awaitable[Json | None]], request: web.Request
     ) -> web.Response:

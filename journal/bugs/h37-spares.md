@@ -1,0 +1,15 @@
+# H37: a spare took a sound replica down, or never took over
+
+**Found by** an independent test of the workers.
+
+**How it showed.** A restarted host followed a spare of part 1 that had no version, and never went back to the sound first host. And a spare stood by for ever beside a listed host that was dead.
+
+**Cause.** A part went to a host by its name: the one that sorted first, or the listed one, whether or not that could serve.
+
+**Fix.** There is one first host ([W33](w33-replica-goes-back.md)), and one rule for every part, the first host's too (`is_fitter`). A free part goes to the fittest host that is connected. A holder gives it up to a spare that has been
+fitter for 5 s: one that has a version where it has none, or can serve where it can't, or else is listed where it is not. Running rollouts end first.
+The same mistake was in later parts, where an empty spare could take a part during a restart and keep it.
+
+**Tests.** `test_a_spare_stands_in_for_a_listed_host_until_that_is_back`, `test_a_part_goes_to_a_host_that_can_serve_and_then_to_the_listed_one`.
+
+**Cost.** The replica refuses while a part is handed back, for as long as its running rollouts need and a second or two.

@@ -1,0 +1,103 @@
+"""Takes and keeps the lease of a replica's first host. `protocol/election.py` has the rules."""
+
+import asyncio
+import contextlib
+import math
+
+from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.net.hedging import Sources
+from weightrelay.protocol import messages
+from weightrelay.protocol.election import RENEW_EVERY_S, Candidacy, Roster, rivals, term_s
+from weightrelay.protocol.replica import Host
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
+from weightrelay.runtime.waiting import Notifier
+from weightrelay.worker.head_watcher import HeadWatcher
+
+_ANSWER_S = 5.0
+_STRAGGLER_S = 1.0  # for which the other relays are awaited, once one has answered
+
+
+class FirstHostLease:
+    def __init__(
+        self, replica: str, host: Host, relays: Sources, watcher: HeadWatcher, changes: Notifier
+    ) -> None:
+        self._replica, self._host = replica, host
+        self._relays, self._watcher, self._changes = relays, watcher, changes
+        self._taken_at_s = self._renewed_at_s = -math.inf
+        self._floor: int | None = None  # No earlier first host has served a later version.
+
+    def lack(self, version: int) -> str | None:
+        """Why its holder may not serve this version."""
+        if self._has_run_out:
+            return "no relay has confirmed that it is still the first host"
+        if self._floor is None or version < self._floor:
+            return "it has just become the first host, and must reach the head"
+        return None
+
+    async def withdraw(self) -> list[Roster]:
+        """Returns what the relays know of the replica."""
+        return await self._ask(claims=False)
+
+    async def take(self) -> None:
+        await self._ask(claims=True)
+        asked_at_s, rosters = now_s(), await self._ask(claims=True)
+        if not rosters:
+            raise Unavailable("no relay is answering")
+        if others := rivals(self._host, rosters):
+            await self.withdraw()
+            if others[0].address < self._host.address:  # Both may have given way.
+                await asyncio.sleep(2 * (RENEW_EVERY_S + _STRAGGLER_S))
+            raise Unavailable(f"{others[0].name} is becoming the first host")
+        self._taken_at_s, self._renewed_at_s, self._floor = asked_at_s, asked_at_s, None
+
+    async def keep(self) -> None:
+        """Until it has run out, and another host has it."""
+        await first_of(self._renew(), self._find_floor())
+
+    async def _renew(self) -> None:
+        while True:
+            await asyncio.sleep(RENEW_EVERY_S)
+            asked_at_s, rosters = now_s(), await self._ask(claims=True)
+            had_run_out = self._has_run_out
+            if rivals(self._host, rosters):
+                if had_run_out:
+                    return
+            elif rosters:
+                self._renewed_at_s = asked_at_s
+                if had_run_out:
+                    self._changes.announce()
+
+    async def _find_floor(self) -> None:
+        watcher = self._watcher
+        while not (watcher.read and watcher.read.asked_at_s > self._taken_at_s):
+            await watcher.refresh(self._taken_at_s, _ANSWER_S)
+        self._floor = watcher.read.version
+        self._changes.announce()
+        await asyncio.Event().wait()
+
+    @property
+    def _has_run_out(self) -> bool:
+        read = self._watcher.read
+        return now_s() - self._renewed_at_s >= term_s(read.lease_s if read else 0.0)
+
+    async def _ask(self, *, claims: bool) -> list[Roster]:
+        body = messages.encode(Candidacy(self._replica, self._host, claims))
+        rosters, is_answered = list[Roster](), asyncio.Event()
+
+        async def ask(relay: str) -> None:
+            with contextlib.suppress(WeightRelayError):
+                client = self._relays.client
+                reply = await client.ask(relay, "POST", "/replica", body, timeout_s=_ANSWER_S)
+                rosters.append(messages.decode(reply, Roster))
+                is_answered.set()
+
+        async def give_up_stragglers() -> None:
+            await is_answered.wait()
+            await asyncio.sleep(_STRAGGLER_S)
+
+        async def ask_all() -> None:
+            await gather_or_cancel(*map(ask, self._relays.addresses))
+
+        await first_of(ask_all(), give_up_stragglers())
+        return rosters
