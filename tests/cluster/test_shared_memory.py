@@ -24,10 +24,11 @@ from tests.conftest import Launch
 from tests.faults.engine import FRAIL
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings
+from weightrelay.errors import NoSpace
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
-from weightrelay.worker import mapping
+from weightrelay.worker import mapping, views
 from weightrelay.worker.buffers import Buffers
 
 WORKER = "us-worker-1"
@@ -128,6 +129,41 @@ def test_the_layout_changes_beside_an_idle_reader(start: Start, engine: str | No
         host.publish(add_tensor=add_tensor)
         host.assert_serves_the_head()
     assert not any(weights.path.exists() for weights in kept)
+
+
+def test_arrays_that_outlive_their_pin_keep_their_values(start: Start) -> None:
+    host, kept = start(), list[tuple[Any, bytes]]()
+    for step in range(6):  # Their buffers are written again, and then deleted.
+        host.publish(add_tensor=step > 3)
+        host.local.wait_for_version(host.head)
+        for _ in range(2):
+            with host.reader.pin() as weights:
+                assert flatten(weights.tensors) == flatten(host.tensors)
+                kept.append((weights.tensors["w"][:99], host.tensors["w"][:99].tobytes()))
+    with pytest.raises(weightrelay.PinRevoked, match="inside its block"):
+        weights.tensors["w"]
+    host.local.stop(WORKER)
+    folder = host.local.cluster.shm_dir(WORKER).parent
+    wait_until(lambda: shutil.disk_usage(folder).used == 0, "the memory to be freed")
+    assert [array.tobytes() for array, _ in kept] == [values for _, values in kept]
+
+
+def test_only_what_outlives_a_pin_is_copied_and_only_if_there_is_room(
+    start: Start, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    host, copied = start(), list[int]()
+    host.tensors = {name: np.ones(MODEL_BYTES // 10, np.uint8) for name in "stuvwxyz"}
+    host.publish()
+    monkeypatch.setattr(mapping.MappedFile, "copy_in_place", lambda _, run: copied.append(len(run)))
+    host.read()
+    with host.reader.pin() as weights:
+        for tensor in weights.tensors.values():
+            assert tensor.any()
+    assert copied == [pytest.approx(tensor.nbytes, rel=0.1)]
+    monkeypatch.setattr(views, "_LARGE_BYTES", 0)
+    monkeypatch.setattr(views, "_free_bytes", lambda: MODEL_BYTES)
+    with pytest.raises(NoSpace, match="drop them"), host.reader.pin() as weights:
+        host.tensors = dict(weights.tensors)
 
 
 READER = """
@@ -266,7 +302,10 @@ def test_a_pin_keeps_its_bits_if_someone_else_deletes_the_file(start: Start) -> 
     with host.reader.pin() as weights:
         weights.path.unlink()
         older.path.unlink()
-        wait_until(lambda: not older.tensors["w"].any(), "the unpinned buffer to be unmapped")
+        maps = Path("/proc/self/maps")
+        wait_until(
+            lambda: older.path.name not in maps.read_text(), "the unpinned buffer to be unmapped"
+        )
         assert flatten(weights.tensors) == flatten(host.tensors)
 
 

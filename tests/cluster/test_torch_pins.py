@@ -10,6 +10,7 @@ import pytest
 import weightrelay
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.worker.attachment import Weights
@@ -85,5 +86,27 @@ def test_a_write_reaches_neither_the_worker_nor_another_pin(launch: Launch) -> N
                 with pinned(local, version) as other:
                     served.load_state_dict(other.torch_tensors)
             assert described(served.state_dict()) == described(state)
-            assert not kept.any()
+            assert (kept == 7).all()
             kept.fill_(7)  # Nor does a late one kill the program.
+
+
+def test_a_model_that_was_assigned_a_pin_s_tensors_keeps_that_version(launch: Launch) -> None:
+    local, served = launch(), torch.nn.Linear(300, 200)
+    states = [torch.nn.Linear(300, 200).state_dict() for _ in range(3)]
+    with weightrelay.Publisher(local.config_path) as publisher:
+        with pinned(local, publisher.publish(states[0]).number) as weights:
+            served.load_state_dict(weights.torch_tensors, assign=True)
+        for state in states[1:]:
+            local.wait_for_version(publisher.publish(state).number)
+    assert described(served.state_dict()) == described(states[0])
+
+
+def test_a_revoked_pin_s_tensors_keep_no_deleted_buffer(launch: Launch) -> None:
+    local = launch(settings=Settings(stop_timeout_s=0.1))
+    with weightrelay.Publisher(local.config_path) as publisher:
+        version = publisher.publish(torch.nn.Linear(300, 200).state_dict()).number
+    with pytest.raises(weightrelay.PinRevoked), pinned(local, version) as weights:
+        assert weights.torch_tensors["weight"].any()
+        local.stop("us-worker-1")
+        maps = Path("/proc/self/maps")
+        wait_until(lambda: weights.path.stem not in maps.read_text(), "it to be unmapped")

@@ -16,20 +16,24 @@ class TorchViews(Mapping[str, Any]):
         self._layout, self._data = layout, data
 
     def __getitem__(self, name: str) -> Any:
-        import torch
-
         tensor = self._layout.tensors[self._layout.numbers[name]]
-        dtype, shape = _in_torch(tensor)
-        if not tensor.size_bytes:
-            return torch.empty(shape, dtype=dtype, device="cpu")
-        own = self._data[self._layout.starts_bytes[name] :][: tensor.size_bytes]
-        return torch.frombuffer(own, dtype=dtype).view(shape)
+        return as_torch(tensor, self._data[self._layout.starts_bytes[name] :][: tensor.size_bytes])
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._layout.numbers)
 
     def __len__(self) -> int:
         return len(self._layout.tensors)
+
+
+def as_torch(tensor: Tensor, data: memoryview) -> Any:
+    """A view of `data`, which holds this tensor and nothing else."""
+    import torch
+
+    dtype, shape = _in_torch(tensor)
+    if not tensor.size_bytes:
+        return torch.empty(shape, dtype=dtype, device="cpu")
+    return torch.frombuffer(data, dtype=dtype).view(shape)
 
 
 def _in_torch(tensor: Tensor) -> tuple[Any, tuple[int, ...]]:

@@ -3,10 +3,12 @@
 Mapping a buffer is slow, so a process keeps its mappings between pins. But a mapping keeps a
 deleted buffer's memory, which the worker needs for the next buffer, after a restart or for other
 tensors. So a thread unmaps each buffer once its file is gone, even if the program never pins again.
+Tensors that the program has kept are copies by then (see `views`).
 """
 
 import contextlib
 import mmap
+import operator
 import os
 import pwd
 import select
@@ -19,16 +21,15 @@ import time
 import weakref
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
-from types import MappingProxyType
-from typing import Any
+from typing import Any, SupportsIndex
 
 import msgspec
 import numpy.typing as npt
 
 from weightrelay.config import Cluster, load_cluster
-from weightrelay.errors import BadConfig, Corrupt, PinRevoked, Stale
+from weightrelay.errors import BadConfig, Corrupt, NoSpace, PinRevoked, Stale
 from weightrelay.release import PROTOCOL, mismatch
 from weightrelay.weights.adapter import CONFIG_TENSOR, Adapter
 from weightrelay.weights.arrays import as_array
@@ -36,14 +37,17 @@ from weightrelay.weights.folder import files_in, write_files
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import Header, decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
-from weightrelay.weights.torch_views import TorchViews
+from weightrelay.weights.torch_views import as_torch
 from weightrelay.worker.grants import SOUND, Exactly, Grant, Greeting, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 from weightrelay.worker.unlisted import default_name
+from weightrelay.worker.views import Views, copy_what_is_kept
 
 Tensors = Mapping[str, npt.NDArray[Any]]
 
 _PEER = struct.Struct("4xI4x")  # the user in Linux's `ucred`
+
+_decoded = lru_cache(maxsize=2)(decode_header)
 
 
 class Weights:
@@ -56,15 +60,16 @@ class Weights:
         self.hash = grant.hash
         self.labels = grant.labels  # as they were published, with the step as "step"
         self.path = path  # a safetensors file that any engine can map
-        self.tensors = buffer.tensors  # read-only views of that file
+        self._views = [Views(buffer.file, buffer.header, as_array)]
+        self.tensors: Tensors = self._views[0]  # read-only views of that file
         self._folder = path.with_suffix("")
         self._file_names = grant.file_names
         self._header, self._link = buffer.header, link
-        self._private: list[MappedFile] = []
+        buffer.pins[link] = self._views
 
     @cached_property
     def torch_tensors(self) -> Mapping[str, Any]:
-        """`tensors` for torch, with no copy. Ask while it is pinned. Afterwards they are zeros.
+        """`tensors` for torch, with no copy. Ask while it is pinned.
 
         Torch can't forbid a write. So these view a private mapping, in which a page that is written
         becomes a copy. Each pin has its own, or that page would turn up in another pin's version.
@@ -72,8 +77,9 @@ class Weights:
         if self.revoked:
             raise PinRevoked(f"the pin on version {self.version} has ended: take a new pin")
         with self._opening():
-            self._private.append(file := MappedFile.open_private(self.path))
-        return TorchViews(self._header.layout, file.view[len(self._header.encoded) :])
+            views = Views(MappedFile.open_private(self.path), self._header, as_torch)
+        self._views.append(views)
+        return views
 
     @cached_property
     def folder(self) -> Path:
@@ -118,48 +124,76 @@ class Weights:
                 f"{error.filename} of version {self.version} has been deleted: take a new pin"
             ) from None
 
-    def _unmap(self) -> None:
-        for file in self._private:
-            file.release()
 
-
-@dataclass
+@dataclass(eq=False)
 class _MappedBuffer:
+    path: Path
     file: MappedFile
     header: Header
-    tensors: Tensors
-    links: set[socket.socket] = field(default_factory=set)  # of the pins on it
+    # By each pin's link: its views of this mapping, and then those of its private ones.
+    pins: dict[socket.socket, list[Views]] = field(default_factory=dict)
+    kept: list[Views] = field(default_factory=list)  # that have outlived their pins
+    copied_version: int | None = None  # whose bytes they keep, so that it can show no other
+    copying: threading.Lock = field(default_factory=threading.Lock)
+
+    def is_spent(self, is_outdated: bool) -> bool:
+        """A worker revokes its pins before it deletes a file, but someone else might not."""
+        if is_outdated:
+            return all(map(_has_ended, self.pins))
+        self.kept = [views for views in self.kept if views.is_in_use]
+        return self.copied_version is not None and not (self.pins or self.kept)
 
 
 class _MappedBuffers:
     """Every buffer that this process maps. The thread runs while there is any."""
 
     def __init__(self) -> None:
-        self._buffers: dict[Path, _MappedBuffer] = {}
+        self._buffers: list[_MappedBuffer] = []  # Only the last of each path gets new pins.
         self._reset()
         os.register_at_fork(after_in_child=self._reset)
 
     def _reset(self) -> None:
         """A forked child inherits the mappings but not the thread, which may have held the lock."""
         self._lock = threading.Lock()
+        for buffer in self._buffers:
+            buffer.copying = threading.Lock()
         if self._buffers:
             self._start_thread()
 
     @contextlib.contextmanager
-    def held(self, path: Path, header_hash: bytes, link: socket.socket) -> Iterator[_MappedBuffer]:
+    def held(self, path: Path, grant: Grant, link: socket.socket) -> Iterator[_MappedBuffer]:
         """It stays mapped while the pin on `link` holds."""
         with self._lock:
-            if (buffer := self._buffers.get(path)) is None:
-                buffer = _map_buffer(path, header_hash)
+            buffer = self._newest().get(path)
+            if buffer is None or buffer.copied_version not in (None, grant.version):
+                buffer = _map_buffer(path, grant.header_hash)
                 if not self._buffers:
                     self._start_thread()
-                self._buffers[path] = buffer
-            buffer.links.add(link)
+                self._buffers.append(buffer)
+            buffer.pins[link] = []
         try:
             yield buffer
         finally:
             with self._lock:
-                buffer.links.remove(link)
+                views = buffer.pins.pop(link)
+            for private in views[1:]:
+                private.file.release()
+
+    def end_views(self, buffer: _MappedBuffer, version: int, link: socket.socket) -> None:
+        """Before the pin is left. If it has been revoked, there is nothing sound to keep."""
+        for each in (views := buffer.pins[link]):
+            each.close()
+        if views[0].is_in_use:
+            with self._lock:  # First, or a pin on a later version might be given this mapping.
+                buffer.copied_version = version
+                buffer.kept.append(views[0])
+        if any(each.is_in_use for each in views):
+            with buffer.copying:
+                if not _has_ended(link):
+                    copy_what_is_kept(views)
+
+    def _newest(self) -> dict[Path, _MappedBuffer]:
+        return {buffer.path: buffer for buffer in self._buffers}
 
     def _start_thread(self) -> None:
         threading.Thread(target=self._unmap_deleted, name="weightrelay-unmap", daemon=True).start()
@@ -168,11 +202,14 @@ class _MappedBuffers:
         is_needed = True
         while is_needed:
             time.sleep(LOOK_FOR_DELETED_S)
-            deleted = [path for path in list(self._buffers) if not os.access(path, os.F_OK)]
+            deleted = [path for path in self._newest() if not os.access(path, os.F_OK)]
             with self._lock:
-                # A worker revokes its pins before it deletes a file, but someone else might not.
-                unused = [p for p in deleted if all(map(_has_ended, self._buffers[p].links))]
-                files = [self._buffers.pop(path).file for path in unused]
+                newest, files = self._newest(), list[MappedFile]()
+                for it in list(self._buffers):
+                    if it.is_spent(it.path in deleted or it is not newest[it.path]):
+                        self._buffers.remove(it)
+                        files += [each.file for views in it.pins.values() for each in views[1:]]
+                        files.append(it.file)  # Last, since the worker waits for its lock.
                 is_needed = bool(self._buffers)
             for file in files:
                 file.release()
@@ -199,6 +236,8 @@ class Attachment:
         """
         if version is None and hash is not None:
             raise BadConfig("give both the version and the hash to pin, or only the version")
+        if isinstance(version, SupportsIndex):  # such as numpy's
+            version = operator.index(version)
         with socket.socket(socket.AF_UNIX) as link, contextlib.ExitStack() as stack:
             link.settimeout(self._timeout_s)
             try:
@@ -211,16 +250,23 @@ class Attachment:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
                 file = self._folder / grant.file
                 stack.enter_context(reading(file))
-                buffer = stack.enter_context(_mapped_buffers.held(file, grant.header_hash, link))
+                buffer = stack.enter_context(_mapped_buffers.held(file, grant, link))
                 weights = Weights(grant, file, buffer, link)
-                stack.callback(weights._unmap)
             except Corrupt as error:
                 raise Stale(f"{self._name} has yet to repair its buffer ({error})") from None
             except (OSError, UnicodeError, msgspec.DecodeError) as error:
                 raise Stale(
                     f"{self._name} is not answering on this host: start it ({error})"
                 ) from None
-            yield weights
+            try:
+                yield weights
+            except BaseException as error:
+                try:
+                    _mapped_buffers.end_views(buffer, grant.version, link)
+                except NoSpace as lack:  # Its traceback alone may be what keeps them.
+                    error.add_note(str(lack))
+                raise
+            _mapped_buffers.end_views(buffer, grant.version, link)
             if not _left_in_time(link):
                 raise PinRevoked(
                     f"the pin on version {grant.version} was revoked: discard what was made from it"
@@ -265,16 +311,13 @@ def _map_buffer(path: Path, header_hash: bytes) -> _MappedBuffer:
         encoded = bytes(file.view[: header_size_bytes(file.view)])
         if hash_chunk(encoded) != header_hash:
             raise Corrupt("its header does not have the hash that was granted")
-        header = decode_header(encoded)
+        header = _decoded(encoded)
         if header.file_bytes != len(file.view):
             raise Corrupt("its size has changed")
     except Corrupt:
         file.release()
         raise
-    data, layout = file.view[len(encoded) :], header.layout
-    starts = layout.starts_bytes
-    tensors = {t.name: as_array(t, data[starts[t.name] :][: t.size_bytes]) for t in layout.tensors}
-    return _MappedBuffer(file, header, MappingProxyType(tensors))
+    return _MappedBuffer(path, file, header)
 
 
 def _has_ended(link: socket.socket) -> bool:

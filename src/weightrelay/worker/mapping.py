@@ -49,7 +49,9 @@ _HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000  # Linux's values, which the mmap module lacks
 _POPULATE_READ, _POPULATE_WRITE, _COLLAPSE = 22, 23, 25  # the same, for madvise
 _BLANK = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
-_MOVE_PAGES = 0x07  # MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP
+_MOVE_MAPPING = 0x03  # MREMAP_MAYMOVE | MREMAP_FIXED
+_MOVE_PAGES = 0x07  # those, and MREMAP_DONTUNMAP
+_BLOCK_BYTES = 64 << 10  # in which it is copied. No machine has larger pages.
 _LINUX = [*map(int, re.findall(r"\d+", os.uname().release)[:2])]
 _CAN_MOVE_PAGES, _CAN_POPULATE = _LINUX >= [5, 13], _LINUX >= [5, 14]
 _MOVE_BYTES = 256 << 20  # Each move may become a mapping of its own, and a process has 65,530.
@@ -60,6 +62,8 @@ _libc.mmap.restype = ctypes.c_void_p
 _libc.mremap.argtypes = [ctypes.c_void_p, *[ctypes.c_size_t] * 2, ctypes.c_int, ctypes.c_void_p]
 _libc.mremap.restype = ctypes.c_void_p
 _libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+_libc.mprotect.argtypes = _libc.madvise.argtypes
+_libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 _libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 
 
@@ -74,6 +78,7 @@ class MappedFile:
         self._address = lowest + -lowest % _HUGE_PAGE_BYTES
         self._is_taken = bytearray(-(-self._size_bytes // _SLICE_BYTES))  # for each slice
         self._kept_bytes = 0  # of the spare that it was made out of
+        self._is_copied = bytearray(-(-self._length_bytes // _BLOCK_BYTES))  # for each block
         self._is_private = bool(sharing & mmap.MAP_PRIVATE)
         self._map(mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0), sharing, fd)
         # It owns the addresses, so they stay ours for as long as this object exists.
@@ -174,21 +179,55 @@ class MappedFile:
             self.take_pages(start, start + size_bytes)
         ctypes.memmove(self._address + to_bytes, self._address + from_bytes, size_bytes)
 
+    def uncopied(self, places: Iterable[range]) -> list[range]:
+        """The runs of whole blocks, under these bytes, that still show the file."""
+        runs, first = list[range](), 0
+        for place in sorted(filter(None, places), key=lambda it: it.start):
+            first, stop = max(first, place.start // _BLOCK_BYTES), -(-place.stop // _BLOCK_BYTES)
+            while (found := self._is_copied.find(0, first, stop)) >= 0:
+                first = stop if (end := self._is_copied.find(1, found, stop)) < 0 else end
+                start = found * _BLOCK_BYTES
+                start = runs.pop().start if runs and runs[-1].stop == start else start
+                runs.append(range(start, min(first * _BLOCK_BYTES, self._length_bytes)))
+        return runs
+
+    def copy_in_place(self, run: range) -> None:
+        """One of `uncopied`. Its views keep their bytes from now on, whatever becomes of the file.
+        Other threads may read them meanwhile."""
+        at, size_bytes = self._address + run.start, len(run)
+        copy = _libc.mmap(None, size_bytes, mmap.PROT_READ | mmap.PROT_WRITE, _BLANK, -1, 0)
+        if copy == ctypes.c_void_p(-1).value:
+            raise MemoryError
+        ctypes.memmove(copy, at, size_bytes)
+        _libc.mprotect(copy, size_bytes, self._protection_without_file)
+        if _libc.mremap(copy, size_bytes, size_bytes, _MOVE_MAPPING, at) != at:
+            _libc.munmap(copy, size_bytes)
+            raise MemoryError
+        first, stop = run.start // _BLOCK_BYTES, -(-run.stop // _BLOCK_BYTES)
+        self._is_copied[first:stop] = b"\1" * (stop - first)
+
     def release(self) -> None:
-        """Unmaps the file. Any view that is left reads zeros from now on. Only a private one can
-        still be written, since it is in the hands of a program that this would otherwise kill."""
+        """Unmaps the file. Any view that is left reads zeros from now on, unless it was copied."""
         self.drop_pages()
-        self._map(mmap.PROT_READ | (mmap.PROT_WRITE if self._is_private else 0), _BLANK, -1)
+        for run in self.uncopied([range(self._length_bytes)]):
+            self._map(self._protection_without_file, _BLANK, -1, run)
 
     def drop_pages(self) -> None:
         """Each is read from the file again when it is next touched."""
-        for start in range(0, self._size_bytes, _SLICE_BYTES):
-            size_bytes = min(_SLICE_BYTES, self._size_bytes - start)
-            _libc.madvise(self._address + start, size_bytes, mmap.MADV_DONTNEED)
+        for run in self.uncopied([range(self._size_bytes)]):
+            for start in run[::_SLICE_BYTES]:
+                size_bytes = min(_SLICE_BYTES, run.stop - start)
+                _libc.madvise(self._address + start, size_bytes, mmap.MADV_DONTNEED)
 
-    def _map(self, protection: int, flags: int, fd: int) -> None:
-        at = _libc.mmap(self._address, self._length_bytes, protection, flags | _MAP_FIXED, fd, 0)
-        if at != self._address:
+    @property
+    def _protection_without_file(self) -> int:
+        """A private view can still be written, or the program that has it would be killed."""
+        return mmap.PROT_READ | (mmap.PROT_WRITE if self._is_private else 0)
+
+    def _map(self, protection: int, flags: int, fd: int, run: range | None = None) -> None:
+        run = run or range(self._length_bytes)
+        at = self._address + run.start
+        if _libc.mmap(at, len(run), protection, flags | _MAP_FIXED, fd, 0) != at:
             raise OSError(code := ctypes.get_errno(), os.strerror(code))
 
     def _move_pages_from(self, other: "MappedFile", fd: int) -> int:

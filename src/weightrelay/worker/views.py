@@ -1,0 +1,94 @@
+"""One pin's tensors, and what becomes of those that a program keeps after it.
+
+They view a buffer that the worker will write again, and a view can't be recalled. So each is made
+when it is asked for, and watched by a weak reference. As the pin ends, the pages under those that
+are still alive become the program's own copies, at the same addresses. A program that keeps none
+copies nothing. See journal/bugs/w43-arrays-that-outlive-a-pin.md.
+"""
+
+import gc
+import math
+import re
+import weakref
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from weightrelay.errors import NoSpace, PinRevoked
+from weightrelay.runtime.host import memory_limits
+from weightrelay.weights.header import Header
+from weightrelay.weights.layout import Tensor
+from weightrelay.worker.mapping import MappedFile
+
+_LARGE_BYTES = 64 << 20  # Copying less is quicker than looking for garbage, and for room.
+
+
+class Views(Mapping[str, Any]):
+    def __init__(
+        self, file: MappedFile, header: Header, make: Callable[[Tensor, memoryview], Any]
+    ) -> None:
+        self.file = file
+        self._layout, self._start_bytes, self._make = header.layout, len(header.encoded), make
+        self._is_closed = False
+        # Whatever is derived from a view refers to its array here. The id tells twins apart.
+        self._lent = weakref.WeakValueDictionary[tuple[range, int], Any]()
+
+    def __getitem__(self, name: str) -> Any:
+        tensor = self._layout.tensors[self._layout.numbers[name]]
+        start = self._start_bytes + self._layout.starts_bytes[name]
+        place = range(start, start + tensor.size_bytes)
+        flat = np.frombuffer(self.file.view[place.start : place.stop], np.uint8)
+        self._lent[place, id(flat)] = flat
+        if self._is_closed:  # Only now, since another thread may be closing it.
+            raise PinRevoked(f"the pin has ended: ask for {name!r} inside its block")
+        return self._make(tensor, flat.data)
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._layout.numbers
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._layout.numbers)
+
+    def __len__(self) -> int:
+        return len(self._layout.tensors)
+
+    def close(self) -> None:
+        self._is_closed = True
+
+    @property
+    def is_in_use(self) -> bool:
+        return bool(self._lent)
+
+    def exposed(self) -> list[range]:
+        """The bytes that are still viewed, and would change with the file."""
+        return self.file.uncopied(ref.key[0] for ref in self._lent.valuerefs())
+
+
+def copy_what_is_kept(views: Sequence[Views]) -> None:
+    """While the pin still holds. Raises NoSpace where a copy might get a process killed."""
+
+    def size_bytes() -> int:
+        return sum(len(run) for it in views for run in it.exposed())
+
+    room_bytes = math.inf
+    if size_bytes() > _LARGE_BYTES:
+        gc.collect()
+        room_bytes = max(_free_bytes() / 2, _LARGE_BYTES)
+    try:
+        if size_bytes() > room_bytes:
+            raise MemoryError
+        for it in views:
+            for run in it.exposed():
+                it.file.copy_in_place(run)
+    except (MemoryError, OSError):
+        raise NoSpace(
+            f"tensors of {size_bytes() // 10**6:,} MB outlive their pin, and there is no room to"
+            " copy them, so they will change: drop them before the block ends"
+        ) from None
+
+
+def _free_bytes() -> int:
+    [free_kb] = re.findall(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())
+    return min([1024 * int(free_kb), *(limit - used for limit, used in memory_limits())])
