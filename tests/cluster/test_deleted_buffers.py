@@ -160,6 +160,23 @@ def test_a_file_that_is_replaced_or_resized_counts_as_rot(launch: Launch) -> Non
                 assert (again.folder / name).read_bytes() == published
 
 
+def test_a_pin_whose_file_was_edited_is_not_left_as_sound(launch: Launch) -> None:
+    """However soon it ends, and on a replaced version too."""
+    local = launch(settings=Settings(cutoff_s=6.0, scrub_pause_s=600.0))
+    trainer, reader = Trainer(local), weightrelay.attach(local.config_path, WORKER)
+
+    def publish() -> None:
+        version = trainer.publisher.publish(trainer.synth.tensors, files={"config.json": b"{}"})
+        local.wait_for_version(version.number)
+
+    with trainer.publisher:
+        publish()
+        for meanwhile in (publish, lambda: None):
+            with pytest.raises(weightrelay.PinRevoked), reader.pin() as weights:
+                meanwhile()
+                _replace(weights.folder / "config.json")
+
+
 def test_a_file_that_was_cut_short_does_not_kill_the_scrubber(tmp_path: Path) -> None:
     buffers = Buffers(tmp_path, Settings())
 

@@ -10,18 +10,21 @@ import signal
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
 import weightrelay
 from benchmarks.process import memory_status
-from tests.cluster.kit import flatten, served_by
+from tests.cluster.kit import flatten, joined, send, served_by
 from tests.conftest import Launch
 from tests.faults.engine import FRAIL
+from tests.ports import reserved_port
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import NoSpace
@@ -30,6 +33,9 @@ from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker import mapping, views
 from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.building.bootstrap import Bootstrap
+from weightrelay.worker.building.passes import Passes
+from weightrelay.worker.building.pre_applier import PreApplier
 
 WORKER = "us-worker-1"
 MODEL_BYTES = 10 << 20
@@ -329,6 +335,51 @@ def test_a_worker_waits_for_memory_that_another_program_holds_and_says_so(start:
         host.local.start(WORKER)
         wait_until(lambda: "a deleted buffer" in str(host.local.status(WORKER)["reason"]))
     host.assert_serves_the_head()
+
+
+def test_a_first_version_that_is_too_large_ends_no_worker_until_it_is_committed(
+    tmpfs: Callable[[int], Path],
+) -> None:
+    buffers, swarm = Buffers(tmpfs(1 << 20), Settings()), AsyncMock()
+    swarm.pending.until_first_layout.return_value = Layout([Tensor("w", DTYPES["U8"], (1 << 20,))])
+    buffers.checkpoint = Path("policy")
+
+    async def run() -> None:
+        for work in (
+            PreApplier(swarm, buffers, Passes(1)).follow_pending,
+            Bootstrap(swarm, swarm, buffers, swarm, Passes(1)).read_ahead,
+        ):
+            with pytest.raises(TimeoutError):  # It would fail without ever being suspended.
+                await asyncio.wait_for(work(), 0.01)
+
+    asyncio.run(run())
+
+
+def test_a_worker_of_one_version_makes_its_files_again_from_memory_once_there_is_room(
+    tmpfs: Callable[[int], Path], launch: Launch
+) -> None:
+    shm = tmpfs(3 * BUFFER_BYTES)
+    local = launch(workers=0, settings=Settings(drain_s=0.5, shm_dir=str(shm)))
+    reader, tensors = weightrelay.attach(local.config_path, "e@1"), {"w": np.ones(1 << 20)}
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish(tensors)
+
+    def serves() -> bool:
+        with suppress(weightrelay.Stale, weightrelay.PinRevoked), reader.pin(version=1) as weights:
+            return flatten(weights.tensors) == flatten(tensors)
+        return False
+
+    with joined(local, "--name=e", "--version=1", port=reserved_port()) as (_, probe):
+        wait_until(serves, "the version")
+        for relay in local.cluster.relays:
+            local.kill(relay.name)
+        (shm / "other").write_bytes(bytes(shutil.disk_usage(shm).free - (1 << 19)))
+        for path in list(shm.glob("*/*.safetensors")):
+            path.unlink(missing_ok=True)
+        ask = partial(send, probe, "GET", "/status", None, local.rollout_credentials()[1])
+        wait_until(lambda: b"too little shared memory" in ask().body, "the repair to fail")
+        (shm / "other").unlink()
+        wait_until(serves, "the repair")
 
 
 def test_both_buffers_are_taken_up_with_no_page_to_spare(start: Start) -> None:

@@ -21,7 +21,7 @@ from weightrelay.machine.folders import read_machine
 from weightrelay.machine.roles import check_ports, servers, workers
 from weightrelay.machine.supervisor import Role
 from weightrelay.net.keyring import tls_context
-from weightrelay.net.service import PASSED_ON
+from weightrelay.net.service import PASSED_ON, RESTART_PASSED_ON
 
 ELSEWHERE = "192.0.2.1"  # No machine has this address, and nothing here calls it.
 
@@ -150,20 +150,25 @@ async def main():
         except asyncio.CancelledError:
             say()
 
-run_node("node", main())
+run_node("node", main(), on_restart=lambda: None)
 """
 
 
-def test_a_signal_that_comes_both_directly_and_through_run_counts_once() -> None:
+@pytest.mark.parametrize(
+    ("direct", "passed_on"), [(signal.SIGTERM, PASSED_ON), (signal.SIGUSR1, RESTART_PASSED_ON)]
+)
+def test_a_signal_that_comes_both_directly_and_through_run_counts_once(
+    direct: int, passed_on: int
+) -> None:
     with subprocess.Popen([sys.executable, "-c", _NODE], stdout=subprocess.PIPE) as node:
         try:
             assert node.stdout and b" 0 times" in node.stdout.readline()
-            node.send_signal(signal.SIGTERM)
+            node.send_signal(direct)
             assert b" 1 times" in node.stdout.readline()
-            node.send_signal(PASSED_ON)
+            node.send_signal(passed_on)
             node.send_signal(signal.SIGRTMIN)
             assert b" 1 times" in node.stdout.readline()
-            node.send_signal(PASSED_ON)
+            node.send_signal(passed_on)
             assert b" 2 times" in node.stdout.readline()
         finally:
             node.kill()

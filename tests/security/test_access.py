@@ -55,6 +55,7 @@ WRITES = [
     "GET /capacity/1",
 ]
 AMONG_HOSTS = ["GET /replica/follow", "POST /replica/read", "POST /replica/rollout"]
+AMONG_HOSTS += ["POST /replica/pin", "POST /replica/idle"]
 REPORTS = ["GET /report", "GET /history/1/1"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 CHANNELS = [*SUBSCRIBE.values(), PUT_ITEMS, GET_PIECES, "GET /replica/follow"]

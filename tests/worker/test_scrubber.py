@@ -54,3 +54,9 @@ def test_each_chunk_is_read_again_within_a_pause_and_one_pass(
     at_s = steps_begin_at_s(monkeypatch, float("inf"), idle_s, passes=2)
     slowed_pass_s = STEPS * STEP_S * (1 + 1 / scrubber._DUTY) + PAUSE_S / 2
     assert max(at_s[STEPS + n] - at_s[n] for n in range(STEPS)) <= PAUSE_S + slowed_pass_s + 1e-6
+
+
+def test_a_large_buffer_s_pass_rests_for_one_pause_in_all(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(globals(), "STEPS", 2100)  # 140 GB
+    monkeypatch.setattr(scrubber, "core_count", lambda: 16, raising=False)
+    assert steps_begin_at_s(monkeypatch, 0)[-1] <= STEPS * STEP_S + PAUSE_S

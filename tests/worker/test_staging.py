@@ -148,7 +148,7 @@ def test_what_rots_while_a_version_is_staged_is_never_served(tmp_path: Path) -> 
     asyncio.run(play(Host(tmp_path)))
 
 
-def test_a_version_costs_a_native_call_for_each_piece_and_one_to_read_it_all(
+def test_a_version_costs_a_native_call_for_each_piece_and_one_before_and_after_its_wait(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def play(host: Host) -> None:
@@ -156,6 +156,6 @@ def test_a_version_costs_a_native_call_for_each_piece_and_one_to_read_it_all(
         monkeypatch.setattr(tables, "_run", calls := MagicMock(wraps=tables._run))
         await host.serve_next()
         rows = [len(call.args[1][0].sizes) for call in calls.call_args_list]
-        assert [count for count in rows if count > 1] == [60, 60, 120]
+        assert [count for count in rows if count > 1] == [60, 60, 120, 120]
 
     asyncio.run(play(Host(tmp_path)))

@@ -1,4 +1,5 @@
 import importlib
+import threading
 import tomllib
 from dataclasses import replace
 from pathlib import Path
@@ -84,7 +85,9 @@ def run(
         make_engine = make_engine and _with_options(make_engine, options)
     elif engine_options:
         raise BadConfig("--engine-option goes with --version: set a live worker's under [engine]")
-    run_node(node.name, run_worker(cluster, node, make_engine, checkpoint, version))
+    restart = threading.Event()
+    main = run_worker(cluster, node, make_engine, checkpoint, version, restart.is_set)
+    run_node(node.name, main, on_restart=restart.set)
 
 
 def engine_path(kind: str) -> tuple[str, str]:

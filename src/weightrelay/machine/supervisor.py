@@ -12,9 +12,8 @@ from dataclasses import dataclass
 from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.local.processes import Processes
 from weightrelay.local.signals import stop_signals
-from weightrelay.net.service import PASSED_ON
+from weightrelay.net.service import PASSED_ON, RESTART_PASSED_ON, RESTART_SIGNAL
 from weightrelay.runtime.logging import logger
-from weightrelay.worker.process import RESTART_SIGNAL
 
 _POLL_S = 0.1
 _FIRST_BACKOFF_S = 0.5
@@ -71,7 +70,7 @@ class Supervisor:
         while any(self._processes.running(node.name) for node in nodes):
             for node in nodes if received else ():
                 keeps_buffers = received == RESTART_SIGNAL and node.kind == "worker"
-                self._processes.signal(node.name, RESTART_SIGNAL if keeps_buffers else PASSED_ON)
+                self._processes.signal(node.name, RESTART_PASSED_ON if keeps_buffers else PASSED_ON)
                 self._processes.signal(node.name, signal.SIGCONT)
             received = self._next_signal()
         self._processes.stop([role.name for role in self._roles])

@@ -29,6 +29,8 @@ N = TypeVar("N", bound=Node)
 # How `weightrelay run` passes on a signal to stop. Slurm signals every process of a job, and the
 # node must not take the two for a second request, which would cut its drain short.
 PASSED_ON = signal.SIGUSR2
+# The same two for a worker that is to leave its buffers to the next.
+RESTART_SIGNAL, RESTART_PASSED_ON = signal.SIGUSR1, signal.SIGRTMAX
 _WINDING_UP_S = 2.0
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # of glibc's `mallopt`
 
@@ -37,11 +39,16 @@ class Daemon(Service, Drains, Protocol):
     pass
 
 
-def run_node(name: str, main: Coroutine[Any, Any, None], drain_s: float | None = None) -> None:
+def run_node(
+    name: str,
+    main: Coroutine[Any, Any, None],
+    drain_s: float | None = None,
+    on_restart: Callable[[], None] | None = None,
+) -> None:
     """Runs `main` until it fails. Each signal to stop cancels it: see `stopping.py`.
 
     A node that has nothing to clean up gives its `drain_s`. Soon after that its process ends, even
-    if threads are still waiting for a hung disk or bucket.
+    if threads are still waiting for a hung disk or bucket. Any other waits only for `main`.
     """
     start_logging(name)
     prometheus_client.disable_created_metrics()  # type: ignore[no-untyped-call]
@@ -51,8 +58,12 @@ def run_node(name: str, main: Coroutine[Any, Any, None], drain_s: float | None =
     async def until_signalled() -> None:
         asyncio.get_running_loop().set_exception_handler(report_loop_error)
         task, signals = asyncio.create_task(main), Counter[bool]()
+        restarts = (RESTART_SIGNAL, RESTART_PASSED_ON) if on_restart else ()
 
-        def stop(is_from_run: bool) -> None:
+        def stop(number: int) -> None:
+            if on_restart and number in restarts:
+                on_restart()
+            is_from_run = number in (PASSED_ON, RESTART_PASSED_ON)
             signals[is_from_run] += 1
             if signals[is_from_run] <= signals[not is_from_run]:
                 return
@@ -60,10 +71,12 @@ def run_node(name: str, main: Coroutine[Any, Any, None], drain_s: float | None =
                 _exit_after(_WINDING_UP_S + (0.0 if task.cancelling() else drain_s))
             task.cancel()
 
-        for number in (signal.SIGTERM, signal.SIGINT, PASSED_ON):
-            asyncio.get_running_loop().add_signal_handler(number, stop, number == PASSED_ON)
+        for number in (signal.SIGTERM, signal.SIGINT, PASSED_ON, *restarts):
+            asyncio.get_running_loop().add_signal_handler(number, stop, number)
         with contextlib.suppress(asyncio.CancelledError):
             await task
+        if signals:
+            _exit_after(_WINDING_UP_S)
 
     uvloop.run(until_signalled())
 

@@ -101,9 +101,9 @@ def is_fitter(spare: Holding, holder: Holding, listed: Sequence[Host]) -> bool:
     """Whether it should have the part instead: it can serve where the holder can't, or the holder
     only stands in for it. One that is draining keeps its part until its rollouts have ended."""
 
-    def fitness(it: Holding) -> tuple[bool, bool, bool]:
+    def fitness(it: Holding) -> tuple[bool, ...]:
         is_listed = any(it.host.name == host.name for host in listed)
-        return bool(it.holds), not it.refusal, is_listed
+        return bool(it.holds), not it.is_cut_off, not it.refusal, is_listed
 
     return not holder.is_draining and fitness(spare) > fitness(holder)
 

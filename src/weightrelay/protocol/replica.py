@@ -72,6 +72,7 @@ class Holding(_Record, frozen=True):
     rot_count: Natural = 0  # how often it has found damage in a buffer that had been served
     bitmaps: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=2)] = ()  # packed, as `holds`
     is_draining: bool = False
+    is_cut_off: bool = False  # from the head. As the first host, it would hold all the others back.
 
     def bitmap(self, entry: Entry, layout: Layout) -> bytes | None:
         """The tensors that it has of that version, as in `Selection.bitmap`."""

@@ -354,7 +354,9 @@ class Buffers:
 
     def notice_deletion(self) -> None:
         """Has the active buffer repaired if it has lost files. Its pins are sound, and stay,
-        unless something else has taken a file's place."""
+        unless something else has taken a file's place. That goes for the other buffer's too."""
+        if self._standby and self.standby_pins and self._standby.look_for_edits():
+            self.condemn(self._standby, None)
         if self.is_rotten or not (self.active and self.manifest) or self.active.look_for_files():
             return
         if self.active.look_for_edits():

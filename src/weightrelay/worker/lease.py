@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections.abc import Callable
 
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.net.hedging import Sources
@@ -51,16 +52,17 @@ class FirstHostLease:
             raise Unavailable(f"{others[0].name} is becoming the first host")
         self._taken_at_s, self._renewed_at_s, self._floor = asked_at_s, asked_at_s, None
 
-    async def keep(self) -> None:
-        """Until it has run out, and another host has it."""
-        await first_of(self._renew(), self._find_floor())
+    async def keep(self, is_follower: Callable[[Host], bool]) -> None:
+        """Until it has run out, and another host has it. A follower's claim is one that was held
+        up on its way, and overtaken by its withdrawal."""
+        await first_of(self._renew(is_follower), self._find_floor())
 
-    async def _renew(self) -> None:
+    async def _renew(self, is_follower: Callable[[Host], bool]) -> None:
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
             asked_at_s, rosters = now_s(), await self._ask(claims=True)
             had_run_out = self._has_run_out
-            if rivals(self._host, rosters):
+            if not all(map(is_follower, rivals(self._host, rosters))):
                 if had_run_out:
                     return
             elif rosters:

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import shutil
-import signal
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -27,9 +26,6 @@ from weightrelay.worker.serving.readers import serving_readers
 if TYPE_CHECKING:
     from weightrelay.worker.engine import MakeEngine
 
-# It stops as for SIGTERM, but leaves its buffers to the next worker.
-RESTART_SIGNAL = signal.SIGUSR1
-
 
 async def run_worker(
     cluster: Cluster,
@@ -37,9 +33,10 @@ async def run_worker(
     make_engine: "MakeEngine | None" = None,
     checkpoint: Path | None = None,
     version: int | None = None,
+    will_restart: Callable[[], bool] = bool,
 ) -> None:
+    """If it `will_restart` when it stops, it leaves its buffers to the next worker."""
     shm_dir = cluster.shm_dir(node.name)
-    will_restart = _stop_at_restart_signal()
     with (
         own_folder(cluster.data_dir(node)),
         _own_shared_memory(shm_dir, will_restart) as restore_folder,
@@ -82,19 +79,6 @@ class _OnHost:
         self.restore_folder()
         self.worker.notice_deletion()
         await self.restore_socket()
-
-
-def _stop_at_restart_signal() -> Callable[[], bool]:
-    """Gives a function that says whether it has come."""
-    has_come, task = asyncio.Event(), asyncio.current_task()
-    assert task is not None
-
-    def stop() -> None:
-        has_come.set()
-        task.cancel()
-
-    asyncio.get_running_loop().add_signal_handler(RESTART_SIGNAL, stop)
-    return has_come.is_set
 
 
 @contextlib.contextmanager

@@ -323,7 +323,7 @@ class Replica:
         self._agreement.is_first, self.first_host = True, self.host
         self._announce()
         try:
-            await first_of(self._lease.keep(), self._hand_over_parts())
+            await first_of(self._lease.keep(self._is_follower), self._hand_over_parts())
             logger.info("no longer the replica's first host")
             self._resigned_at_s = now_s()
         finally:
@@ -331,6 +331,9 @@ class Replica:
             self._channels.clear()
             self._agreement.others.clear()
             self._announce()
+
+    def _is_follower(self, host: Host) -> bool:
+        return host in self._channels or any(it.host == host for it in self._spares.values())
 
     async def _hand_over_parts(self) -> None:
         """To spares that have been fitter for a while. Returns when its own turn has come."""
@@ -494,6 +497,7 @@ class Replica:
             buffers.rot_count,
             tuple(_packed(selections[it].bitmap) for it in holds),
             self._is_draining,
+            self._watcher.is_cut_off,
         )
 
 

@@ -33,7 +33,7 @@ from pathlib import Path
 import numpy as np
 
 from weightrelay.codec.piece import Attempt, Piece, PieceName
-from weightrelay.errors import Corrupt, NoSpace, WrongBase
+from weightrelay.errors import BadConfig, Corrupt, NoSpace, WrongBase
 from weightrelay.protocol.catchup import Route, Step, Unclaimed, join_spans, newest_keyframe
 from weightrelay.protocol.detour import Way
 from weightrelay.protocol.log import Keyframe, LogState
@@ -101,7 +101,7 @@ class Bootstrap:
         """Reads the checkpoint while the first version is being uploaded, until it is cancelled."""
         path = self._buffers.checkpoint
         assert path is not None
-        with contextlib.suppress(NoSpace):  # The build reports it.
+        with contextlib.suppress(NoSpace, BadConfig):  # If it is committed, the build says so.
             layout = await self._swarm.pending.until_first_layout()
             standby = await self._buffers.claim_standby(layout)
             unknown = standby.contents.unknown(np.arange(standby.layout.chunk_count))

@@ -4,12 +4,20 @@ buffers, and the checkpoint that `--from` names.
 Their tensors are copied to the places that the version's layout gives them, and hashed there. Which
 tensor goes where is only a guess, since `storage/matching.py` goes by the hashes alone. So a wrong
 checkpoint, or one that changes meanwhile, costs only time. See journal/start-from-a-checkpoint.md.
+
+So does one on a mount that hangs. A read that has been given up may yet return, so none goes
+straight into the buffer.
 """
 
+import asyncio
 import contextlib
+import threading
 from collections import Counter
-from contextlib import ExitStack, closing
+from collections.abc import Callable
+from concurrent import futures
+from contextlib import closing
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 
@@ -17,23 +25,62 @@ from weightrelay.errors import BadConfig, BadWeights, Corrupt
 from weightrelay.files.tensorfile import InputFile, TensorFiles
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import CHUNK_BYTES, Column, Layout, Tensor
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.building.passes import Passes
 
+T = TypeVar("T")
+
+_SILENCE_S = 20.0  # for opening the checkpoint, or for one read
+_READ_BYTES = 8 << 20
+
+
+class _Mount:
+    """Makes each call on a thread that neither its caller nor the process need wait for."""
+
+    def __init__(self) -> None:
+        self._is_given_up = False
+
+    def call(self, work: Callable[..., T], *args: object) -> T:
+        outcome, deadline_s = futures.Future[T](), now_s() + _SILENCE_S
+
+        def run() -> None:
+            try:
+                outcome.set_result(work(*args))
+            except Exception as error:
+                outcome.set_exception(error)
+
+        threading.Thread(target=run, daemon=True).start()
+        while not self._is_given_up and now_s() < deadline_s:
+            if futures.wait([outcome], 0.1).done:
+                return outcome.result()
+        self._is_given_up = True
+        raise TimeoutError(f"it has not answered for {_SILENCE_S:g} s")
+
+    async def give_up_when_cancelled(self) -> None:
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self._is_given_up = True
+
 
 async def read_checkpoint(path: Path, passes: Passes, standby: Buffer, rows: Column) -> bool:
     """Overwrites those of these rows that it has something for. Nothing else may be writing them.
     Returns False, after a warning, if it can't be read."""
-    began_s = now_s()
+    began_s, mount = now_s(), _Mount()
+
+    async def read() -> None:
+        files = await in_thread(None, mount.call, lambda: TensorFiles(path, may_lack_shards=True))
+        try:
+            await _copy_weights(mount, files, passes, standby, rows)
+            await in_thread(None, _copy_small_files, mount, files.shards[0].parent, standby, rows)
+        finally:
+            threading.Thread(target=files.close, daemon=True).start()
+
     try:
-        with ExitStack() as stack:
-            files = await in_thread(
-                None, lambda: stack.enter_context(TensorFiles(path, may_lack_shards=True))
-            )
-            await _copy_weights(files, passes, standby, rows)
-            await in_thread(None, _copy_small_files, files.shards[0].parent, standby, rows)
+        await first_of(read(), mount.give_up_when_cancelled())
     except (BadConfig, BadWeights, Corrupt, OSError) as error:
         logger.warning("starting without %s: %s", path, error)
         return False
@@ -64,27 +111,38 @@ def guess_chunks(layout: Layout, saved: Layout) -> Column:
     return np.where(exists, chunks, -1)
 
 
-async def _copy_weights(files: TensorFiles, passes: Passes, standby: Buffer, rows: Column) -> None:
+async def _copy_weights(
+    mount: _Mount, files: TensorFiles, passes: Passes, standby: Buffer, rows: Column
+) -> None:
     layout, contents = standby.layout.weights, standby.contents
     saved = await in_thread(None, guess_chunks, layout, files.layout)
     rows = rows[rows < layout.chunk_count]
 
     def copy(some: Column) -> None:
         contents.forget(some)
-        for run in np.split(some, np.flatnonzero(np.diff(some) != 1) + 1):
-            start_bytes, stop_bytes = layout.chunk_edges_bytes[[run[0], run[-1] + 1]]
-            files.read_chunks(saved[run], standby.data[start_bytes:stop_bytes])
+        scratch, data = np.empty(_READ_BYTES + CHUNK_BYTES, np.uint8), np.asarray(standby.data)
+        is_cut = (np.diff(some) != 1) | (np.diff(layout.chunk_edges_bytes[some] // _READ_BYTES) > 0)
+        for run in np.split(some, np.flatnonzero(is_cut) + 1):
+            place = data[slice(*layout.chunk_edges_bytes[[run[0], run[-1] + 1]])]
+            mount.call(files.read_chunks, saved[run], scratch[: len(place)].data)
+            place[:] = scratch[: len(place)]
         contents.find_out(some)
 
     await passes.over_rows(standby, rows[saved[rows] >= 0], copy)
 
 
-def _copy_small_files(folder: Path, standby: Buffer, rows: Column) -> None:
+def _copy_small_files(mount: _Mount, folder: Path, standby: Buffer, rows: Column) -> None:
+    def read(name: str, size_bytes: int) -> bytes:
+        with contextlib.suppress(BadConfig), closing(InputFile(folder / name)) as file:
+            if file.size_bytes == size_bytes:
+                return file.read(0, size_bytes)
+        return b""
+
     layout = standby.layout
     for name, tensor in layout.files.items():
-        own = np.intersect1d(rows, layout.chunks_of(tensor.name))
-        with contextlib.suppress(BadConfig), closing(InputFile(folder / name)) as file:
-            for row in own.tolist() if file.size_bytes == tensor.size_bytes else ():
-                standby.contents.forget(row)
-                file.read_into(standby.view(layout.chunks[row]), layout.chunks[row].offset_bytes)
-                standby.contents.find_out(slice(row, row + 1))
+        own = np.intersect1d(rows, layout.chunks_of(tensor.name)).tolist()
+        content = mount.call(read, name, tensor.size_bytes) if own else b""
+        for row in own if content else ():
+            standby.contents.forget(row)
+            standby.view(layout.chunks[row])[:] = content[layout.chunks[row].in_tensor]
+            standby.contents.find_out(slice(row, row + 1))

@@ -57,8 +57,10 @@ class FixedBuilder:
         logger.info("serving only version %d, after %.2f s", self.version, now_s() - began_s)
 
     async def _find(self) -> tuple[Manifest, Route]:
-        """Deleted files are made again from memory, even once the version has been let go."""
-        if (held := self._buffers.manifest) and not (self._buffers.is_rotten or self.trouble):
+        """Deleted files are made again from memory, even once the version has been let go. If
+        that fails for rot, the scrubber finds it.
+        """
+        if (held := self._buffers.manifest) and not self._buffers.is_rotten:
             return held, Route(held, ())
         return await find_kept(self._relays.supply, await self._relays.read_head(), self.version)
 

@@ -5,7 +5,7 @@ import contextlib
 from collections import deque
 
 from weightrelay.codec.piece import Piece, join_slices
-from weightrelay.errors import Corrupt, NoSpace
+from weightrelay.errors import BadConfig, Corrupt, NoSpace
 from weightrelay.protocol.catchup import Route
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.storage.rebuild import fetch_slices
@@ -22,7 +22,7 @@ class PreApplier:
     async def follow_pending(self) -> None:
         """Until it is cancelled. A pending version may come to nothing, so it revokes no pin, and
         its failure is no trouble."""
-        with contextlib.suppress(NoSpace):
+        with contextlib.suppress(NoSpace, BadConfig):
             if self._buffers.manifest is None:
                 await self._follow_first_version()
             elif not self._buffers.damaged:

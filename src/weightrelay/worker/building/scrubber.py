@@ -1,6 +1,9 @@
 """Reads again every buffer that rollouts can read: the active one, and the other while it is pinned
 or staged. Each chunk must still have the check that it had when it was hashed.
 
+A pass takes a tenth of a core. If its rests would then add up to more than a pause, they are
+shortened, down to a tenth of all the host's cores.
+
 It slows down while a version is being built, since it may share that core. A builder may be busy
 for ever, or stuck behind a slow link, so this lengthens a pass by half a pause at most.
 """
@@ -13,7 +16,7 @@ import numpy as np
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.weights.layout import Column
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.buffers import Buffers
@@ -33,7 +36,7 @@ class Scrubber:
         is_building: Callable[[], bool],
     ) -> None:
         self._buffers = buffers
-        self._pause_s = pause_s
+        self._pause_s, self._cores = pause_s, core_count()
         self._on_rot, self._is_building = on_rot, is_building
 
     async def work_once(self) -> None:
@@ -64,13 +67,14 @@ class Scrubber:
             self._condemn(buffer, None)
         contents, count = buffer.contents, buffer.layout.size_bytes // _STEP_BYTES
         spare_s = self._pause_s / 2
-        for rows in contents.share_out(contents.all_rows, count):
+        for rows in (steps := contents.share_out(contents.all_rows, count)):
             if buffer.manifest is not manifest or buffer not in self._buffers.readable():
                 return
             began_s = now_s()
             await self.check(buffer, np.arange(rows.start, rows.stop))
             took_s = now_s() - began_s
-            rest_s = usual_s = min(_LONGEST_REST_S, took_s / _DUTY)
+            longest_s = max(self._pause_s / len(steps), took_s / (_DUTY * self._cores))
+            rest_s = usual_s = min(_LONGEST_REST_S, took_s / _DUTY, longest_s)
             if self._is_building():
                 rest_s = min(_LONGEST_REST_S, took_s / _DUTY_WHILE_BUILDING, usual_s + spare_s)
                 spare_s -= rest_s - usual_s

@@ -43,7 +43,7 @@ class Admission:
         self._watcher = watcher
         self._buffers = buffers
         self._builder = builder
-        self.until_openable = buffers.until_openable
+        self.until_openable, self.notice_deletion = buffers.until_openable, buffers.notice_deletion
         self.is_closed = False
         # An engine lags the buffers, and must not serve less than a pin has had. See `Loader`.
         self.newest_pinned = 0

@@ -45,6 +45,9 @@ async def serving_readers(
                     _pin_exactly(admission, reader) if is_exact else admission.admit()
                 ) as pin:
                     await _lend(pin, reader, writer)
+                    admission.notice_deletion()  # The reader may have opened an edited file.
+                    if not pin.revoked.is_set():
+                        _tell(writer, SOUND)
             except (Stale, Rejected) as refusal:
                 _tell(writer, msgspec.json.encode(Grant(refusal=str(refusal)[:1000])) + b"\n")
             finally:
@@ -94,8 +97,6 @@ async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWr
         await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
     finally:
         await cancel(endings)
-    if not pin.revoked.is_set():
-        _tell(writer, SOUND)
 
 
 def _tell(writer: asyncio.StreamWriter, line: bytes) -> None:

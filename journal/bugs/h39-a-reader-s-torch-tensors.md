@@ -1,0 +1,15 @@
+# H39: a running reader's `torch_tensors` kept a worker out of service
+
+**Found by** an independent test of the workers.
+
+**How it showed.** A reader stayed in a revoked pin's block, and the worker had no room for a version with other tensors.
+
+**Cause.** The reader's thread unmapped only the shared mapping of a deleted buffer. The pin's private one lasted until the block ended.
+
+**Fix.** Private mappings belong to their buffer's record, and that thread releases them with it.
+
+**Test.** `test_a_revoked_pin_s_tensors_keep_no_deleted_buffer`.
+
+**Cost.** None.
+
+**Still open.** A reader that is paused in a pin ([H8](h8-paused-reader.md)), or that keeps `weights.path` open by itself.

@@ -1,0 +1,14 @@
+# W48: rot gives wrong answers until it is found
+
+**Found by** a review of the documents, and an independent test that recorded 54 such answers.
+
+**Cause.** The scrub took a tenth of one core at any size, so by projection a pass over 140 GB took minutes. Edited files were looked for twice a second, and only in the active buffer.
+
+**Fix.** A pass now rests for `scrub_pause_s` in all, as long as it takes no more than a tenth of the host's cores. At 10 GB/s, a chunk of 140 GB is then read every 34 s, where it was 164 (projected, not measured).
+Edits are looked for in a pinned replaced buffer too, and again as each reader leaves its pin, so no pin that met a replaced or resized file ends as sound.
+
+**Tests.** `test_a_large_buffer_s_pass_rests_for_one_pause_in_all`, `test_a_pin_whose_file_was_edited_is_not_left_as_sound`.
+
+**Cost.** By the same projection the scrub of 140 GB takes 0.4 of a core, where it took 0.09. Under about 10 GB nothing changes. Each pin costs a few more calls of `stat`.
+
+**Still open.** Answers between a flip and the scrub are wrong: only reading all the weights after each rollout would close that. Rot in an engine's own copy is not looked for, and lasts until the next load.

@@ -1,0 +1,106 @@
+"""A replica's first host, among spares and through a rotation of keys."""
+
+import dataclasses
+import multiprocessing
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.fleet import Shape
+from tests.simulation.replicas import Replicas
+from tests.simulation.runs import ignore_abandoned_coroutines
+from tests.simulation.schedule import Schedule
+from tests.simulation.world import World
+from weightrelay.config import WorkerNode
+
+_SHAPE = Shape(1, workers=4, lease_s=15, second_lease_s=15, keyframe_every=20, step_s=6, hosts=4)
+
+
+class _Doubled(Replicas):
+    """One replica of two stages, with two hosts for each."""
+
+    def __init__(self, world: World, shape: Shape, root: Path) -> None:
+        super().__init__(world, shape, root)
+        self.newest = 0
+
+    def _configure(self, trainer: str) -> Any:
+        return replace(super()._configure(trainer), workers=[])
+
+    def _worker_node(self, name: str) -> WorkerNode:
+        part = f"{int(name[-1]) % 2 + 1}/2"
+        return replace(super()._worker_node(name), part=part, tensors=None)
+
+    def serving_first_host(self) -> str | None:
+        """There may be only one, and it may not be behind the last."""
+        firsts = {
+            name: worker._version
+            for name, worker in self._workers.items()
+            if self.processes[name].is_running
+            and worker.replica.is_first
+            and Schedule(self)._admitted_version(name)
+        }
+        assert len(firsts) <= 1 and min(firsts.values(), default=self.newest) >= self.newest, firsts
+        self.newest = max([self.newest, *firsts.values()])
+        return next(iter(firsts), None)
+
+    def watch(self, duration_s: int) -> list[str | None]:
+        seen = []
+        for _ in range(20 * duration_s):
+            self.world.run(0.05)
+            seen.append(self.serving_first_host())
+        assert self.world.violation is None
+        return seen
+
+
+def _apart(play: Callable[..., None], *arguments: object) -> None:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        pool.apply(play, arguments)
+
+
+def _lose_the_first_host(fault: str, seed: int) -> None:
+    with _Doubled.running(World(seed), _SHAPE) as fleet:
+        schedule = Schedule(fleet)
+        schedule._start()
+        lost = fleet.watch(30)[-1]
+        assert lost
+        if fault == "freezes":
+            undo = schedule._freeze_one(lost)
+        elif fault == "loses its relays":
+            undo = schedule._cut(frozenset([lost]), frozenset(fleet.relays))
+        else:
+            undo = schedule._cut(frozenset(it.name for it in fleet._workers[lost].replica.hosts))
+        heir = fleet.watch(60)[-1]
+        assert heir not in (lost, None)
+        undo()
+        assert set(fleet.watch(30)) == {heir}
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("fault", ["freezes", "loses its relays", "is cut off with its stages"])
+def test_one_first_host_serves_at_a_time_and_a_spare_takes_over_when_it(
+    fault: str, seed: int
+) -> None:
+    _apart(_lose_the_first_host, fault, seed)
+
+
+def _rotate() -> None:
+    with _Doubled.running(World(1), dataclasses.replace(_SHAPE, workers=2, hosts=2)) as fleet:
+        Schedule(fleet).settle()
+        first = fleet.watch(1)[-1]
+        assert first
+        replica = fleet._workers[first].replica
+        loss = fleet._wire.loops[first].create_task(replica.until_lost(replica.hosts[1:]))
+        fleet._wire.generations.append(2)
+        fleet.watch(3)  # An idle connection with old keys lasts no longer.
+        for end in list(fleet._wire.sockets[first]):
+            if end.is_outdated():
+                end.close()
+        fleet.watch(3)
+        assert not loss.done()
+
+
+def test_new_keys_cost_a_replica_none_of_its_hosts() -> None:
+    _apart(_rotate)
