@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +17,7 @@ from tests.waiting import wait_until
 API_KEY = "a-key"
 _ARGUMENTS = (
     *("--device", "cpu", "--attention-backend", "torch_native", "--sampling-backend", "pytorch"),
-    *("--max-total-tokens", "16384", "--disable-overlap-schedule", "--api-key", API_KEY),
+    *("--max-total-tokens", "16384", "--disable-overlap-schedule"),
     *("--sampling-defaults", "openai"),
 )
 
@@ -26,6 +27,8 @@ class Server:
         port = reserved_port()
         self.url, self._log_path = f"http://127.0.0.1:{port}", log_path
         self._arguments = ("--model-path", str(model_dir), "--port", str(port), *arguments)
+        (secret := log_path.with_name("sglang.yaml")).write_text(f"api-key: {API_KEY}\n")
+        self._arguments += ("--config", str(secret))
         self._environment = os.environ | {
             "OMP_NUM_THREADS": "1",
             "SGLANG_SANITIZE_NAN_LOGITS": "1",
@@ -64,6 +67,17 @@ class Server:
     def forget_loads(self) -> None:
         """It then looks as if no worker had met it yet."""
         self.post("/update_weight_version", {"new_version": "default"})
+
+    @contextlib.contextmanager
+    def without_progress(self) -> Iterator[None]:
+        """Only the process that has its API goes on."""
+        assert self._process is not None
+        os.killpg(self._process.pid, signal.SIGSTOP)
+        try:
+            self._process.send_signal(signal.SIGCONT)
+            yield
+        finally:
+            os.killpg(self._process.pid, signal.SIGCONT)
 
     def running(self) -> int:
         """How many sequences it is generating."""

@@ -203,6 +203,87 @@ class TestSglang(Contract):
         ending = "abort" if len(cut["output_ids"]) < 700 else "length"
         assert cut["meta_info"]["finish_reason"]["type"] == ending
 
+    def test_logprobs_are_the_models_own_under_every_option(self, driver: Driver) -> None:
+        load = driver.load(version := driver.subject.versions[0])
+        model = transformers.AutoModelForCausalLM.from_pretrained(version)
+        options: list[Json] = [
+            *({f"{it}_penalty": 1.5} for it in ("presence", "frequency", "repetition")),
+            {"logit_bias": {"40": 5}},
+            {"min_tokens": TOKENS, "stop_token_ids": list(range(150, 290))},
+            {"regex": "[a-c]{20}"},
+        ]
+        for option in options:
+            several = driver.ask(load, prompt=["hi", "hello"], n=2, logprobs=0, **option)
+            chat = driver.ask(load, "chat/completions", messages=HELLO, logprobs=True, **option)
+            for reply, index in (chat, 0), (several, 1), (several, 2):
+                prompt = choices(reply, index)[0]["prompt_token_ids"]
+                expected = logprobs_by(model, prompt, ids(reply, index))
+                assert logprobs_of(reply, index) == pytest.approx(expected, abs=1e-3), option
+
+        prompt, engine = driver.subject.prompt, driver.engine
+        [choice] = choices(driver.ask(load, logprobs=3, logit_bias={"40": 50}))
+        likeliest = model(torch.tensor([prompt])).logits[0, -1].log_softmax(-1).topk(3).values
+        told = list(choice["logprobs"]["top_logprobs"][0].values())
+        assert told == pytest.approx(likeliest.tolist(), abs=1e-3)
+
+        async def generate(**body: object) -> Any:
+            assert isinstance(engine, SglangEngine)
+            call = Call(load.token, "/generate", body, asyncio.Event())
+            return [it async for it in engine.pass_on(call)]
+
+        sampling, short = {"max_new_tokens": 4, "n": 2, "logit_bias": {"40": 5}}, prompt[:5]
+        asking = generate(input_ids=[prompt, short], sampling_params=sampling, return_logprob=True)
+        for own, said in zip([prompt, prompt, short, short], driver.run(asking)[0], strict=True):
+            told = [it[0] for it in said["meta_info"]["output_token_logprobs"]]
+            assert told == pytest.approx(logprobs_by(model, own, said["output_ids"]), abs=1e-3)
+
+    def test_a_biased_reply_is_scored_at_a_cut_and_at_the_contexts_end(
+        self, driver: Driver
+    ) -> None:
+        version = driver.subject.versions[0]
+        model = transformers.AutoModelForCausalLM.from_pretrained(version)
+        asked: Json = {"logprobs": 0, "logit_bias": {"40": 5}}
+        cut = driver.cut_midway(version, "completions", **asked)
+        full = driver.ask(driver.load(version), prompt=[50] * 2030, max_tokens=None, **asked)
+        assert choices(full)[0]["finish_reason"] == "length"
+        for reply in cut, full:
+            expected = logprobs_by(model, prompt_ids(reply), ids(reply))
+            assert logprobs_of(reply) == pytest.approx(expected, abs=1e-3)
+
+    def test_a_scheduler_that_hangs_does_not_pass_for_ready(
+        self, driver: Driver, server: Server, root: Path
+    ) -> None:
+        async def make() -> SglangEngine:
+            options = options_for(server, root / "0") | {"step_timeout_s": 3}
+            return SglangEngine(Setup("worker", MODEL, options, root))
+
+        engine, load = driver.run(make()), driver.offer(driver.subject.versions[0])
+        try:
+            driver.run(engine.load(load))
+            with server.without_progress():
+                wait_until(lambda: not driver.run(engine.holds(load.token)), "it to be given up")
+            wait_until(lambda: driver.run(engine.holds(load.token)), "it to be back")
+        finally:
+            driver.run(engine.close())
+
+    def test_an_empty_prompt_is_rejected_and_harms_nothing(self, driver: Driver) -> None:
+        load = driver.load(version := driver.subject.versions[0])
+        for prompt in ["hello", ""], [[5], []], "":
+            with pytest.raises(Rejected, match="empty"):
+                driver.ask(load, prompt=prompt)
+        with pytest.raises(Rejected, match="empty"):
+            driver.ask(load, "chat/completions", messages=HELLO, input_ids=[])
+        driver.assert_serves(load, version)
+
+    def test_a_version_with_a_nan_in_one_logit_is_not_served(
+        self, driver: Driver, tmp_path: Path
+    ) -> None:
+        version, name = driver.subject.versions[0], "model.embed_tokens.weight"  # The head is tied.
+        with pytest.raises(BadWeights, match="NaN"):
+            driver.load(
+                edited(version, tmp_path / "nan", lambda it: it[name][290].fill_(torch.nan))
+            )
+
     def test_a_chat_does_not_sample_by_the_generation_config(self, driver: Driver) -> None:
         load, asked = driver.load(driver.subject.versions[0]), {"n": 16, "temperature": None}
         reply = driver.ask(load, "chat/completions", messages=HELLO, **asked)
@@ -235,6 +316,12 @@ class TestSglang(Contract):
         asked = given | {"return_token_ids": False, "ignore_eos": False} | asked
         request = driver.request(driver.load(driver.subject.versions[0]), route, **asked)
         [ours], own = driver.run(driver.collect(request)), server.post(f"/v1/{route}", request.body)
+        if "logit_bias" in asked:  # SGLang's own logprobs are from after that.
+            model = transformers.AutoModelForCausalLM.from_pretrained(driver.subject.versions[0])
+            made = list(map(int, asked["logit_bias"])) * own["usage"]["completion_tokens"]
+            right = logprobs_by(model, server.post("/v1/tokenize", given)["tokens"], made)
+            for entry, logprob in zip(own["choices"][0]["logprobs"]["content"], right, strict=True):
+                entry["logprob"] = logprob
         assert [ours["choices"], ours["usage"]["completion_tokens"]] == rounded(own)
         assert "metadata" not in ours
 
@@ -494,10 +581,12 @@ class TestSglang(Contract):
     def test_a_prompt_whose_logits_are_nan_is_not_sampled_at_random(
         self, driver: Driver, tmp_path: Path
     ) -> None:
-        version, name = driver.subject.versions[0], "model.embed_tokens.weight"
-        load = driver.load(
-            edited(version, tmp_path / "nan", lambda it: it[name][290].fill_(torch.nan))
-        )
+        def overflow_at_290(tensors: dict[str, Any]) -> None:
+            tensors["model.embed_tokens.weight"][:, 0] = 0
+            tensors["model.embed_tokens.weight"][290, 0] = 1
+            tensors["model.layers.0.input_layernorm.weight"][0] = 3e38
+
+        load = driver.load(edited(driver.subject.versions[0], tmp_path / "nan", overflow_at_290))
         with pytest.raises(Rejected):
             driver.ask(load, prompt=[290])
         chat = {"messages": [{"role": "user", "content": "<290>"}], "return_token_ids": False}

@@ -16,6 +16,7 @@ from weightrelay.worker.passing import Call, Event
 
 KEEP_ALIVE_S = 3.0  # vLLM and SGLang close an idle connection after 5 s.
 _ABORT_EVERY_S = 0.5
+_LEAST_STALL_S = 15.0
 _OPTION_BYTES = 256 << 10
 # What goes into a prompt, which servers tokenize apart from their loops, and lists of token ids.
 _MAY_BE_LONG = {"prompt", "messages", "tools", "input_ids", "logit_bias", "allowed_token_ids"}
@@ -27,6 +28,12 @@ def key_in(key_file: str) -> str:
         return Path(key_file).read_text().strip()
     except OSError as error:
         raise BadConfig(f"can't read {key_file}: {error.strerror}; check api_key_file") from None
+
+
+def stall_s(step_timeout_s: float) -> float:
+    """How long a silence may last before new requests are refused. Whoever raises the timeout
+    expects long steps."""
+    return max(_LEAST_STALL_S, step_timeout_s / 4)
 
 
 def check_sizes(body: Json) -> None:

@@ -1,22 +1,21 @@
 """Token ids as text, and as a chat's message, by the server's own tokenizer and parsers."""
 
 import secrets
+from typing import Any
 
 from weightrelay.errors import Rejected, Unavailable
-from weightrelay.integrations.sglang.requests import callable_tools
+from weightrelay.integrations.sglang.requests import PLAIN_CALL_PARSERS, callable_tools
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import Settings
 from weightrelay.worker.engine import Json, Request
 
 _PART = "\ufffd"  # stands for part of a character
 _CONTEXT = 5  # SGLang decodes a reply after so many of its prompt's last tokens.
+# /tokenize would take these otherwise than a chat does.
+_NOT_A_CHATS = ("model", "stream", "prompt", "add_generation_prompt", "add_special_tokens")
 _THINK, _THOUGHT = "<think>", "</think>"
 # Parsers whose routes do what a chat does with them. Others also go by ids or by the request.
 _REASONING_PARSERS = ("deepseek-r1", "deepseek-v3", "glm45", "qwen3", "qwen3-thinking")
-_CALL_PARSERS = (
-    *("deepseekv3", "deepseekv31", "glm", "glm45", "hermes", "llama3", "mistral", "pythonic"),
-    *("qwen", "qwen25", "qwen3_coder"),
-)
 
 
 async def has_built_in_template(server: Server) -> bool:
@@ -27,6 +26,21 @@ async def has_built_in_template(server: Server) -> bool:
     except (Rejected, Unavailable) as error:
         return "should be a single text" in str(error)
     return False
+
+
+async def prompts_of(server: Server, request: Request) -> list[list[int]]:
+    """The token ids of each, without those of images. SGLang dies of a prompt that has none."""
+    body = request.body
+    given = body.get("input_ids" if request.is_chat else "prompt")
+    if request.is_chat and given is None:
+        chat = {name: it for name, it in body.items() if name not in _NOT_A_CHATS}
+        given = (await server.post("/v1/tokenize", chat))["tokens"]
+    elif isinstance(given, str) or (given and isinstance(given[0], str)):
+        given = (await server.post("/v1/tokenize", {"prompt": given}))["tokens"]
+    prompts: list[Any] = given if given and isinstance(given[0], list) else [given]
+    if not all(prompts):
+        raise Rejected("a prompt is empty: give each at least one token")
+    return prompts
 
 
 async def check_prompts_end_whole(server: Server, request: Request) -> None:
@@ -56,7 +70,7 @@ def check_goes_on_by_ids(chat: Json, settings: Settings, has_template_stops: boo
         raise Rejected("SGLang parses a forced call only as it makes it")
     for name, known in (
         ("reasoning_parser", _REASONING_PARSERS),
-        ("tool_call_parser", _CALL_PARSERS),
+        ("tool_call_parser", PLAIN_CALL_PARSERS),
     ):
         if settings.get(name) not in (None, *known):
             raise Rejected(f"SGLang's {name} {settings.get(name)} can't be run on token ids")

@@ -10,16 +10,18 @@ import contextlib
 import sys
 from collections import defaultdict
 from collections.abc import AsyncGenerator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from weightrelay.config import Seconds
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.fit import Fit, fit_in, shapes_in
 from weightrelay.integrations.precision import dtype_for
-from weightrelay.integrations.sglang import decoding, logprobs
+from weightrelay.integrations.sglang import decoding, logprobs, scoring
 from weightrelay.integrations.sglang.adapter import Lora, unload_adapters
 from weightrelay.integrations.sglang.departures import check_computes_as_configured
 from weightrelay.integrations.sglang.endings import heed_endings
@@ -27,12 +29,12 @@ from weightrelay.integrations.sglang.fitness import Fitness
 from weightrelay.integrations.sglang.folder import Folder, check_unchanged
 from weightrelay.integrations.sglang.native import OTHER_ROUTES, Generate, choice_of
 from weightrelay.integrations.sglang.probe import Findings, Probe
-from weightrelay.integrations.sglang.requests import check_request
+from weightrelay.integrations.sglang.requests import changes_logits, check_request, has_media
 from weightrelay.integrations.sglang.scratch import scratch_in, write_part
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import SANITIZE, Settings
 from weightrelay.integrations.small_files import Comparer
-from weightrelay.integrations.streams import aborting
+from weightrelay.integrations.streams import aborting, stall_s
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import base_hash, base_hash_of_data, base_of
@@ -41,6 +43,7 @@ from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.passing import Call, Event
 
 _IDLE_WAIT_S = 30
+_COMPLETION_TOKENS = 16  # by default
 _BEFORE_HASH = "+folder-"  # in a label, after the token
 _WHOLE: Json = {"stream": False, "stream_options": None, "return_token_ids": True}
 _TRIAL: Json = {"prompt": "Hello, and how are you?", "max_tokens": 1, "temperature": 0}
@@ -53,6 +56,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     python: str = sys.executable  # one that has transformers and weightrelay
     # By default the version's own folder, which SGLang must reach anyway, and which goes with it.
     scratch_dir: str | None = None
+    step_timeout_s: Seconds = 60.0  # After this a step is taken to hang, and its requests fail.
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,6 +97,7 @@ class SglangEngine:
         self._server = Server(self._options.url, self._options.api_key_file)
         self._comparer = Comparer(self._options.python, heeds_all=True)
         self._held: _Held | None = None
+        self._silence_s = 0.0
         self._update: asyncio.Task[_Held] | None = None
         self._abort: asyncio.Task[None] | None = None
         self._fits: dict[tuple[bytes, Layout], Fit] = {}
@@ -120,16 +125,34 @@ class SglangEngine:
 
     async def holds(self, token: str) -> bool:
         with contextlib.suppress(Unavailable, BadConfig):
-            return await self._server.label() == self._holding(token).label
+            is_held = await self._server.label() == self._holding(token).label
+            self._silence_s = self._server.silence_s()
+            return is_held and self._silence_s < self._options.step_timeout_s
         return False
+
+    def is_stalled(self) -> bool:
+        return self._silence_s >= stall_s(self._options.step_timeout_s)
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         held = self._holding(request.token)
-        check_request(request.body, held.settings, held.vocabulary_size, held.sees)
-        await decoding.check_prompts_end_whole(self._server, request)
+        prompts, body = await self._checked_prompts(held, request), request.body
+        wants_logprobs = (
+            body.get("logprobs") if request.is_chat else body.get("logprobs") is not None
+        )
+        if is_scored := wants_logprobs and changes_logits(body, held.settings):
+            request = replace(request, body=body | _scorable_limit(request, prompts, held))
         async with aborting(request, self._abort_all):
             reply = await self._ask(held, request)
-        yield reply
+        if is_scored:
+            count = int(body.get("top_logprobs" if request.is_chat else "logprobs") or 0)
+            choices, scorer = reply["choices"], scoring.Scorer(partial(self._score, held), count)
+            every = await scorer.scores(
+                [it["prompt_token_ids"] for it in choices], [it["token_ids"] for it in choices]
+            )
+            spelled = await scoring.spellings(self._server, every)
+            for choice, scores in zip(choices, every, strict=True):
+                scoring.put_in_choice(choice, scores, spelled)
+        yield _with_ids_as_asked(reply, request)
 
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
         held = self._holding(request.token)
@@ -153,19 +176,28 @@ class SglangEngine:
             return
         asked = Generate.of(call.body)
         request = Request(call.token, "completions", asked.as_completion(), cut=call.cut)
-        check_request(request.body, held.settings, held.vocabulary_size, held.sees)
-        await decoding.check_prompts_end_whole(self._server, request)
+        prompts, limit = await self._checked_prompts(held, request), None
+        if is_scored := asked.return_logprob and changes_logits(request.body, held.settings):
+            limit = _scorable_limit(request, prompts, held)["max_tokens"]
         async with aborting(request, self._abort_all):
-            said = await self._post(held, call.path, asked.for_server())
-        for reply in said if isinstance(said, list) else [said]:
+            said = await self._post(held, call.path, asked.for_server(limit))
+        for reply in (replies := said if isinstance(said, list) else [said]):
             _check_label(reply["meta_info"].pop("weight_version"), held)
             reply["meta_info"].pop("weight_versions", None)
             choice = choice_of(reply)
             logprobs.check_draws(choice, len(choice["token_ids"]), held.vocabulary_size)
             await heed_endings(self._server, [choice], request.body, held.ends)
             asked.finish(reply, choice)
-            if asked.stream:
-                yield Event(None, reply | ({} if reply is said else {"index": said.index(reply)}))
+        if is_scored:
+            wanted = asked.top_logprobs_num, asked.return_text_in_logprobs
+            every = await scoring.Scorer(partial(self._score, held), *wanted).scores(
+                [it for it in prompts for _ in range(len(replies) // len(prompts))],
+                [it.get("output_ids", []) for it in replies],
+            )
+            for reply, scores in zip(replies, every, strict=True):
+                scoring.put_in_meta_info(reply["meta_info"], scores)
+        for index, reply in enumerate(replies if asked.stream else ()):
+            yield Event(None, reply | ({} if reply is said else {"index": index}))
         yield Event(None, None) if asked.stream else said
 
     async def close(self) -> None:
@@ -268,6 +300,8 @@ class SglangEngine:
     async def _try_one_token(self, held: _Held) -> None:
         try:
             await self._ask(held, Request(held.token, "completions", _TRIAL))
+            # Its sampler hides a NaN or an infinity in one logit, and its scoring doesn't.
+            await scoring.Scorer(partial(self._score, held), 0).scores([[0]], [[1]])
         except logprobs.NoTokenToPick:
             raise BadWeights(
                 "its logits are NaN, and SGLang would sample at random: roll it back"
@@ -284,6 +318,11 @@ class SglangEngine:
             raise Unavailable("SGLang does not hold that version")
         return self._held
 
+    async def _checked_prompts(self, held: _Held, request: Request) -> list[list[int]]:
+        check_request(request.body, held.settings, held.vocabulary_size, held.sees)
+        await decoding.check_prompts_end_whole(self._server, request)
+        return await decoding.prompts_of(self._server, request)
+
     async def _ask(self, held: _Held, request: Request) -> Json:
         route, body = request.route, request.body
         asked = logprobs.with_likeliest(route, body) | _WHOLE
@@ -295,7 +334,13 @@ class SglangEngine:
             logprobs.check_draws(choice, len(ids), held.vocabulary_size)
             logprobs.drop_unasked(choice, len(ids), route, body)
         await heed_endings(self._server, reply["choices"], body, held.ends)
-        return _with_ids_as_asked(reply | {"model": body.get("model")}, request)
+        return reply | {"model": body.get("model")}
+
+    async def _score(self, held: _Held, body: Json) -> list[Json]:
+        replies: list[Json] = await self._post(held, "/generate", body)
+        for reply in replies:
+            _check_label(reply["meta_info"]["weight_version"], held)
+        return replies
 
     async def _post(self, held: _Held, path: str, body: Json) -> Any:
         try:
@@ -317,6 +362,21 @@ class SglangEngine:
 def _check_label(label: str, held: _Held) -> None:
     if label != held.label:
         raise Unavailable("SGLang has been restarted, and has lost that version")
+
+
+def _scorable_limit(request: Request, prompts: list[list[int]], held: _Held) -> Json:
+    body = request.body
+    if has_media(body):
+        raise Rejected(
+            "SGLang's logprobs would come after this request's penalties, bias, min_tokens or"
+            " grammar, and it can't score a reply again beside images or sounds: leave those"
+            " options out"
+        )
+    is_newer = request.is_chat and body.get("max_completion_tokens")
+    name = "max_completion_tokens" if is_newer else "max_tokens"
+    limit = body.get(name, None if request.is_chat else _COMPLETION_TOKENS)
+    longest = held.settings.get("max_req_input_len") - 1
+    return {name: scoring.scorable(limit, max(map(len, prompts)), longest)}
 
 
 def _with_ids_as_asked(reply: Json, request: Request) -> Json:

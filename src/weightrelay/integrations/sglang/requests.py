@@ -1,5 +1,6 @@
 """Requests that SGLang must not be sent: it would die of them, or answer them wrongly."""
 
+import math
 import re
 from typing import Annotated, Any
 
@@ -15,6 +16,15 @@ _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bo
 # A pattern may backtrack for ever, and it aborts every request that a `rid` is a prefix of.
 _HARMFUL = ("stop_regex", "rid")
 _GRAMMARS = ("regex", "ebnf", "json_schema")
+_ADJUSTMENTS = (
+    *("presence_penalty", "frequency_penalty", "logit_bias", "min_tokens"),
+    "custom_logit_processor",
+)
+# These only parse text. Others also go by ids or by the request, or bring a grammar of their own.
+PLAIN_CALL_PARSERS = (
+    *("deepseekv3", "deepseekv31", "glm", "glm45", "hermes", "llama3", "mistral", "pythonic"),
+    *("qwen", "qwen25", "qwen3_coder"),
+)
 _PATTERN = re.compile(rb'"pattern":"|"patternProperties":\{')  # in a JSON schema
 # SGLang indexes the vocabulary by these unchecked, and dies of one that is too large.
 _INDEXES = ("prompt", "input_ids", "stop_token_ids", "logprobs", "top_logprobs")
@@ -51,11 +61,10 @@ def check_request(body: Json, settings: Settings, vocabulary_size: float, sees: 
         raise Rejected(f"with {used[0]} a request could stop everyone's: leave it out")
     if body.get("prompt_embeds") is not None:
         raise Rejected("SGLang would ignore prompt_embeds: give text or token ids")
-    has_media = _has_media(body)
-    if has_media and not sees:
+    if has_media(body) and not sees:
         raise Rejected("SGLang has not loaded all of this model's encoders: send only text")
     # It keeps the embeddings of images, and neither a flush nor a load drops them.
-    if has_media and settings.variable(MEDIA_CACHE) != "0":
+    if has_media(body) and settings.variable(MEDIA_CACHE) != "0":
         raise Rejected(
             "SGLang could answer from an older version's embedding of an image: send only"
             f" text, or start it with {MEDIA_CACHE}=0"
@@ -67,6 +76,24 @@ def check_request(body: Json, settings: Settings, vocabulary_size: float, sees: 
             "a grammar, a constrained tool, or min_tokens may leave no token to pick, and"
             f" SGLang would die: start it with {SANITIZE}=1"
         )
+
+
+def changes_logits(body: Json, settings: Settings) -> bool:
+    """Whether it may do so before SGLang takes their logprobs."""
+    is_plain = body.get("response_format") in (None, {"type": "text"})
+    return bool(
+        any(map(body.get, (*_GRAMMARS, *_ADJUSTMENTS)))
+        or body.get("repetition_penalty") not in (None, 1)
+        or not is_plain
+        or _may_bar_every_token(body, math.inf)
+        or (callable_tools(body) and _constrains_all_tools(settings))
+        or settings.get("enable_strict_thinking")
+    )
+
+
+def _constrains_all_tools(settings: Settings) -> bool:
+    is_strict = settings.variable("SGLANG_TOOL_STRICT_LEVEL") not in ("", "0")
+    return is_strict or settings.get("tool_call_parser") not in (None, *PLAIN_CALL_PARSERS)
 
 
 def callable_tools(body: Json) -> list[Any]:
@@ -99,7 +126,7 @@ def _has_grammar(tool: object) -> bool:
     return is_strict or bool(_PATTERN.search(msgspec.json.encode(tool)))
 
 
-def _has_media(body: Json) -> bool:
+def has_media(body: Json) -> bool:
     try:
         contents = [message.get("content") for message in body.get("messages", ())]
         parts = [part for each in contents if not isinstance(each, str) for part in each or ()]

@@ -1,6 +1,7 @@
 """The worker's connection to SGLang."""
 
 import asyncio
+import contextlib
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -8,7 +9,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from weightrelay.errors import BadConfig
+from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.integrations.streams import (
     KEEP_ALIVE_S,
     broken_as_unavailable,
@@ -16,6 +17,8 @@ from weightrelay.integrations.streams import (
     key_in,
     posting,
 )
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.engine import Json
 
 _NAME = "SGLang"
@@ -30,6 +33,20 @@ class Server:
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEP_ALIVE_S),
             timeout=aiohttp.ClientTimeout(),
         )
+        self._ping: asyncio.Task[None] | None = None
+        self._pinged_at_s = 0.0
+
+    def silence_s(self) -> float:
+        """How long its schedulers have owed an answer. Its API goes on answering while they hang,
+        but they give a part of /server_info, between two steps."""
+
+        async def ping() -> None:
+            with contextlib.suppress(WeightRelayError):  # A dead server fails `label` too.
+                await self.state("/server_info")
+
+        if self._ping is None or self._ping.done():
+            self._ping, self._pinged_at_s = asyncio.create_task(ping()), now_s()
+        return now_s() - self._pinged_at_s
 
     async def get(self, route: str) -> Json:
         with broken_as_unavailable(_NAME):
@@ -83,4 +100,5 @@ class Server:
         return texts
 
     async def close(self) -> None:
+        await cancel([self._ping] if self._ping else [])
         await self._session.close()

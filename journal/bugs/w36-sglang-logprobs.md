@@ -1,0 +1,13 @@
+# W36: SGLang's logprobs were from after penalties, biases and grammars
+
+**How it showed.** They were off from the published model's by 5.0 under `logit_bias`, and by 0.35 to 1.5 under penalties and `min_tokens`. Found by independent tests of the engines and of a lab's whole loop.
+
+**Cause.** `SGLANG_RETURN_ORIGINAL_LOGPROB` undoes only the temperature. SGLang changes the logits in place before its sampler sees them.
+
+**Fix.** Such a reply is sent again as the end of a prompt, whose logprobs no option touches (`sglang/scoring.py`). That covers completions, chats and `/generate`, the likeliest tokens, and replies that a swap has cut.
+
+**Test.** `test_logprobs_are_the_models_own_under_every_option` and `test_a_biased_reply_is_scored_at_a_cut_and_at_the_contexts_end`.
+
+**Cost.** One more pass over the reply's tokens, only for a request that has such an option and wants logprobs. SGLang takes no prompt in the last places of its context, so such a rollout ends up to 5 tokens sooner there, and a batch's longest prompt sets the limit for all of it. With images or sounds it is a 400, since token ids alone don't bring those back.
+
+**Not taken.** Undoing the options by arithmetic works for a bias, but not for a grammar or a repetition penalty. Refusing the options would refuse stock settings of TRL.
