@@ -1,8 +1,10 @@
 """The vLLM engine, against the real server. Each class starts its own, so they run side by side."""
 
 import asyncio
+import base64
 import contextlib
 import json
+import math
 import os
 import re
 import shutil
@@ -12,6 +14,7 @@ import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -22,12 +25,13 @@ from safetensors.torch import load_file, save_file
 from tests.engines import models
 from tests.engines import vllm_kit as kit
 from tests.engines.adapters import PROMPT, error_across
-from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
+from tests.engines.contract import HI, MODEL, Contract, Driver, Subject, choices, ids
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.worker.engine import Json, Load, Setup
+from weightrelay.worker.passing import Call
 
 K_PROJ = "model.layers.1.self_attn.k_proj.weight"
 EMBEDDING = "model.embed_tokens.weight"
@@ -98,6 +102,15 @@ def answer(driver: Driver, load: Load, prompt: list[int] = LONG_PROMPT) -> Answe
     return answer_of(driver.ask(load, prompt=prompt, **QUESTION))
 
 
+def call(driver: Driver, load: Load, path: str, **body: object) -> Any:
+    async def collect() -> list[Any]:
+        engine = driver.engine
+        assert isinstance(engine, VllmEngine)
+        return [it async for it in engine.pass_on(Call(load.token, path, body, asyncio.Event()))]
+
+    return driver.run(collect())[0]
+
+
 class TestContract(Contract):
     @pytest.fixture(scope="class")
     @classmethod
@@ -128,6 +141,49 @@ class TestContract(Contract):
         last = choices(chunks := driver.run(run()))[-1]
         assert last["finish_reason"] == "abort"
         assert last["weights_spans"] == [{"token": held.token, "start": 0, "end": len(ids(chunks))}]
+
+    @pytest.mark.parametrize("name", ["model.layers.0.mlp.down_proj.weight", "lm_head.weight"])
+    def test_logits_that_are_no_numbers_give_no_token(self, driver: Driver, name: str) -> None:
+        version = driver.subject.versions[0]
+        driver.load(version)
+        load = driver.load(edited(version, lambda it: it[name][0].fill_(math.nan)))
+        options: list[Json] = [{}, {"stream": True}, {"logprobs": 1}, {"temperature": 1, "n": 2}]
+        for more in options:
+            with pytest.raises(Unavailable, match="not numbers"):
+                driver.ask(load, **more)
+        others: dict[str, Json] = {
+            "/generate": {"token_ids": [5], "sampling_params": {"max_tokens": 2}},
+            "/v1/responses": {"input": "hi", "max_output_tokens": 2},
+            "/v1/messages": {"messages": HI, "max_tokens": 2},
+            "/v1/chat/completions/batch": {"messages": [HI], "max_tokens": 2},
+        }
+        for path, body in others.items():
+            with pytest.raises(Unavailable, match="not numbers"):
+                call(driver, load, path, **body)
+        driver.assert_serves(driver.load(version), version)
+
+    def test_only_users_options_reach_its_core(self, driver: Driver) -> None:
+        load = driver.load(version := driver.subject.versions[0])
+        generate = partial(call, driver, load, "/generate", token_ids=[5])
+        inner = {"max_tokens": 2, "min_tokens": 2, "_bad_words_token_ids": [[1 << 20]]}
+        assert len(generate(sampling_params=inner)["choices"][0]["token_ids"]) == 2
+        with pytest.raises(Rejected, match="temprature"):
+            generate(sampling_params={"max_tokens": 2, "temprature": 0})
+        driver.assert_serves(load, version)
+
+    def test_rendering_and_decoding_are_bounded(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[0])
+        wide: Json = {"prompt": ["a"] * 100, "allowed_token_ids": [299] * 50_000}
+        with pytest.raises(Rejected, match="fewer prompts"):
+            call(driver, load, "/v1/completions/render", **wide)
+        derender = partial(call, driver, load, "/v1/completions/derender")
+        long = {"choices": [{"index": 0, "token_ids": [64] * 2000}] * 200}
+        with pytest.raises(Rejected, match="choices of one reply"):
+            derender(generate_responses=[long])
+        replies = [{"choices": [{"index": 0, "token_ids": [it]}]} for it in (64, 65)]
+        said = derender(generate_responses=replies, prompt_tokens=[3, 4])
+        assert [(it["index"], it["text"]) for it in said["choices"]] == [(0, "a"), (1, "b")]
+        assert (said["usage"]["prompt_tokens"], said["usage"]["total_tokens"]) == (7, 9)
 
     def test_a_grammars_dead_end_does_not_pass_for_a_cut(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])
@@ -212,7 +268,19 @@ class LikeAFreshServer:
 
 class TestTied(LikeAFreshServer):
     model: ClassVar[Json] = {"tie_word_embeddings": True}
+    arguments = ("--enforce-eager", "--kv-cache-memory-bytes", "4M")
     needed = (*LikeAFreshServer.needed, "model.layers.0.self_attn.v_proj.bias")
+
+    def test_a_diverged_version_leaves_nothing_in_the_cache(
+        self, driver: Driver, fresh: dict[Path, Answer]
+    ) -> None:
+        version, name = driver.subject.versions[0], "model.layers.0.mlp.down_proj.weight"
+        load = driver.load(edited(version, lambda it: it[name][0].fill_(math.nan)))
+        # Together they fill every block of the cache.
+        for first in range(4):
+            with contextlib.suppress(Unavailable):
+                driver.ask(load, prompt=[first] * 2040, max_tokens=1)
+        assert answer(driver, driver.load(version)) == fresh[version]
 
     def test_a_head_of_its_own_must_equal_the_embedding(
         self, driver: Driver, fresh: dict[Path, Answer]
@@ -285,6 +353,7 @@ class TestFailures:
         folder = tmp_path_factory.mktemp("vllm")
         options = kit.options("--dtype", "float32", "--enforce-eager")
         options["environment"] = options["environment"] | {"PYTHONPROFILEIMPORTTIME": "1"}
+        del options["environment"]["GLOO_SOCKET_IFNAME"]
         with driving(subject_in(folder, options), folder) as driver:
             yield driver
 
@@ -312,6 +381,14 @@ class TestFailures:
         assert str(load.path) in maps_of(processes["rank"])
         load.path.unlink()
         wait_until(lambda: str(load.path) not in maps_of(processes["rank"]), "it to be unmapped")
+
+    def test_its_ranks_listen_only_on_loopback(self, driver: Driver) -> None:
+        driver.load(driver.subject.versions[0])
+        processes = kit.processes_under(os.getpid())
+        sockets = [it for process in processes.values() for it in process.net_connections()]
+        assert {it.laddr.ip for it in sockets if it.status == "LISTEN"} == {"127.0.0.1"}
+        # On many hosts their own name resolves to loopback anyway.
+        assert processes["api"].environ()["GLOO_SOCKET_IFNAME"] == "lo"
 
     def test_prompt_logprobs_come_in_one_whole_reply(self, driver: Driver) -> None:
         [reply] = driver.ask(driver.load(driver.subject.versions[0]), prompt_logprobs=1)
@@ -467,6 +544,34 @@ def test_a_server_that_freezes_in_a_load_is_replaced(
             patch.setattr(vllm_engine, "_LEAST_LOAD_STEP_S", 0, raising=False)
             driver.run(asyncio.wait_for(driver.engine.load(load), 60))
         driver.assert_serves(driver.load(version), version)
+
+
+def test_a_rollout_whose_image_was_cached_goes_on_across_versions(tmp_path: Path) -> None:
+    version = models.save_seeing_model(tmp_path / "seeing")
+    image = base64.b64encode(b"P6 64 64 255\n" + b"red" * 64 * 64).decode()
+    url = f"data:image/x-portable-pixmap;base64,{image}"
+    parts = [{"type": "image_url", "image_url": {"url": url}}, {"type": "text", "text": "a" * 200}]
+    chat: Json = {"route": "chat/completions", "messages": [{"role": "user", "content": parts}]}
+    options = kit.options("--enforce-eager", sabotage=tmp_path)
+    with driving(subject_in(tmp_path, options), tmp_path) as driver:
+        driver.ask(first := driver.load(version), **chat)
+        second = replace(driver.offer(version), follows=first.token)
+        long = driver.request(first, max_tokens=1700, stream=True, **chat)
+
+        async def run() -> list[Json]:
+            chunks = driver.engine.generate(replace(long, across_versions=True))
+            await anext(chunks)
+            await driver.engine.load(second)
+            await driver.collect(driver.request(second, **chat))
+            long.cut.set()
+            return [it async for it in chunks]
+
+        spans = choices(driver.run(run()))[-1]["weights_spans"]
+        assert [it["token"] for it in spans] == [first.token, second.token]
+        for stream in False, True:  # as if the load had come just after the request was rendered
+            (tmp_path / "lose_media").touch()
+            assert len(ids(driver.ask(second, stream=stream, **chat))) == 8
+            assert not (tmp_path / "lose_media").exists()
 
 
 def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:

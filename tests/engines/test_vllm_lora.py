@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import json
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,7 @@ from tests.engines.adapters import (
 from tests.engines.contract import MODEL, Driver, Subject
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.vllm.adapter import model_for
+from weightrelay.integrations.vllm.attached import AttachedVllm
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.weights.adapter import Adapter
@@ -171,3 +173,22 @@ def test_factors_follow_the_rows_that_vllm_reorders(
     model = with_lora(base_model("llama4_text", **sizes), size=0.1)
     with serving(tmp_path, self_check=False) as driver:
         assert error_of(driver, driver.load(version_of(model, tmp_path / "m")), model) < 1e-3
+
+
+def test_a_users_server_keeps_nothing_of_an_adapter_that_has_gone(tmp_path: Path) -> None:
+    base = models.save(llama(), tmp_path / "base")
+    model = with_lora(llama(), 0.05, target_modules=["q_proj", "embed_tokens", "lm_head"])
+    adapted = version_of(model, tmp_path / "adapted")
+    (adapted / "config.json").write_bytes((base / "config.json").read_bytes())
+    shutil.copy(base / "generation_config.json", adapted)
+    arguments = "--dtype=float32", "--enable-lora"
+    with kit.UsersServer(base, *arguments) as server, asyncio.Runner() as runner:
+        server.wait()
+        setup = Setup("worker", MODEL, server.options | {"self_check": False}, tmp_path / "data")
+        subject = Subject(lambda: AttachedVllm(setup), (base, base), models.greedy)
+        driver = Driver(subject, runner, tmp_path)
+        try:
+            for version, truth in (adapted, model), (base, llama()), (adapted, model):
+                assert error_of(driver, driver.load(version), truth) < 1e-3
+        finally:
+            driver.run(driver.engine.close())

@@ -42,7 +42,8 @@ def options(*arguments: str, sabotage: Path | None = None) -> Json:
         arguments += ("--middleware", "tests.engines.vllm_saboteur.Saboteur")
         environment = environment | {"SABOTAGE": str(sabotage)}
     # The self-check would double each start. It has tests of its own.
-    return {"arguments": [*ARGUMENTS, *arguments], "environment": environment, "self_check": False}
+    settings = {"self_check": False, "private_network": True}
+    return {"arguments": [*ARGUMENTS, *arguments], "environment": environment, **settings}
 
 
 @contextlib.contextmanager

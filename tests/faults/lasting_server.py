@@ -217,7 +217,5 @@ async def _serve(folder: Path, launcher: Path) -> None:
 if __name__ == "__main__":
     gate.log.addFilter(lambda record: not (record.exc_info and record.exc_info[0] is _Planted))
     # The stand-in puts the spans into its replies itself.
-    with patch.multiple(
-        gate, has_spans=lambda: True, sending_spans=lambda _, it: contextlib.nullcontext(it)
-    ):
+    with patch.multiple(gate, has_spans=lambda: True, sending_spans=contextlib.nullcontext):
         asyncio.run(_serve(Path(sys.argv[1]), Path("/proc", sys.argv[2])))

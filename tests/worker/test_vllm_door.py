@@ -113,6 +113,29 @@ async def test_a_load_needs_the_servers_key_and_the_server_needs_one(lab: Lab) -
 
 
 @in_lab
+async def test_without_the_key_only_its_health_can_be_read(lab: Lab) -> None:
+    for path in "/metrics", "/tokenize", "/v1/models":
+        for key, status in ("", 403), (KEY, 200):
+            headers = {"Authorization": f"Bearer {key}"}
+            async with aiohttp.request("GET", lab.url + path, headers=headers) as reply:
+                assert reply.status == status
+    assert await lab.health() == 200
+
+
+@in_lab
+async def test_the_key_cannot_load_other_weights_under_the_workers_token(lab: Lab) -> None:
+    token = await lab.load(worker := lab.worker())
+    impostor = lab.worker()
+    await impostor._examine()
+    for told in {await impostor._connection.held() or "", impostor._connection.epoch}:
+        (path := lab.folder / "other").write_bytes(encode_header(LAYOUT) + bytes(64))
+        await impostor.load(Load(told, 1, "", path, LAYOUT, memoryview(bytes(64)), lab.folder, ()))
+        assert not await worker.holds(token)
+        with pytest.raises(Unavailable):
+            await anext(worker.generate(Request(token, "completions", {"prompt": "hi"})))
+
+
+@in_lab
 async def test_a_server_without_the_flags_is_told_which_it_needs(lab: Lab) -> None:
     lab.vllm = Mock(handle=AsyncMock(return_value=web.Response(status=404)))
     with pytest.raises(Unavailable, match=" ".join(description.FLAGS)):

@@ -27,10 +27,22 @@ def request_for(name: str, folder: str) -> Any:
     return LoRARequest(name, 1, folder, is_3d_lora_weight=True)
 
 
-def replace_adapter(worker: Any, folder: str) -> set[str]:
+def remove_adapters(worker: Any) -> None:
+    """vLLM only marks a removed adapter's slot as free. On a CPU, its head still adds the last
+    slot's factors to a request that has no adapter."""
+    if not worker.lora_config:
+        return
+    for number in worker.list_loras():
+        worker.remove_lora(number)
+    with torch.inference_mode():
+        for layer in worker.get_model().lora_manager.modules.values():
+            for slot in range(worker.lora_config.max_loras):
+                layer.reset_lora(slot)
+
+
+def add_adapter(worker: Any, folder: str) -> set[str]:
     """Returns the adapter's layers that this rank has no place for. vLLM only skips them."""
     request = request_for("adapter", folder)
-    worker.remove_lora(request.lora_int_id)
     try:
         targets = _targets(folder)
         worker.add_lora(request)

@@ -1,5 +1,6 @@
 """Passes a request to vLLM, and its own answer back. What it would answer wrongly is refused."""
 
+import contextlib
 import secrets
 from collections.abc import AsyncGenerator
 from typing import Any, NoReturn
@@ -17,6 +18,8 @@ from weightrelay.integrations.vllm.gate import (
     TOKEN_HEADER,
     UNSKIPPED,
 )
+from weightrelay.integrations.vllm.generations import MEDIA_LOST
+from weightrelay.integrations.vllm.limits import check_rendering, read_limited
 from weightrelay.integrations.vllm.spans import NOTED
 from weightrelay.runtime.tasks import first_of
 from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request
@@ -26,6 +29,7 @@ _DEFAULT_MAX_TOKENS = 16  # A rendered request may leave out an option that has 
 _GRAMMARS = ("structured_outputs", "response_format", "tools")
 # All that it says when its scheduler ends one request. A server that dies has other words.
 _REQUEST_FAILED = f"{_NAME}: Internal server error"
+_MEDIA_LOST, _MEDIA_TRIES = f"{_NAME}: {MEDIA_LOST}", 3
 _REFUSED_OPTIONS = {
     "kv_transfer_params": "it may bring in a cache of other weights",
     "ec_transfer_params": "it may bring in a cache of other weights",
@@ -70,28 +74,38 @@ class Exchange:
 
     async def generate(self) -> AsyncGenerator[Json, None]:
         await self.check_prompts()
+        for tries_left in reversed(range(_MEDIA_TRIES)):
+            try:
+                async with contextlib.aclosing(self._try()) as answers:
+                    async for answer in answers:
+                        yield answer
+                return
+            except Unavailable as error:
+                if str(error) == _MEDIA_LOST and tries_left:
+                    continue
+                has_grammar = any(map(self._body.get, _GRAMMARS))
+                if str(error) in (_REQUEST_FAILED, _MEDIA_LOST) and has_grammar:
+                    raise Rejected(  # or a client would try it again and again
+                        "vLLM failed this request, as it does when a grammar leaves no token to"
+                        " pick: check that, bad_words, allowed_token_ids and min_tokens"
+                    ) from None
+                raise
+
+    async def _try(self) -> AsyncGenerator[Json, None]:
         if self._body.get("use_beam_search"):
             search = self._call(self._route, self._body | {"stream": False, "stream_options": None})
             yield await first_of(search, self._fail_at_cut())
             return
-        try:
-            async with (
-                aborting(self._request, self._abort),
-                posting(_NAME, self._session, self._route, self._body, self._headers) as reply,
-            ):
-                if reply.content_type == "text/event-stream":
-                    async for chunk in read_chunks(_NAME, reply):
-                        if "choices" in self._place_spans(chunk):
-                            yield chunk
-                    return
-                whole = msgspec.json.decode(await reply.read())
-        except Unavailable as error:  # A client would try it again and again.
-            if str(error) == _REQUEST_FAILED and any(map(self._body.get, _GRAMMARS)):
-                raise Rejected(
-                    "vLLM failed this request, as it does when a grammar leaves no token to pick:"
-                    " check that, bad_words, allowed_token_ids and min_tokens"
-                ) from None
-            raise
+        async with (
+            aborting(self._request, self._abort),
+            posting(_NAME, self._session, self._route, self._body, self._headers) as reply,
+        ):
+            if reply.content_type == "text/event-stream":
+                async for chunk in read_chunks(_NAME, reply):
+                    if "choices" in self._place_spans(chunk):
+                        yield chunk
+                return
+            whole = msgspec.json.decode(await reply.read())
         if self._request.cut.is_set():
             await self._mark_unfinished_calls(whole["choices"])
         yield self._place_spans(whole)
@@ -128,7 +142,7 @@ class Exchange:
 
     async def _call(self, route: str, body: Json) -> Any:
         async with posting(_NAME, self._session, route, body, self._headers) as reply:
-            return msgspec.json.decode(await reply.read())
+            return await read_limited(reply)
 
     async def _abort(self) -> None:
         """vLLM names a request after its id, and numbers the prompts of a completion."""
@@ -205,5 +219,8 @@ class Exchange:
     async def _render(self) -> list[Json]:
         """Each prompt's token ids and options, as vLLM would give them to its core."""
         body = self._body | {"stream": False, "stream_options": None, "use_beam_search": False}
+        if not self._request.is_chat:
+            body |= {"allowed_token_ids": None, "logit_bias": None}  # Nothing here looks at them.
+            check_rendering(body)
         rendered = await self._call(f"{self._route}/render", body)
         return [rendered] if self._request.is_chat else list(rendered)

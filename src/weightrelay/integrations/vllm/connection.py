@@ -10,10 +10,10 @@ import aiohttp
 import msgspec
 
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.integrations.streams import broken_as_unavailable, complaint
+from weightrelay.integrations.streams import broken_as_unavailable, complaint, stall_s
 from weightrelay.integrations.vllm.description import FLAGS, PROTOCOL, Description
 from weightrelay.integrations.vllm.door import DESCRIBE, STEP_TIMEOUT_HEADER, WORKER_HEADER
-from weightrelay.integrations.vllm.gate import HELD, STALLED, stall_s
+from weightrelay.integrations.vllm.gate import HELD, STALLED
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.engine import Setup
@@ -41,7 +41,7 @@ class Connection:
         )
         self.is_warm = self.is_stalled = False
         self.base_hash: str | None = None  # of its weights, if an adapter is computed beside them
-        self.last_held: str | None = None  # the token that it last said it holds
+        self.last_held: str | None = None  # the `public_name` of what it last said it holds
         self.epoch = ""  # as of which all that is known
         self._step_timeout_s = step_timeout_s
         self._question: asyncio.Task[None] | None = None
@@ -78,7 +78,7 @@ class Connection:
         yield
 
     async def held(self) -> str | None:
-        """The token of its load, or "" if it has none. None if it is dead, frozen or not up yet.
+        """The name of its load, or "" if it has none. None if it is dead, frozen or not up yet.
 
         Large replies keep its event loop from answering. While that loop may be at work, its last
         answer stands for as long as a step may take. The gate checks each request's token anyway.

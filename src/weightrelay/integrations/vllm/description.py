@@ -18,7 +18,7 @@ from weightrelay.publisher.files import read_files
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json
 
-PROTOCOL = 1  # of the routes under /weightrelay/. A server may outlive an upgrade of its worker.
+PROTOCOL = 2  # of the routes under /weightrelay/. A server may outlive an upgrade of its worker.
 RANK = "weightrelay.integrations.vllm.rank.Rank"
 CPU_WORKER = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
 FLAGS = (

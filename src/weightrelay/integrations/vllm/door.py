@@ -1,9 +1,10 @@
 """Runs in vLLM's API server, as the middleware that its command line names.
 
 A server may outlive its worker, and others may reach its port. So this decides who gets as far as
-the `gate`: one worker at a time, with the server's key. Anyone else gets only the routes that read.
+the `gate`: one worker at a time, with the server's key. Anyone else with the key gets the routes
+that read, and without it only the server's health.
 
-The server's *epoch* is random at its start, and then the token of the last load that began. Each
+The server's *epoch* is random at its start, and then the name of the last load that began. Each
 load must name it. So no load reaches another server than the worker has examined, or comes late, or
 follows one that the worker doesn't know of.
 """
@@ -20,7 +21,8 @@ import msgspec
 
 from weightrelay.integrations.vllm.asgi import Message, Receive, Send, again, body_of, reply
 from weightrelay.integrations.vllm.description import RANK, Description, Start, keys_of
-from weightrelay.integrations.vllm.gate import LOAD, Gate
+from weightrelay.integrations.vllm.gate import LOAD, Gate, public_name
+from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.routes import READS
 from weightrelay.integrations.vllm.short_prompts import ShortPrompts
 
@@ -38,7 +40,8 @@ TAKEN = 423  # by another worker
 
 _CLAIM_S = 15.0  # A worker asks every second, and at least every 10 s while its loads fail.
 _POLL_S = 0.02
-_OPEN = frozenset([*READS, "/health", "/ping", "/v1/models"])
+_HEALTH = ("/health", "/ping")
+_READS = frozenset([*READS, "/v1/models"])
 
 
 class Door:
@@ -55,12 +58,13 @@ class Door:
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan":
             self._start = await asyncio.to_thread(Start, scope["app"].state)
+            self._gate.generations = Generations(scope["app"].state)
             await self._app(scope, receive, send)
         elif scope["type"] != "http":
             await send({"type": "websocket.close"})
-        elif scope["path"] in ("/health", "/ping") and self._needs_restart(_engine(scope)):
+        elif scope["path"] in _HEALTH and self._needs_restart(_engine(scope)):
             await reply(send, 503, "it hangs, or a load has broken its model: restart it")
-        elif scope["path"] in _OPEN:
+        elif scope["path"] in _HEALTH or (scope["path"] in _READS and not _lacks_key(scope)):
             await self._app(scope, receive, send)
         elif refusal := self._refusal(scope):
             await reply(send, *refusal)
@@ -79,13 +83,12 @@ class Door:
         return self._weights == "broken" or self._gate.health(engine) == 503
 
     def _refusal(self, scope: Message) -> tuple[int, str] | None:
-        arguments, given = scope["app"].state.args, _header(scope, "authorization").encode()
-        keys = [f"Bearer {key}".encode() for key in keys_of(arguments)]
+        arguments = scope["app"].state.args
         if not (worker := _header(scope, WORKER_HEADER)):
             return 403, "this server's weights change, so ask its weightrelay worker instead"
-        if not (keys or arguments.uds):
+        if not (keys_of(arguments) or arguments.uds):
             return 401, "anyone could change its weights: start it with VLLM_API_KEY, or --uds"
-        if keys and not any(secrets.compare_digest(given, key) for key in keys):
+        if _lacks_key(scope):
             return 401, "it has another API key: check api_key_file in [engine.options]"
         if worker != self._worker and time.monotonic() - self._heard_at_s < _CLAIM_S:
             return TAKEN, f"it is in use by {self._worker}: give each worker a server of its own"
@@ -106,7 +109,7 @@ class Door:
                 self._weights = None
             await send(message)
 
-        self._epoch, self._is_loading, self._heard_at_s = token, True, math.inf
+        self._epoch, self._is_loading, self._heard_at_s = public_name(token), True, math.inf
         try:
             await self._gate(scope, again(body, receive), send_and_note)
         finally:
@@ -169,6 +172,12 @@ _CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
 
 def _engine(scope: Message) -> Any:
     return scope["app"].state.engine_client
+
+
+def _lacks_key(scope: Message) -> bool:
+    given = _header(scope, "authorization").encode()
+    keys = [f"Bearer {key}".encode() for key in keys_of(scope["app"].state.args)]
+    return bool(keys) and not any(secrets.compare_digest(given, key) for key in keys)
 
 
 def _header(scope: Message, name: str) -> str:

@@ -25,7 +25,7 @@ from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.door import EPOCH_HEADER, PREPARE
 from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
-from weightrelay.integrations.vllm.gate import LOAD, UNFIT
+from weightrelay.integrations.vllm.gate import LOAD, UNFIT, public_name
 from weightrelay.integrations.vllm.passing import OTHER_ROUTES, pass_on
 from weightrelay.integrations.vllm.pipeline import (
     OtherStages,
@@ -131,7 +131,7 @@ class Vllm(ABC, Generic[S]):
                 yield answer
 
     async def holds(self, token: str) -> bool:
-        return self._server is not None and await self._server.held() == token
+        return self._server is not None and await self._server.held() == public_name(token)
 
     async def answer(self, token: str, question: Json) -> Json:
         raise Unavailable("this host has the first stage")
@@ -184,7 +184,7 @@ class Vllm(ABC, Generic[S]):
         except BaseException:
             server.kill()
             raise
-        server.last_held = load.token
+        server.last_held = public_name(load.token)
 
     def _exchange(self, request: Request) -> Exchange:
         check_options(request.body)
@@ -397,7 +397,7 @@ async def _order(server: Connection, order: Json, version: int) -> str:
         headers = {EPOCH_HEADER: server.epoch}
         async with server.session.post(LOAD, json=order, headers=headers) as reply:
             if reply.status in (200, UNFIT):
-                server.epoch = order["token"]
+                server.epoch = public_name(order["token"])
             if reply.status == UNFIT:
                 why = BadWeights(await complaint(reply))
                 raise BadWeights(f"version {version} does not fit vLLM's model: {why}") from why

@@ -10,6 +10,7 @@ such a request and drops its cache, as it does when it is short of memory.
 
 import asyncio
 import contextlib
+import hashlib
 import json
 import logging
 import os
@@ -18,7 +19,9 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
+from weightrelay.integrations.streams import stall_s
 from weightrelay.integrations.vllm.asgi import Message, Receive, Send, body_of, reply
+from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.routes import ROUTES
 from weightrelay.integrations.vllm.spans import has_spans, sending_spans
 
@@ -34,7 +37,6 @@ ACROSS_HEADER = "x-weightrelay-across-versions"
 UNFIT = 422
 # It has its load, but a step is taking long. That may be a hang, or a kernel being compiled.
 STALLED = 202
-_LEAST_STALL_S = 15.0
 
 _VLLM_ROUTES = frozenset(["/v1/completions", "/v1/chat/completions", *ROUTES])
 _POLL_S = 0.1
@@ -43,16 +45,17 @@ _TURNS_FOR_A_REPLY = 10  # of the event loop: to make it and send it, and to not
 log = logging.getLogger(__name__)
 
 
-def stall_s(step_timeout_s: float) -> float:
-    """How long a silence may last before new requests are refused. Whoever raises the timeout
-    expects long steps."""
-    return max(_LEAST_STALL_S, step_timeout_s / 4)
+def public_name(token: str) -> str:
+    """All that the server tells of its token. Whoever has its key and knew the token could load
+    other weights under that, and so under a version's tag."""
+    return token and hashlib.sha256(token.encode()).hexdigest()
 
 
 class Gate:
     def __init__(self, app: Callable[[Message, Receive, Send], Awaitable[None]]) -> None:
         self._app = app
         self.step_timeout_s = 60.0  # Each call of the worker's tells its own.
+        self.generations: Generations | None = None  # once vLLM is up
         self._token = ""
         self._followed = ""  # the token before it, if that load's requests go on
         self._break_count = 0  # of the loads that have ended every request
@@ -74,7 +77,7 @@ class Gate:
             result = await call(_engine(scope), **json.loads(await body_of(receive)))
             await reply(send, 200, json.dumps(result))
         elif scope["path"] == HELD:
-            await reply(send, self.health(_engine(scope)), self._token)
+            await reply(send, self.health(_engine(scope)), public_name(self._token))
         elif scope["path"] == LOAD:
             order = json.loads(await body_of(receive))
             async with self._loading:
@@ -118,7 +121,7 @@ class Gate:
         if not goes_on:
             await self._app(scope, receive, send_while_held)
         elif has_spans():
-            with sending_spans(scope["app"].state, send_while_held) as send_with_spans:
+            with sending_spans(send_while_held) as send_with_spans:
                 await self._app(scope, receive, send_with_spans)
         else:
             why = "this release of vLLM can't tell which version made a token"
@@ -183,6 +186,8 @@ class Gate:
             mode = "keep" if self._followed else "abort"
             await engine.pause_generation(mode=mode, clear_cache=True)
             self._is_pausing = False
+            if self.generations:
+                await self.generations.forget_old_version()
             if not self._ranks:
                 pids = await engine.collective_rpc("weightrelay_begin")
                 self._ranks = list(filter(_lives_in_our_group, pids))

@@ -8,6 +8,7 @@ import msgspec
 
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.streams import aborting, posting, read_events
+from weightrelay.integrations.vllm import limits
 from weightrelay.integrations.vllm.answers import Exchange, check_options
 from weightrelay.integrations.vllm.gate import ABORT, TOKEN_HEADER
 from weightrelay.integrations.vllm.routes import ROUTES, TOKENS
@@ -30,12 +31,12 @@ async def pass_on(
     if ROUTES[path] != "reading" or path.endswith("/render"):
         await _check(session, call, path)
     if path == TOKENS and isinstance(sampling := body.get("sampling_params"), dict):
-        # /render leaves it false. If `prompt_logprobs` is then added, those of a cached prefix are
-        # unwritten memory, which may kill the server. Unless it is set, vLLM decides rightly.
-        skips = sampling.get("skip_reading_prefix_cache") is True
-        body["sampling_params"] = sampling | {"skip_reading_prefix_cache": skips or None}
+        body["sampling_params"] = limits.for_core(sampling)
     if path == "/v1/responses":
         body |= {"store": False, "request_id": f"resp_{call_id}"}
+    if ROUTES[path] == "reading":
+        yield _for_client(await _read(session, path, body, headers), name)
+        return
 
     async def abort() -> None:
         async with posting("vLLM", session, ABORT, {"names": [f"generate-tokens-{call_id}"]}):
@@ -50,6 +51,18 @@ async def pass_on(
             yield Event(last.name, last.data and _for_client(last.data, name))
         if last is None:
             raise Unavailable("vLLM's reply broke off")
+
+
+async def _read(session: aiohttp.ClientSession, path: str, body: Json, headers: Json) -> Json:
+    if path == "/v1/completions/render":
+        limits.check_rendering(body)
+    if path == "/v1/chat/completions/derender":
+        body.pop("generate_responses", None)  # vLLM ignores a completion's field here.
+    said = []
+    for part in limits.derenderings(body) if path.endswith("/derender") else [body]:
+        async with posting("vLLM", session, path, part, headers) as reply:
+            said.append(await limits.read_limited(reply))
+    return limits.joined(said)
 
 
 async def _check(session: aiohttp.ClientSession, call: Call, path: str) -> None:

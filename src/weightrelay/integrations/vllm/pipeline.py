@@ -11,7 +11,7 @@ from typing import NoReturn, TypeVar
 
 import msgspec
 
-from weightrelay.errors import BadWeights, Unavailable
+from weightrelay.errors import BadConfig, BadWeights, Unavailable
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.server import Options, Rendezvous, Server
@@ -41,6 +41,7 @@ class OtherStages:
 
     def __init__(self, setup: Setup) -> None:
         self._is_alone = setup.part.count == 1
+        _check_network(setup)
 
     async def start(self, server: Server, load: Load) -> None:
         start_on = str(server.start_on.absolute()) if server.start_on else None
@@ -77,6 +78,15 @@ class OtherStages:
         )
 
 
+def _check_network(setup: Setup) -> None:
+    if setup.part.count > 1 and not setup.options_as(Options).private_network:
+        raise BadConfig(
+            "vLLM's stages don't authenticate each other, so whoever reaches their ports can run"
+            " code on these hosts: let only the replica's own hosts reach them, and then set"
+            " private_network = true in [engine.options]"
+        )
+
+
 def check_can_span(load: Load) -> None:
     if has_adapter(load.model_layout):
         raise BadWeights(
@@ -92,6 +102,7 @@ class LaterStage:
     takes_adapters = True  # It refuses them.
 
     def __init__(self, setup: Setup) -> None:
+        _check_network(setup)
         self._setup = setup
         self._options = setup.options_as(Options)
         self._server: Server | None = None

@@ -44,7 +44,8 @@ from weightrelay.integrations.vllm import heartbeat
 from weightrelay.integrations.vllm.adapter import NO_PLACE
 from weightrelay.integrations.vllm.adapter_rank import (
     Unfit,
-    replace_adapter,
+    add_adapter,
+    remove_adapters,
     with_adapter,
     without_lora,
 )
@@ -139,11 +140,13 @@ class Rank:
         try:
             share = Share.read()
             with set_current_vllm_config(self.vllm_config):
+                _zero_caches(self.model_runner)
+                remove_adapters(self)
                 found = [] if keeps_base else self.weightrelay_load_base(path, added, share)
                 if share and share.hash != hash:
                     found = ["a host has given its stage another version"]
                 if apart and not found:
-                    unplaced = replace_adapter(self, apart)
+                    unplaced = add_adapter(self, apart)
             self.synchronize_device()
             faults = found
         except Unfit as error:
@@ -181,6 +184,14 @@ class Rank:
                     tensors = with_adapter(tensors, added, described(self.model_config))
             folder = None if own_path == OWN_FOLDER else Path(own_path).parent
             return reloader.load(tensors, folder, path.endswith(HALVED), share)
+
+
+def _zero_caches(runner: Any) -> None:
+    """vLLM frees the blocks of its keys, values and recurrent states, and leaves what they hold.
+    Attention gives a block's unused end a weight of zero, which doesn't hide an old NaN."""
+    memories = (it.untyped_storage() for it in runner.kv_caches)
+    for memory in {it.data_ptr(): it for it in memories}.values():  # Layers share theirs.
+        memory.fill_(0)
 
 
 @contextlib.contextmanager

@@ -51,6 +51,8 @@ _ENVIRONMENT = {
     # Longer than aiohttp keeps an idle connection, so that vLLM never closes one as it is reused.
     "VLLM_HTTP_TIMEOUT_KEEP_ALIVE": "120",
 }
+# By default its ranks listen for each other wherever the host's name resolves to.
+_ON_LOOPBACK = {"VLLM_HOST_IP": "127.0.0.1", "GLOO_SOCKET_IFNAME": "lo", "NCCL_SOCKET_IFNAME": "lo"}
 
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -68,6 +70,8 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     step_timeout_s: Seconds = 60.0
     # Compare a reloaded server with a fresh one, once for each configuration. It costs one start.
     self_check: bool = True
+    # Only a replica's own hosts reach each other's ports. A pipeline needs this promise.
+    private_network: bool = False
 
 
 class Rendezvous(msgspec.Struct, frozen=True):
@@ -229,6 +233,8 @@ class Server(Connection):
             command += self._pipeline_arguments()
             ours[heartbeat.FOLDER] = str(self._heartbeats.absolute())
             ours |= {SHARE: str(share_path(self._setup.data_dir)), "VLLM_HOST_IP": self._setup.host}
+        else:
+            ours |= _ON_LOOPBACK
         if self.start_on:
             command += ("--load-format", START_ON)
             ours[START_ON] = str(self.start_on.absolute())

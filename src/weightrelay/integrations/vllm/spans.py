@@ -1,8 +1,8 @@
 """Runs in vLLM's API server, and tells the worker which load made each run of a request's tokens.
 
 vLLM's core labels each step's tokens, and the gate sets that label to the load's token. A choice's
-last output has the runs of each label, but vLLM's OpenAI routes leave them out. So those routes get
-an engine that notes them, and the gate sends them with the reply.
+last output has the runs of each label, but vLLM's OpenAI routes leave them out. So `generations`
+has them noted here, and the gate sends them with the reply.
 """
 
 import contextlib
@@ -16,7 +16,6 @@ from weightrelay.integrations.vllm.asgi import Message, Send
 # Each choice's spans, by its index. It is a field of a whole reply. In a stream it is an event of
 # its own, which comes before the last chunk of those choices.
 NOTED = "weightrelay_spans"
-_HANDLERS = ("openai_serving_completion", "openai_serving_chat")  # in the application's state
 
 _reply: ContextVar["_Reply | None"] = ContextVar("reply", default=None)
 
@@ -29,11 +28,8 @@ def has_spans() -> bool:
 
 
 @contextlib.contextmanager
-def sending_spans(state: Any, send: Send) -> Iterator[Send]:
+def sending_spans(send: Send) -> Iterator[Send]:
     """Gives what the request that is handled in the block must send its reply through."""
-    for handler in filter(None, (getattr(state, name) for name in _HANDLERS)):
-        if not isinstance(handler.engine_client, _NotingEngine):
-            handler.engine_client = _NotingEngine(handler.engine_client)
     before = _reply.set(reply := _Reply(send))
     try:
         yield reply.send
@@ -41,16 +37,9 @@ def sending_spans(state: Any, send: Send) -> Iterator[Send]:
         _reply.reset(before)
 
 
-class _NotingEngine:
-    def __init__(self, engine: Any) -> None:
-        self._engine = engine
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._engine, name)
-
-    def generate(self, prompt: Any, sampling: Any, *more: Any, **options: Any) -> Any:
-        outputs = self._engine.generate(prompt, sampling, *more, **options)
-        return reply.follow(outputs, sampling.n) if (reply := _reply.get()) else outputs
+def reply_across_versions() -> "_Reply | None":
+    """That of the request which is being handled, if it goes on across versions."""
+    return _reply.get()
 
 
 class _Reply:

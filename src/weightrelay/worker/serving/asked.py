@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Annotated, TypeVar
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from weightrelay.errors import Rejected
@@ -23,6 +24,9 @@ _BODY_BYTES = 32 << 20
 # Parsing stops the event loop, and a few bytes of JSON can make a value that takes a hundred.
 _MOST_VALUES, _VALUE_BYTES = 4 << 20, 40  # enough for 1,024 prompts of 4,096 token ids
 _MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # lists, objects and strings
+_MOST_DEPTH = 128  # An engine copies and pickles options by recursion, and may die of deeper ones.
+_STEPS = bytes.maketrans(b"[{]}", b"\x01\x01\xff\xff")
+_NO_BRACKETS = bytes(set(range(256)) - set(b"[{]}"))
 _MOST_CHOICES = 1024
 _MOST_FIELDS = 512
 _COMPLETION_TOKENS = 16  # OpenAI's default
@@ -66,12 +70,19 @@ def parsing_bytes(sent: bytes) -> int:
         outside_strings = b"".join(unescaped.split(b'"')[::2])
         objects += outside_strings.count(b"[") + outside_strings.count(b"{")
         values = outside_strings.count(b",")
+        _check_depth(outside_strings)
     if objects > _MOST_OBJECTS or values > _MOST_VALUES:
         raise Rejected(
             f"send at most {_MOST_VALUES:,} values, of which {_MOST_OBJECTS:,} may be lists,"
             " objects or strings"
         )
     return values * _VALUE_BYTES + objects * _OBJECT_BYTES
+
+
+def _check_depth(outside_strings: bytes) -> None:
+    steps = outside_strings.translate(_STEPS, _NO_BRACKETS)[: 2 * _MOST_OBJECTS]
+    if np.frombuffer(steps, np.int8).cumsum().max(initial=0) > _MOST_DEPTH:
+        raise Rejected(f"send a JSON object whose lists and objects are at most {_MOST_DEPTH} deep")
 
 
 def parse(sent: bytes) -> tuple[Json, Asked]:

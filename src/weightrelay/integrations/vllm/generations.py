@@ -1,0 +1,87 @@
+"""Runs in vLLM's API server, between all of its routes and its engine.
+
+- vLLM picks a token even from logits that are NaN or +inf, and says nothing. That token's logprob
+  is NaN, so every generation gets logprobs, and fails at such a one.
+- vLLM sends its ranks no image or sound that the prefix cache covers. A load drops that cache, and
+  a rank that must then read the prompt again dies. So a generation with media reads that cache only
+  if the next load will end it.
+"""
+
+import copy
+import math
+from collections.abc import AsyncGenerator
+from typing import Any
+
+from weightrelay.integrations.vllm.spans import reply_across_versions
+
+NO_NUMBERS = "its logits are not numbers: roll this version back"
+# The API server leaves out an image that it believes the core to have, and a load makes the two
+# forget theirs one after the other. vLLM mends that for whoever asks again.
+MEDIA_LOST = "it failed a prompt with an image or a sound before the first token"
+
+
+class Generations:
+    """Stands for vLLM's engine."""
+
+    def __init__(self, state: Any) -> None:
+        """Takes the state of vLLM's application, and gives itself to each route's handler."""
+        self._engine = state.engine_client
+        self._of_one_version: list[str] = []  # the running requests that must not outlast a load
+        for name in state:
+            if getattr(state[name], "engine_client", None) is self._engine:
+                state[name].engine_client = self
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._engine, name)
+
+    async def forget_old_version(self) -> None:
+        """Once vLLM has paused for a load. It may not yet have noticed that a client has gone, and
+        may have noted an image as it paused."""
+        await self._engine.abort(list(self._of_one_version))
+        await self._engine.renderer.clear_mm_cache_async()
+
+    def generate(self, prompt: Any, sampling: Any, request_id: str, **options: Any) -> Any:
+        reply, sampling = reply_across_versions(), copy.copy(sampling)
+        if reply and _has_media(prompt):
+            sampling.skip_reading_prefix_cache = True
+        outputs = self._checked(prompt, sampling, request_id, bool(reply), options)
+        return reply.follow(outputs, sampling.n) if reply else outputs
+
+    async def _checked(
+        self, prompt: Any, sampling: Any, request_id: str, goes_on: bool, options: dict[str, Any]
+    ) -> AsyncGenerator[Any, None]:
+        from vllm.exceptions import GenerationError  # The worker imports this module too.
+
+        if is_unasked := sampling.logprobs is None:
+            sampling.logprobs, sampling.flat_logprobs = 0, True
+        may_be_lost = _has_media(prompt)
+        outputs = self._engine.generate(prompt, sampling, request_id, **options)
+        running = [] if goes_on else self._of_one_version
+        running.append(request_id)
+        try:
+            async for output in outputs:
+                if _has_nan(output):
+                    raise GenerationError(NO_NUMBERS)
+                if may_be_lost and all(map(_failed_at_once, output.outputs)):
+                    raise GenerationError(MEDIA_LOST)
+                may_be_lost = False
+                for choice in output.outputs if is_unasked else ():
+                    choice.logprobs = choice.cumulative_logprob = None
+                yield output
+        finally:
+            running.remove(request_id)
+            await outputs.aclose()
+
+
+def _has_media(prompt: Any) -> bool:
+    return isinstance(prompt, dict) and bool(prompt.get("mm_placeholders"))
+
+
+def _has_nan(output: Any) -> bool:
+    sums = (it.cumulative_logprob or 0 for it in output.outputs)
+    scores = (it.logprob for row in output.prompt_logprobs or () if row for it in row.values())
+    return any(map(math.isnan, sums)) or any(map(math.isnan, scores))
+
+
+def _failed_at_once(choice: Any) -> bool:
+    return choice.finish_reason == "error" and not choice.token_ids
