@@ -6,6 +6,7 @@ is missing just as it would for a checkpoint. The next version then only needs i
 
 import math
 import os
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -20,6 +21,7 @@ from weightrelay.integrations.precision import beyond, dtype_for
 from weightrelay.integrations.tokenizer import check_has_tokenizer
 from weightrelay.integrations.transformers.adapter import dtype_under, fill, inject
 from weightrelay.integrations.transformers.batch import Batch, can_pad
+from weightrelay.integrations.transformers.chats import readable
 from weightrelay.integrations.transformers.choices import Vocabulary
 from weightrelay.integrations.transformers.options import Asked, Chat, EngineOptions
 from weightrelay.runtime.logging import logger
@@ -131,14 +133,15 @@ class Policy:
             self._check_size(prompt.encode())
             return list(self._tokenizer.encode(prompt, add_special_tokens=asked.add_special_tokens))
         self._check_size(msgspec.json.encode([asked.messages, asked.chat_template_kwargs]))
-        text = self._tokenizer.apply_chat_template(
-            [_as_text(message) for message in asked.messages],
+        render = partial(
+            self._tokenizer.apply_chat_template,
             chat_template=None,  # So a client can't name a template of its own among the rest.
             tokenize=False,
             add_generation_prompt=asked.add_generation_prompt and not asked.continue_final_message,
             continue_final_message=asked.continue_final_message,
             **asked.chat_template_kwargs,
         )
+        text = render(readable(asked.messages, render))
         return list(self._tokenizer.encode(text, add_special_tokens=False))
 
 
@@ -284,10 +287,3 @@ def _eos_ids(folder: Path, config: Any, tokenizer: Any) -> frozenset[int]:
     named = getattr(config, "eos_token_id", None)
     ids = [*(named if isinstance(named, list) else [named]), tokenizer.eos_token_id]
     return frozenset(id_ for id_ in ids if id_ is not None)
-
-
-def _as_text(message: dict[str, Any]) -> dict[str, Any]:
-    """OpenAI allows a list of parts where templates expect a string."""
-    if isinstance(parts := message.get("content"), list):
-        return message | {"content": "\n".join(part["text"] for part in parts)}
-    return message
