@@ -58,6 +58,8 @@ def test_an_adapter_is_written_as_peft_saves_it(tmp_path: Path) -> None:
         (BASE | FACTORS | configured(peft_type="IA3"), "IA3"),
         (BASE | FACTORS | configured(r=None), "malformed"),
         (BASE | FACTORS | configured(init_lora_weights="pissa"), "pissa"),
+        (BASE | FACTORS | configured(alora_invocation_tokens=[8]), "alora_invocation_tokens"),
+        (BASE | FACTORS | configured(use_a_future_variant=True), "use_a_future_variant"),
     ],
 )
 def test_half_an_adapter_is_never_taken_for_none(arrays: Arrays, reason: str) -> None:

@@ -42,6 +42,17 @@ _INERT = re.compile(
     r"|fan_in_fan_out|inference_mode|layers_\w+|lora_dropout|megatron_core|peft_\w+"
     r"|qalora_group_size|revision|target_\w+|task_type"
 )
+# Settings beyond plain LoRA that PEFT's layers honour by themselves. Any other may need more, as
+# aLoRA needs the forward pass of PEFT's model, without which it adds nothing.
+_BEYOND_PLAIN = (
+    "use_dora",
+    "lora_bias",
+    "modules_to_save",
+    "trainable_token_indices",
+    "layer_replication",
+)
+# These take effect only with another `init_lora_weights`, or on layers that no engine here has.
+_DORMANT = ("loftq_config", "corda_config", "lora_ga_config", "runtime_config", "use_qalora")
 
 
 class _Config(msgspec.Struct):
@@ -154,9 +165,8 @@ class Adapter:
 
     def check_is_plain(self, engine: str) -> None:
         """For an engine that knows only pairs of factors, with a rank and a scale for each."""
-        known = _Config.__struct_fields__
         extras = [
-            *(k for k, it in self.config.items() if it and not (k in known or _INERT.fullmatch(k))),
+            *_extra_settings(self.config),
             *(name for name in self.data if not _FACTOR.fullmatch(name)),
         ]
         if extras:
@@ -194,4 +204,15 @@ def parse_config(encoded: bytes) -> dict[str, Any]:
             f"with init_lora_weights={start!r}, the adapter is for a base that PEFT has yet to"
             " change: load it, and publish the PEFT model itself"
         )
+    if unknown := [it for it in _extra_settings(config) if it not in (*_BEYOND_PLAIN, *_DORMANT)]:
+        raise BadWeights(
+            f"the adapter has {unknown[0]}, and engines compute only plain LoRA and DoRA: publish"
+            " what merge_and_unload makes of the model"
+        )
     return config
+
+
+def _extra_settings(config: dict[str, Any]) -> list[str]:
+    """Those that are in use, and that plain LoRA doesn't have."""
+    plain = _Config.__struct_fields__
+    return [key for key, it in config.items() if it and not (key in plain or _INERT.fullmatch(key))]
