@@ -17,9 +17,9 @@ from tests.engines import models
 from tests.engines.training import seeing_experts, tiny_experts, tiny_model, with_lora
 from tests.publisher.reading import Bits, bits_of, published
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.blocking import _files_for
 from weightrelay.publisher.files import read_files
 from weightrelay.publisher.torch import checkpoint
+from weightrelay.publisher.torch.settings import corrector_for
 
 Json = dict[str, Any]
 EXPERTS = {"num_experts": 2, "num_experts_per_tok": 1, "moe_intermediate_size": 128}
@@ -177,7 +177,7 @@ def loaded(folder: Path, **options: Any) -> Any:
 
 
 def claims_quantization(model: Any, folder: Path) -> bool:
-    files = _files_for(model, read_files(folder))
+    files = corrector_for(model)(read_files(folder))
     assert files is not None
     return "quantization_config" in json.loads(files["config.json"])
 

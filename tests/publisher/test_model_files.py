@@ -1,8 +1,9 @@
 """Which files of a folder travel with a version."""
 
+import json
 from pathlib import Path
 
-from weightrelay.publisher.files import read_files
+from weightrelay.publisher.files import contents_of, read_files
 
 
 def test_no_code_is_taken_from_a_folder_whatever_its_name(tmp_path: Path) -> None:
@@ -19,3 +20,9 @@ def test_named_chat_templates_and_a_quantization_are_taken(tmp_path: Path) -> No
     for name in [*taken, "additional_chat_templates/code.py"]:
         (tmp_path / name).write_text("{}")
     assert read_files(tmp_path).keys() == taken
+
+
+def test_a_version_s_configuration_names_no_file_of_weights(tmp_path: Path) -> None:
+    (tmp_path / "config.json").write_text('{"transformers_weights": "ema.safetensors", "a": 1}')
+    for files in contents_of(tmp_path), contents_of(read_files(tmp_path)):
+        assert files and json.loads(files["config.json"]) == {"a": 1}

@@ -16,6 +16,7 @@ class Holder(msgspec.Struct, frozen=True):
     version: Natural = 0  # the last that it published
     active_at_s: Natural = 0  # when it did that, or else opened, by its own host's time of day
     has_closed: bool = False
+    step: int | msgspec.UnsetType = msgspec.UNSET  # of that version, in case its manifest is lost
 
     def describe(self, time_of_day_s: int) -> str:
         ago = f"{max(time_of_day_s - self.active_at_s, 0):,} s ago"

@@ -7,7 +7,7 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Set
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
@@ -28,11 +28,11 @@ from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
 from weightrelay.publisher.keeping import Keeper
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.metrics import measured
-from weightrelay.publisher.previous import Options
+from weightrelay.publisher.previous import Files, Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors, Timed
-from weightrelay.publisher.version import Version
+from weightrelay.publisher.version import Version, step_in
 from weightrelay.runtime.garbage import without_collections
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
@@ -151,6 +151,12 @@ class Publisher:
             self.close()
             raise
 
+    @property
+    def runs(self) -> Set[int]:
+        """The `run` of each version that it may have published, also in a call that was Uncertain.
+        The set grows with later calls."""
+        return self._role.runs
+
     def resume(
         self,
         weights: Model,
@@ -219,10 +225,10 @@ class Publisher:
         later one, as after a resume, the weights are published up to 3 more times, so that after
         the call no worker serves it. With `begins_run`, that is done whatever the steps say.
         """
-        options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
+        options = Options(_recorded(labels), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run)
         form = _Form(dtype, merge_lora)
-        return self._submit(weights, form, files, quantize, options, lambda _: None).result()
+        return self._submit(weights, form, step, files, quantize, options, lambda _: None).result()
 
     def submit(
         self,
@@ -237,19 +243,24 @@ class Publisher:
         keep_files: bool = False,
         merge_lora: bool = False,
         quantize: Quantize = None,
+        if_changed: bool = False,
     ) -> Future[Version]:
         """`publish`, but it returns as soon as the tensors may be changed again.
 
         The future has the version, or whatever `publish` would have raised, which is logged too.
         Versions are published in order: the next call, and `close`, wait for this one to finish.
+
+        With `if_changed`, weights that this publisher has just published make no new version.
         """
-        options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
+        options = Options(_recorded(labels), keyframe, None, new_layout, keep_files)
+        options = replace(options, if_changed=if_changed)
         # It must not agree to be cancelled, since the commit may be on its way.
         outcome, is_done = Future[Version](), threading.Event()
         outcome.set_running_or_notify_cancel()
         outcome.add_done_callback(lambda _: is_done.set())
         form = _Form(dtype, merge_lora)
-        self._submit(weights, form, files, quantize, options, partial(_pass_on, outcome, is_done))
+        on_end = partial(_pass_on, outcome, is_done)
+        self._submit(weights, form, step, files, quantize, options, on_end)
         return outcome
 
     def keep(self, version: int) -> None:
@@ -291,17 +302,25 @@ class Publisher:
         self,
         weights: Model,
         form: _Form,
+        step: object,
         files: SmallFiles | None,
         quantize: Quantize,
         options: Options,
         on_end: _OnEnd[Version],
     ) -> _Job[Version]:
         def prepare() -> _Work[Version]:
-            given = replace(options, scheme=scheme_of(quantize))
+            given = replace(
+                options,
+                labels=options.labels | _step_label(step),
+                scheme=scheme_of(quantize),
+                is_from_memory=not isinstance(weights, TensorFiles),
+            )
             if self._group.rank == LEADER:
                 if files is not None and options.keep_files:
                     raise BadWeights("give either files or keep_files, and not both")
-                given = replace(given, files=_files_for(weights, files))
+                contents = contents_of(files)
+                correct = _corrector(weights, bool(contents))
+                given = replace(given, files=contents, correct_files=correct)
             return lambda tensors: self._role.publish(tensors, given)
 
         return self._enter(weights, form, prepare, on_end)
@@ -334,8 +353,8 @@ class Publisher:
         exchanging, publishing = meeting + 1, meeting + 2
         due = meeting  # the call that the other ranks are waiting for
         try:
-            work = prepare()
-            exchange = without_collections(_plan_tensors, weights, *form)
+            work, ranks = prepare(), len(self._group.followers) + 1
+            exchange = without_collections(_plan_tensors, weights, *form, ranks)
             if self._group.followers:
                 due = exchanging
                 # No rank may enter a collective that another stays away from.
@@ -459,16 +478,29 @@ _PUBLISHERS = weakref.WeakSet[Publisher]()
 threading._register_atexit(_close_all)  # type: ignore[attr-defined]
 
 
-def _recorded(labels: Mapping[str, str] | None, step: int | None) -> dict[str, str]:
-    recorded = {str(key): str(value) for key, value in (labels or {}).items()}
-    return recorded if step is None else recorded | {"step": str(step)}
+def _recorded(labels: Mapping[str, str] | None) -> dict[str, str]:
+    return {str(key): str(value) for key, value in (labels or {}).items()}
+
+
+def _step_label(step: Any) -> dict[str, str]:
+    """Trainers also count in tensors and floats. A step that couldn't be read back would hide a
+    resume."""
+    if step is None:
+        return {}
+    with contextlib.suppress(TypeError, ValueError, OverflowError, RuntimeError):
+        label = {"step": str(int(step))}
+        if step_in(label) is not None and float(step).is_integer():
+            return label
+    raise BadWeights(f"the step {step!r} is no whole number of up to 18 digits: give one")
 
 
 def _threads(ranks: Ranks) -> int:
     return max(min(core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
 
 
-def _plan_tensors(weights: Any, dtype: object, merge_lora: bool = False) -> Callable[[], Tensors]:
+def _plan_tensors(
+    weights: Any, dtype: object, merge_lora: bool = False, ranks: int = 1
+) -> Callable[[], Tensors]:
     """It checks what this rank can check alone. Only what it returns may enter collectives."""
     if isinstance(weights, TensorFiles):
         if dtype is not None:
@@ -478,7 +510,7 @@ def _plan_tensors(weights: Any, dtype: object, merge_lora: bool = False) -> Call
     if "torch" in sys.modules:  # Otherwise these are not its tensors.
         from weightrelay.publisher.torch.state import plan_state
 
-        if own_state := plan_state(weights, casts_to_fp16(dtype), merge_lora):
+        if own_state := plan_state(weights, casts_to_fp16(dtype), merge_lora, ranks):
 
             def exchange() -> Tensors:
                 state = own_state()
@@ -489,12 +521,12 @@ def _plan_tensors(weights: Any, dtype: object, merge_lora: bool = False) -> Call
     return lambda: tensors
 
 
-def _files_for(weights: Any, files: SmallFiles | None) -> dict[str, bytes] | None:
-    if not (contents := contents_of(files)) or "torch" not in sys.modules:
-        return contents
-    from weightrelay.publisher.torch.state import files_for
+def _corrector(weights: Any, are_given: bool) -> Callable[[Files], Files] | None:
+    if "transformers.modeling_utils" not in sys.modules:  # Otherwise this is none of its models.
+        return None
+    from weightrelay.publisher.torch.state import files_corrector
 
-    return files_for(weights, contents)
+    return files_corrector(weights, are_given)
 
 
 def _closed() -> BadConfig:

@@ -21,6 +21,7 @@ from weightrelay.weights.layout import FILE_PREFIX, TEMPLATES_FOLDER, Column, La
 
 SmallFiles = Mapping[str, bytes] | str | os.PathLike[str]
 
+_WEIGHTS_NAME = "transformers_weights"  # This setting names a file that no version has.
 # Engines take these in place of a `quantization_config` in config.json.
 QUANTIZATION_FILES = ("hf_quant_config.json", "quant_model_description.json")
 # What an engine needs. A checkpoint also holds the optimizer and the trainer's state, which are
@@ -66,24 +67,18 @@ def contents_of(files: SmallFiles | None) -> dict[str, bytes] | None:
     if files is None:
         return None
     if not isinstance(files, Mapping):
-        return read_files(files, _read_finished) or None
+        return _without_setting(read_files(files, _read_finished), _WEIGHTS_NAME) or None
     for name, data in files.items():
         if not (isinstance(name, str) and isinstance(data, bytes)):
             raise BadWeights(f"give each file as bytes under a string, unlike {name!r}")
     _check({name: len(data) for name, data in files.items()})
-    return dict(files)
+    return _without_setting(dict(files), _WEIGHTS_NAME)
 
 
 def without_quantization(files: dict[str, bytes]) -> dict[str, bytes]:
     """The files of a quantised release, as they would be for its dequantised weights."""
     files = {name: data for name, data in files.items() if name not in QUANTIZATION_FILES}
-    if b'"quantization_config"' in files.get("config.json", b""):
-        try:
-            config = json.loads(files["config.json"], object_hook=_without_the_claim)
-        except ValueError as error:
-            raise BadWeights(f"config.json is not JSON ({error}): check it") from None
-        files["config.json"] = json.dumps(config, indent=2).encode()
-    return files
+    return _without_setting(files, "quantization_config")
 
 
 class WithFiles(Tensors):
@@ -107,8 +102,19 @@ class WithFiles(Tensors):
         super().release()
 
 
-def _without_the_claim(part: dict[str, Any]) -> dict[str, Any]:
-    return {key: value for key, value in part.items() if key != "quantization_config"}
+def _without_setting(files: dict[str, bytes], key: str) -> dict[str, bytes]:
+    """In any part of config.json."""
+
+    def without(part: dict[str, Any]) -> dict[str, Any]:
+        return {name: value for name, value in part.items() if name != key}
+
+    if f'"{key}"'.encode() not in files.get("config.json", b""):
+        return files
+    try:
+        config = json.loads(files["config.json"], object_hook=without)
+    except ValueError as error:
+        raise BadWeights(f"config.json is not JSON ({error}): check it") from None
+    return files | {"config.json": json.dumps(config, indent=2).encode()}
 
 
 def _read_finished(path: Path) -> bytes:

@@ -39,6 +39,7 @@ class Follower:
         self._group = group
         self._stores = Stores(cluster, client)
         self._share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
+        self.runs = self._share.runs
         self._uploaded: Attempt | None = None  # Until then, rank 0 can't commit.
         self._is_repeating = False  # a version of this call that is committed, after a resume
         self._accepted: list[Holding] | None = None  # by rank 0, as far as this rank knows

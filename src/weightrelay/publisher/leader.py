@@ -28,11 +28,15 @@ from weightrelay.publisher.resuming import Resuming
 from weightrelay.publisher.session import Session
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
-from weightrelay.publisher.version import Version
+from weightrelay.publisher.version import Version, step_in
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 
 _NEARLY_ALL = 0.8  # A step of RL changes a few weights in a hundred.
+
+
+class _UnchangedError(WeightRelayError):
+    """It ends an attempt as any failure does, so that the stores drop its pieces."""
 
 
 class Leader:
@@ -42,10 +46,12 @@ class Leader:
         self._client = client
         self._session = Session(cluster, client)
         self._share = Share(self._session.stores, group, self._sign, threads, timeout_s)
+        self.runs = self._share.runs
         self._ranks = Coordinator(group, self._share)
         self._previous = Previous(self._session.stores.supply, timeout_s)
-        self._resuming = Resuming(self._session.stores.supply)
+        self._resuming = Resuming(self._session.stores.supply, self._session.step_of)
         self._last: tuple[str | None, Entry] | None = None  # this one's last commit, and its step
+        self._version: Version | None = None  # of that commit
 
     async def open(self, after_rollback: int | None = None) -> None:
         await self._session.open(after_rollback)
@@ -90,12 +96,18 @@ class Leader:
         state = await self._session.begin()
         await self._previous.check(state.head, self._ranks.layout, options)
         files = await self._previous.files_for(self._ranks.layout, options)
+        if options.correct_files:
+            files = await in_thread(None, options.correct_files, files)
         if options.scheme:
             await in_thread(None, check_patterns, options.scheme, self._ranks.layout)
             files = await in_thread(None, with_quantization, files, self._ranks.layout)
         tensors = WithFiles(weights, files)
         self._ranks.add_files(tensors)
-        version = await self._commit(state, tensors, options)
+        try:
+            version = await self._commit(state, tensors, options)
+        except _UnchangedError:
+            assert self._version is not None
+            return self._version
         if version.number < self._resuming.safe_from:
             logger.info("repeating version %d, until no worker serves an older run", version.number)
         try:
@@ -142,19 +154,30 @@ class Leader:
         self._session.mark("prepare")
         async with self._session.attempting(state) as attempt:
             manifest, changed = await self._upload(attempt, tensors, base, options.labels)
+            is_own = self._last is not None and self._last[1] == base
+            if options.if_changed and is_own and base and manifest.hash == base.hash:
+                raise _UnchangedError
             self._check_is_a_new_step(options.moment, manifest)
-            await self._resuming.note(state, manifest, options.begins_run)
+            begins_run = options.begins_run or await self._has_resumed(state, manifest, options)
+            await self._resuming.note(state, manifest, begins_run)
         version = Version.of(manifest, changed)
         await self._session.finish(state, manifest, version.changed)
         self._previous.remember(manifest, tensors.contents)
-        self._last = options.moment, manifest.entry
-        if options.begins_run or version.number <= self._resuming.safe_from:
+        self._last, self._version = (options.moment, manifest.entry), version
+        if begins_run or version.number <= self._resuming.safe_from:
             return version  # The weights may well be the head's, or far from them.
         if base and (advice := _surprise(base, manifest, changed, self._share.has_head_layout)):
             logger.warning(
                 "version %d %s", version.number, advice, extra={"version": version.number}
             )
         return version
+
+    async def _has_resumed(self, state: LogState, new: Manifest, options: Options) -> bool:
+        """Without a step, only its first weights can show that a trainer has gone back."""
+        is_first = self._last is None and not (state.head and state.head.attempt.fence in self.runs)
+        if not (is_first and options.is_from_memory) or step_in(new.labels) is not None:
+            return False
+        return await self._resuming.is_an_older_version(state, new)
 
     def _check_is_a_new_step(self, moment: str | None, new: Manifest) -> None:
         """Under a step that doesn't change, a rank that has skipped a call would go unnoticed.

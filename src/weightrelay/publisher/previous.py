@@ -4,6 +4,7 @@ Every worker is sent the same version, so a slip in one call, such as the wrong 
 forgotten `files=`, would reach every engine at once. So tensors and files go only on request.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from weightrelay.config import Cluster
@@ -64,6 +65,10 @@ class Options:
     # come from other numbers than the trainer's. Turn it on if the engines are to serve FP8. See
     # journal/fp8-quantizing.md.
     scheme: Scheme = ()
+    # Makes the files say what the live model does, whether they are given or carried over.
+    correct_files: Callable[[Files], Files] | None = None
+    is_from_memory: bool = False  # so the caller is a trainer, which may have resumed
+    if_changed: bool = False  # See `Publisher.submit`.
 
     @property
     def moment(self) -> str | None:

@@ -5,17 +5,19 @@ are of steps that it no longer has. So its weights are published again until no 
 within a worker's reach. See journal/policy.md.
 """
 
+from collections.abc import Awaitable, Callable
+
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.version import step_in
 from weightrelay.storage.chain import Supply, named_manifest
 
 
 class Resuming:
-    def __init__(self, supply: Supply) -> None:
-        self._supply = supply
+    def __init__(self, supply: Supply, step_of: Callable[[Entry], Awaitable[int | None]]) -> None:
+        self._supply, self._step_of = supply, step_of
         self._step: int | None = None  # the last that this publisher was given
         # The lowest head under which no worker serves an abandoned version. It outlasts a call that
         # fails, so that the next one finishes the job.
@@ -30,6 +32,17 @@ class Resuming:
             self.safe_from = max(self.safe_from, last + MAX_BEHIND + 1)
         self._step = self._step if step is None else step
 
+    async def is_an_older_version(self, state: LogState, new: Manifest) -> bool:
+        """Whether these weights are not the head's, but those of a version that is still kept."""
+        entry, ends = state.head, _ends_of(state)
+        while entry and entry.hash != new.hash:
+            try:
+                manifest = await named_manifest(self._supply, entry)
+            except (Unavailable, Missing, Corrupt) as error:
+                return isinstance(error, Unavailable)
+            entry = manifest.base or ends.get(entry.version - 1)
+        return entry not in (None, state.head)
+
     async def _last_abandoned(self, state: LogState, new: Manifest, begins_run: bool) -> int | None:
         """Of the versions that workers may serve beside `new`.
 
@@ -38,15 +51,18 @@ class Resuming:
         """
         if (head := state.head) is None:
             return None
-        step, entry = step_in(new.labels), head
-        ends = {chain.head.version: chain.head for chain in state.ended}  # before each keyframe
+        step, entry, ends = step_in(new.labels), head, _ends_of(state)
+        goes_on = False  # from a later version than `entry`, by its step
         while entry.version >= new.version - MAX_BEHIND:
             try:
                 manifest = await named_manifest(self._supply, entry)
             except Unavailable:
                 return entry.version
-            except (Missing, Corrupt):
-                return entry.version if begins_run else None
+            except (Missing, Corrupt):  # Workers may still have it.
+                if not (begins_run or goes_on):
+                    at = await self._step_of(entry)
+                    goes_on = at is not None and step is not None and at < step
+                return entry.version if begins_run or not goes_on else None
             at = step_in(manifest.labels)
             is_earlier = not begins_run if at is None or step is None else at < step
             is_same_branch = head.hash == new.hash and entry.attempt.fence == head.attempt.fence
@@ -54,5 +70,10 @@ class Resuming:
                 return entry.version
             if (before := manifest.base or ends.get(entry.version - 1)) is None:
                 return entry.version - 1 if begins_run else None
-            entry = before
+            entry, goes_on = before, True
         return None
+
+
+def _ends_of(state: LogState) -> dict[int, Entry]:
+    """The version before each keyframe."""
+    return {chain.head.version: chain.head for chain in state.ended}

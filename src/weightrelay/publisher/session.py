@@ -23,10 +23,11 @@ from weightrelay.net.client import Client
 from weightrelay.protocol import log as changes
 from weightrelay.protocol.freshness import earliest_commit_s
 from weightrelay.protocol.log import LogState
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Publication
 from weightrelay.publisher.identity import this_process
+from weightrelay.publisher.version import step_in
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
@@ -68,6 +69,12 @@ class Session:
         """Names the publisher that `open` has just fenced off, unless that one had closed."""
         other = await _briefly(self._log.holder_of(self._fence - 1)) if self._fence > 1 else None
         return other.describe(self._holder.active_at_s) if other and not other.has_closed else None
+
+    async def step_of(self, entry: Entry) -> int | None:
+        """The log knows it only for the last version of each run."""
+        holder = await _briefly(self._log.holder_of(entry.attempt.fence))
+        step = holder.step if holder and holder.version == entry.version else None
+        return step if isinstance(step, int) else None
 
     @contextlib.asynccontextmanager
     async def naming_successor(self) -> AsyncIterator[None]:
@@ -177,6 +184,8 @@ class Session:
         assert token is not None
         decide = changes.prepare if self._has_bucket else changes.commit
         holder = this_process(entry.version)
+        if (step := step_in(manifest.labels)) is not None:
+            holder = replace(holder, step=step)
 
         async def commit() -> None:
             try:

@@ -78,6 +78,7 @@ class Share:
         self._holds: Attempt | None = None
         self._held_layout = self._layout  # that attempt's
         self._head: Entry | None = None  # as of the last `recall`: None for a keyframe
+        self.runs: set[int] = set()  # under which it has uploaded, whatever came of that
         self.has_head_layout = False  # as of the last `recall` of a head
 
     @property
@@ -174,6 +175,7 @@ class Share:
         """Returns once each piece is on two stores. The tensors are released before that, and
         `sealed` gets the same result as soon as it is known."""
         self._holds, delta = None, self._head is not None
+        self.runs.add(attempt.fence)
         # What has to be copied is coded while it is still in the cache.
         jobs = self._plan_jobs(_MAX_JOB_BYTES if tensors.is_in_place else MAX_SPAN_BYTES)
         sizes_bytes = defaultdict[int, list[int]](list)

@@ -28,6 +28,7 @@ from weightrelay.publisher.ranks.meeting import ANSWER_S, HOLD_S, Meeting
 from weightrelay.publisher.ranks.messages import Ending
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.version import Version
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel, first_of
 from weightrelay.runtime.waiting import Notifier
@@ -38,6 +39,7 @@ V = TypeVar("V", bound=Version | None)
 # The longest has a range's worth of codings that don't shrink at all, with their sizes and hashes.
 MAX_MESSAGE_BYTES = 2 * MAX_RANGE_BYTES
 _LINGER_S = 2.0
+_PAUSE_S = 0.5  # A timeout that comes so late shows that this process was paused.
 _UNREAD_MESSAGES = 4  # from each rank. Beyond these, its sends wait.
 _ENDINGS_KEPT = 64
 
@@ -183,8 +185,14 @@ class Group:
     async def _watch(self, call: _Call, rank: int) -> None:
         address, path = self._route(rank, "endings", call.number)
 
-        def ask() -> Awaitable[bytearray]:
-            return self._client.request(address, "GET", path, timeout_s=ANSWER_S)
+        async def ask() -> bytearray:
+            due_s = now_s() + ANSWER_S
+            try:
+                return await self._client.request(address, "GET", path, timeout_s=ANSWER_S)
+            except Unavailable:
+                if now_s() < due_s + _PAUSE_S:
+                    raise
+                return bytearray()  # This process stood still, which says nothing of the other.
 
         try:
             while not (reply := await self._keep_asking(rank, ask)):

@@ -1,5 +1,6 @@
 """This rank's part of a DTensor."""
 
+import math
 import sys
 from typing import Any
 
@@ -18,8 +19,23 @@ def whole(tensor: Any) -> Any:
     return tensor.detach().full_tensor() if is_sharded(tensor) else tensor.detach()
 
 
-def check_cut(name: str, tensor: Any) -> None:
-    """Whether this rank's part is as large as its placements say, if that takes no collective."""
+def check_has_ranks(what: str, needed: int, ranks: int) -> None:
+    """Fewer would publish only their own experts, or wait in a collective for ever."""
+    if needed > ranks:
+        raise BadWeights(
+            f"{what} is spread over {needed} ranks, and this publisher has {ranks}, so no rank has"
+            " some of its rows: open it on every rank with ranks=Ranks.from_env(), and publish on"
+            " all"
+        )
+
+
+def check_cut(name: str, tensor: Any, ranks: int) -> None:
+    """Whether the publisher's ranks can have all of it, and whether this rank's part is as large
+    as its placements say, if that takes no collective."""
+    mesh = tensor.device_mesh
+    cuts = zip(tensor.placements, mesh.shape, strict=True)
+    holders = math.prod(parts for placement, parts in cuts if not placement.is_replicate())
+    check_has_ranks(repr(name), holders + (mesh.get_coordinate() is None), ranks)
     if _is_by_rows(tensor):
         own_part(name, tensor)
 

@@ -11,7 +11,6 @@ from typing import Any, NamedTuple
 import torch
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.files import without_quantization
 from weightrelay.publisher.tensors import InMemory, Rows
 from weightrelay.publisher.torch.devices import (
     PLAIN,
@@ -37,7 +36,8 @@ from weightrelay.publisher.torch.quantization import (
     is_quantised,
     unused_scales,
 )
-from weightrelay.publisher.torch.shards import check_cut, is_sharded, own_part
+from weightrelay.publisher.torch.settings import Files, corrector_for
+from weightrelay.publisher.torch.shards import check_cut, check_has_ranks, is_sharded, own_part
 
 _OF_A_BATCH_NORM = {"running_mean", "running_var", "num_batches_tracked"}
 _WRAPPER = re.compile("|".join(WRAPPED))
@@ -57,17 +57,19 @@ class _Usual(NamedTuple):
 
 
 @outside_autograd()
-def plan_state(weights: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], State] | None:
+def plan_state(
+    weights: Any, to_fp16: bool, merge_lora: bool, ranks: int
+) -> Callable[[], State] | None:
     """Checks all that this rank can check alone. None if these are not torch's tensors.
 
     What it returns may enter collectives. It may run on another thread, and until its last
     collective it refuses only what every rank refuses, so that it leaves no other rank waiting.
     """
     if isinstance(weights, torch.nn.Module):
-        return as_on_this_thread(_plan_module(weights, to_fp16, merge_lora))
+        return as_on_this_thread(_plan_module(weights, to_fp16, merge_lora, ranks))
     if isinstance(weights, Mapping) and _is_torch_state(weights):
         _check_none_is_missing(weights)
-        usual = _check_memory(weights)
+        usual = _check_memory(weights, ranks)
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
         state = _untied(_renamed(weights, {""} if is_parallel else set()))
         return as_on_this_thread(partial(_own_state, state, set(), usual))
@@ -75,10 +77,25 @@ def plan_state(weights: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], St
     return None
 
 
-def files_for(weights: Any, files: dict[str, bytes]) -> dict[str, bytes]:
-    """A dequantised model's files must not claim the quantization of the release that it was."""
+def files_corrector(weights: Any, are_given: bool) -> Callable[[Files], Files] | None:
+    """None unless these weights are a model that has a configuration."""
     model = find_policy(weights).model if isinstance(weights, torch.nn.Module) else None
-    return files if model is None or is_quantised(model) else without_quantization(files)
+    return None if model is None else corrector_for(model, are_given)
+
+
+def head_names(model: Any) -> list[str]:
+    """What a transformers model's head is published as, and its embedding if the two are tied."""
+    plain = _unwrapped(model)
+    layers = [plain.get_output_embeddings()]
+    if getattr(model.config, "tie_word_embeddings", False):
+        layers.append(plain.get_input_embeddings())
+    blanks = {
+        f"{path}.{name}": torch.empty(tensor.shape, device="meta")
+        for path, layer in plain.named_modules()
+        for name in ("weight", "bias")
+        if layer in layers and (tensor := getattr(layer, name, None)) is not None
+    }
+    return list(_as_published(blanks, set(), model, {"": model}, to_fp16=False)[0])
 
 
 def _own_state(state: dict[str, Any], uncast: set[str], usual: _Usual) -> State:
@@ -111,7 +128,7 @@ def _check_none_is_missing(state: Mapping[str, Any]) -> None:
             raise BadWeights(f"{name!r} is None: give a tensor, or leave the name out")
 
 
-def _check_memory(state: Mapping[str, Any]) -> _Usual:
+def _check_memory(state: Mapping[str, Any], ranks: int) -> _Usual:
     """Before anything is merged, exchanged or copied."""
     usual = _Usual({}, list(state.values()))
     for name, value in zip(state, usual.tensors, strict=True):
@@ -125,11 +142,11 @@ def _check_memory(state: Mapping[str, Any]) -> _Usual:
             check_has_values(name, local := value.to_local() if is_sharded(value) else value)
             check_has_memory(name, local)
         if is_sharded(value):
-            check_cut(name, value)
+            check_cut(name, value, ranks)
     return usual
 
 
-def _plan_module(root: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], State]:
+def _plan_module(root: Any, to_fp16: bool, merge_lora: bool, ranks: int) -> Callable[[], State]:
     # Each walk through a mixture of experts takes tenths of a second, so none is made twice.
     modules = dict(root.named_modules(remove_duplicate=False))
     policy, parameters = find_policy(root, modules), dict(root.named_parameters())
@@ -149,7 +166,7 @@ def _plan_module(root: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], Sta
     def checked_state() -> tuple[dict[str, Any], _Usual]:
         state = _renamed(_state_dict(root, policy), parallel)
         state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
-        return state, _check_memory(state)
+        return state, _check_memory(state, ranks)
 
     def as_published(state: dict[str, Any], usual: _Usual) -> State:
         if "peft" not in sys.modules:
@@ -167,7 +184,10 @@ def _plan_module(root: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], Sta
     _refuse_a_part_of_fsdp1(parameters)
     if any("_fsdp_wrapped_module" in path for path in (policy.path, *modules)):
         # FSDP1's `state_dict` is itself a collective, so what goes into it is checked first.
-        _check_memory(dict(module.named_parameters()) | _persistent_buffers(modules))
+        _check_memory(dict(module.named_parameters()) | _persistent_buffers(modules), ranks)
+        for layer in filter(_is_fsdp, root.modules()):
+            if hasattr(layer, "sharding_strategy") and layer.sharding_strategy.name != "NO_SHARD":
+                check_has_ranks(f"this {type(module).__name__}", layer.process_group.size(), ranks)
         return gathered
     return partial(as_published, *checked_state())
 

@@ -1,0 +1,95 @@
+"""Makes a version's config.json say what the live model computes with.
+
+The file is most often the one that the model was loaded from. But `from_pretrained` takes settings
+that override it, such as other rotary frequencies, and they change the logits and no tensor.
+"""
+
+import json
+import re
+import tempfile
+from collections.abc import Callable, Iterator
+from functools import lru_cache
+from typing import Any
+
+from weightrelay.publisher.files import without_quantization
+from weightrelay.publisher.torch.quantization import is_quantised
+from weightrelay.runtime.logging import logger
+from weightrelay.weights.difference import some_of
+
+Files = dict[str, bytes]
+Settings = dict[str, Any]
+
+# Loading and training change these, and the logits don't depend on them. Every other one counts.
+_LEFT_TO_THE_FILE = re.compile(
+    r"_.*|(torch_)?dtype|use_cache|transformers_\w+|architectures|auto_map|quantization_config"
+    r"|(pad|bos|eos)_token_id|output_(attentions|hidden_states|router_logits)|return_dict"
+    r"|\w*(dropout|pdrop)|router_\w+_loss_coef|gradient_checkpointing|distributed_config"
+)
+_TIED = "tie_word_embeddings"
+
+
+def corrector_for(model: Any, are_given: bool = True) -> Callable[[Files], Files]:
+    """It reads the model now, so what it returns may run on another thread."""
+    kind: Any = type(model.config)
+    # A dequantised model's files must not claim the quantization of the release that it was.
+    drops_claim = are_given and not is_quantised(model)
+    live = model.config.to_json_string(use_diff=False)
+
+    def correct(files: Files) -> Files:
+        if "config.json" in files:
+            files = files | {"config.json": _corrected(files["config.json"], kind, live)}
+        return without_quantization(files) if drops_claim else files
+
+    return correct
+
+
+@lru_cache(maxsize=2)  # Each step has the same.
+def _corrected(file: bytes, kind: Any, live_json: str) -> bytes:
+    """The same bytes, unless they describe this kind of model with other settings."""
+    live = json.loads(live_json)
+    try:
+        whole = json.loads(file)
+        # The trainer may have loaded only the language model of a folder that has more.
+        own = next(it for it in _parts(whole) if it["model_type"] == live["model_type"])
+        said = _spelled_out(own, kind)
+    except Exception:  # transformers may raise anything. Engines judge such a file.
+        return file
+    if (wanted := _overridden(said, live)) == said:
+        return file
+    keys = sorted(key for key in {*said, *wanted} if said.get(key) != wanted.get(key))
+    logger.info("config.json is published with the model's own %s", some_of(keys))
+    own.clear()
+    own.update(wanted)
+    return json.dumps(whole, indent=2).encode()
+
+
+def _parts(settings: Any) -> Iterator[Settings]:
+    if _is_a_part(settings):
+        yield settings
+        for value in settings.values():
+            yield from _parts(value)
+
+
+def _is_a_part(value: object) -> bool:
+    return isinstance(value, dict) and "model_type" in value
+
+
+def _spelled_out(settings: Settings, kind: Any) -> Settings:
+    """With every default, and with today's names for older settings."""
+    with tempfile.NamedTemporaryFile("w", buffering=1) as file:  # `from_dict` reads less.
+        print(json.dumps(settings), file=file)
+        said: Settings = json.loads(kind.from_json_file(file.name).to_json_string(use_diff=False))
+    # transformers sorts the rules of a quantization, of which the first that matches wins.
+    return said | {key: settings[key] for key in settings.keys() & {"quantization_config"}}
+
+
+def _overridden(said: Settings, live: Settings) -> Settings:
+    wanted = dict(said)
+    for key, value in live.items():
+        if _is_a_part(value) and _is_a_part(said.get(key)):
+            wanted[key] = _overridden(said[key], value)
+        elif key == _TIED and key in said:  # PEFT unties a head, and leaves the setting as it was.
+            wanted[key] = said[key] and value
+        elif not _LEFT_TO_THE_FILE.fullmatch(key) and said.get(key) != value:
+            wanted[key] = value
+    return wanted

@@ -1,0 +1,59 @@
+"""A trainer that goes back is noticed, however it counts its steps."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+
+import weightrelay
+from tests.cluster.kit import QUICK
+from tests.conftest import Launch
+from weightrelay.errors import Missing
+from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.publisher import resuming
+
+REPEATED = 3 + MAX_BEHIND + 1  # the first version under which no worker serves version 3
+
+
+def weights_of(step: int) -> dict[str, Any]:
+    return {"w": np.full(4, step)}
+
+
+def after_three_steps(launch: Launch) -> weightrelay.Publisher:
+    config = launch(regions=0, settings=QUICK).config_path
+    with weightrelay.Publisher(config) as publisher:
+        for step in 1, 2, 3:
+            publisher.publish(weights_of(step), step=step)
+    return weightrelay.Publisher(config)
+
+
+def test_a_step_may_be_any_whole_number_and_nothing_else(launch: Launch) -> None:
+    wrong: list[Any] = [2.5, float("nan"), float("inf"), "last", torch.ones(2), 10**20]
+    whole: list[Any] = [torch.tensor(2), 3.0, np.float32(4), torch.tensor([5.0]), "6"]
+    with after_three_steps(launch) as publisher:
+        for step in wrong:
+            with pytest.raises(weightrelay.BadWeights, match="no whole number"):
+                publisher.publish(weights_of(2), step=step)
+        versions = [publisher.publish(weights_of(2), step=step) for step in whole]
+    assert [it.step for it in versions] == [2, 3, 4, 5, 6]
+    assert versions[0].number == REPEATED
+
+
+@pytest.mark.parametrize(("weights", "number"), [(1, REPEATED), (4, 4)])
+def test_without_a_step_the_weights_of_an_older_version_begin_a_run(
+    launch: Launch, weights: int, number: int
+) -> None:
+    with after_three_steps(launch) as publisher:
+        assert publisher.publish(weights_of(weights)).number == number
+
+
+def test_a_head_whose_manifest_is_lost_may_be_abandoned(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def lost(*_: object) -> None:
+        raise Missing("no store has it")
+
+    with after_three_steps(launch) as publisher:
+        monkeypatch.setattr(resuming, "named_manifest", lost)
+        assert publisher.publish(weights_of(1), step=1).number == REPEATED
