@@ -445,3 +445,36 @@ def test_a_restart_after_a_rollback_trains_only_with_its_number(
     with pytest.raises(weightrelay.Fenced, match="after_rollback=3"):
         train()
     assert (version := train(after_rollback=3)) and version.number > 3 and version.step == 1
+
+
+@pytest.mark.parametrize(("dtype", "is_tied"), [(torch.bfloat16, False), (torch.float32, True)])
+def test_a_head_that_trl_computes_in_fp32_is_not_rounded(
+    launch: Launch, tmp_path: Path, dtype: Any, is_tied: bool
+) -> None:
+    local = launch(settings=QUICK)
+    model = with_parameters_in(dtype, tiny_model(tie_word_embeddings=is_tied))
+    options = {"max_completion_length": 4, "max_steps": 1, "cast_lm_head_to_fp32": True}
+    trl.GRPOTrainer(
+        model,
+        reward_funcs=lambda completion_ids, **_: [float(sum(it)) for it in completion_ids],
+        args=trl.GRPOConfig(**training.arguments(tmp_path, bf16=True, **options)),
+        train_dataset=datasets.Dataset.from_dict({"prompt": ["w1 w2"] * 8}),
+        processing_class=training.tiny_tokenizer(),
+        callbacks=[callback := PublishCallback(local.config_path)],
+    ).train()
+    wide = {name: it for name, it in served(local, callback)[2].items() if it[0] == "float32"}
+    name = "model.embed_tokens.weight" if is_tied else "lm_head.weight"
+    assert wide == bits_of({name: model.lm_head.weight})
+
+
+def test_weights_that_change_after_the_last_step_are_published(
+    launch: Launch, tmp_path: Path
+) -> None:
+    class Averaging(transformers.TrainerCallback):  # type: ignore[misc]
+        def on_train_end(self, *_: Any, model: Any, **__: Any) -> None:
+            model.lm_head.weight.data.mul_(0.5)
+
+    local, model = launch(), tiny_model()
+    callback = PublishCallback(local.config_path, dtype="bfloat16")
+    make_trainer(model, tmp_path, [Averaging(), callback], max_steps=1).train()
+    assert served(local, callback) == (3, "1", saved(model, tmp_path))

@@ -2,8 +2,10 @@
 
 import copy
 import tempfile
-from collections.abc import Callable, Mapping
+from collections import Counter
+from collections.abc import Callable, Mapping, Set
 from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,8 +16,10 @@ from weightrelay.errors import BadConfig, Unavailable, Uncertain, WeightRelayErr
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
 from weightrelay.publisher.fp8.scheme import Quantize
+from weightrelay.publisher.previous import UPDATE_LABEL
 from weightrelay.publisher.ranks.place import ALONE
-from weightrelay.publisher.torch.policy import find_policy
+from weightrelay.publisher.torch.policy import Policy, find_policy
+from weightrelay.publisher.torch.state import head_names
 from weightrelay.runtime.logging import logger
 
 
@@ -54,6 +58,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         if every < 1:
             raise BadConfig(f"can't publish every {every} steps: give 1 or more")
         self._version: Version | None = None
+        self.runs: Set[int] = frozenset()  # as `Publisher.runs`, of the latest `train`
         self._policy = policy
         self._config, self._threads, self._after_rollback = config, threads, after_rollback
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
@@ -88,7 +93,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
     def on_train_begin(self, args: Any, state: Any, control: Any, *, model: Any, **of: Any) -> None:
         self.close()  # An earlier `train` may have raised.
         policy, files = find_policy(self._chosen(model)), self._given_files
-        dtype = _default_dtype(policy.module, args) if self._dtype == "auto" else self._dtype
+        dtype = _default_dtype(policy, args) if self._dtype == "auto" else self._dtype
         needs_files = files is None and not self._keep_files
         if needs_files and policy.model is not None and state.is_world_process_zero:
             files = _files_of(policy.model, of.get("processing_class"), dtype, self._merge_lora)
@@ -98,9 +103,11 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
         has_group = args.world_size > 1 and torch.distributed.is_initialized()
         self._device = args.device if has_group else None
+        self._await_ranks()
         self._publisher = Publisher(
             self._config, ranks=ranks, threads=self._threads, after_rollback=self._after_rollback
         )
+        self.runs = self._publisher.runs
         _resume(self._publisher, self._chosen(model), **form)
         self._version = None  # It was of an earlier run.
         while self._version is None:  # Rollouts can't begin without it, so a failure is retried.
@@ -122,6 +129,9 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             step = int(Path(state.best_model_checkpoint).name.rpartition("-")[2])
         if self._step != step:
             self._submit(model, step)
+        else:  # Another callback, or the optimizer, may have put an average into the model since.
+            again = partial(Publisher.submit, labels={UPDATE_LABEL: "last"}, if_changed=True)
+            self._submit(model, step, again)
         self._settle(max_failures=0)  # No later version will make up for this one.
         self.close()
 
@@ -140,6 +150,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
     ) -> None:
         if (publisher := self._publisher) is None:  # as after a signal's handler
             raise BadConfig("this callback has been closed: call train again")
+        self._await_ranks()
         self._pending = submit(publisher, self._chosen(model), step=step, **self._options)
         self._step = step
 
@@ -161,11 +172,18 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
     def _is_busy(self) -> bool:
         """On any rank."""
         is_busy = self._pending is not None and not self._pending.done()
-        if self._pending is None or self._device is None:
-            return is_busy
-        busy = torch.tensor([int(is_busy)], device=self._device)
-        torch.distributed.all_reduce(busy)
-        return bool(busy.item())
+        return self._pending is not None and self._on_any_rank(is_busy)
+
+    def _await_ranks(self) -> None:
+        """An earlier callback may hold up one rank for longer than a publisher waits."""
+        self._on_any_rank(False)
+
+    def _on_any_rank(self, holds: bool) -> bool:
+        if self._device is None:
+            return holds
+        count = torch.tensor([int(holds)], device=self._device)
+        torch.distributed.all_reduce(count)
+        return bool(count.item())
 
     def _as_on_rank_0(self, own: Version | BaseException) -> Version | BaseException:
         """Only rank 0 commits. Another may have lost sight of it, and so be uncertain."""
@@ -205,17 +223,31 @@ def _may_pass(error: BaseException, failures: int, max_failures: int) -> bool:
     return failures <= max_failures and isinstance(error, Unavailable | Uncertain)
 
 
-def _default_dtype(policy: Any, args: Any) -> Any:
+def _default_dtype(policy: Policy, args: Any) -> Any:
     """Under mixed precision, what FP32 masters are cast to for computing. Otherwise none."""
-    if not any(parameter.dtype == torch.float32 for parameter in policy.parameters()):
+    if (dtype := _mixed_precision(args)) is None:
         return None
+    counts = Counter[int]()  # of the base's tensors, by width. Their sizes may differ among ranks.
+    for name, parameter in policy.module.named_parameters():
+        if "lora_" not in name and parameter.is_floating_point():
+            counts[parameter.itemsize] += 1
+    rules: dict[str, Any] = {}
+    if policy.model is not None and getattr(args, "cast_lm_head_to_fp32", False):
+        rules |= dict.fromkeys(head_names(policy.model))  # TRL multiplies by it in FP32.
+    # An adapter is cast for computing too, but DoRA's magnitudes and norms are not.
+    has_dora = any(getattr(it, "lora_magnitude_vector", None) for it in policy.module.modules())
+    if not has_dora and any(it.dtype == torch.float32 for it in policy.module.parameters()):
+        rules["*lora_*"] = dtype
+    # A few FP32 layers in a narrower model are no masters: they are kept wide on purpose.
+    return rules | ({"*": dtype} if counts[4] > counts[2] else {}) or None
+
+
+def _mixed_precision(args: Any) -> Any:
     # `mixed_precision` also has what `accelerate launch` was told.
     precision = getattr(args, "mixed_precision", None)
-    # An adapter is cast for computing too, but DoRA's magnitudes and norms are not.
-    has_dora = any(getattr(it, "lora_magnitude_vector", None) for it in policy.modules())
     for name, dtype in ("bf16", torch.bfloat16), ("fp16", torch.float16):
         if precision == name or getattr(args, name, False):
-            return dtype if has_dora else {"*lora_*": dtype, "*": dtype}
+            return dtype
     return None
 
 
@@ -240,7 +272,6 @@ def _files_of(model: Any, tokenizer: Any, dtype: Any, merge_lora: bool) -> dict[
             part.use_cache = True  # The Trainer turns it off.
         if getattr(part, "tie_word_embeddings", False) and _has_own_head(model, merge_lora):
             part.tie_word_embeddings = False
-    vars(config).pop("transformers_weights", None)  # It names a file of the old checkpoint.
     with tempfile.TemporaryDirectory() as folder:
         # Their `save_pretrained` refuses settings that load and train well.
         config.to_json_file(Path(folder, "config.json"))

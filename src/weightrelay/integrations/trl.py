@@ -1,66 +1,111 @@
 """Gives TRL's GRPOTrainer its rollouts from the workers. See docs/trl.md."""
 
+import random
+from collections.abc import Mapping
 from typing import Any
 
 from weightrelay.errors import BadConfig, Fenced
 from weightrelay.integrations.callback import PublishCallback
+from weightrelay.integrations.request_fields import KNOWN_FIELDS
 from weightrelay.rollouts.workers import Workers
 
 # With the values at which they do nothing. Those are not sent, as engines differ in spelling them.
 _SAMPLING = {"temperature": 1, "top_p": 1, "top_k": 0, "min_p": 0, "repetition_penalty": 1}
+# TRL defines `generation_kwargs` by the names of transformers, which no engine has.
+_RENAMED = {"max_new_tokens": "max_tokens", "min_new_tokens": "min_tokens", "stop_strings": "stop"}
+_IDLE = _SAMPLING | {"no_repeat_ngram_size": 0, "min_length": 0}
+_IDLE |= dict.fromkeys(["num_beams", "num_return_sequences", "typical_p", "length_penalty"], 1)
+_INERT = {"pad_token_id", "bos_token_id", "use_cache", "cache_implementation", "disable_compile"}
+# The gateway and `segments` read these.
+_OURS = {"across_versions", "weights_version", "max_weights_version", "max_segments"}
+_BARRED = -100  # the lowest `logit_bias` of OpenAI's API
 
 
 class WorkerRollouts:
     """A `rollout_func`. `options` are more fields for each request, such as `stop`."""
 
     def __init__(self, workers: Workers, callback: PublishCallback, **options: Any) -> None:
-        self._workers, self._callback, self._options = workers, callback, options
+        self._workers, self._callback = workers, callback
+        self._unchecked = options.pop("extra_body", None) or {}
+        self._options = options
+        self._step, self._calls = 0, 0  # The calls are counted within that step.
 
-    def __call__(self, prompts: list[Any], trainer: Any) -> dict[str, list[Any]]:
+    def __call__(self, prompts: list[Any], trainer: Any) -> dict[str, Any]:
         """TRL has repeated each prompt `num_generations` times already."""
         if trainer.tools:
             raise BadConfig("after a tool's call TRL would generate by itself: leave out `tools`")
-        args, version = trainer.args, self._callback.wait()
-        options = {
-            name: value
-            for name, idle in _SAMPLING.items()
-            if (value := getattr(args, name)) not in (None, idle)
-        }
-        options |= {"max_tokens": args.max_completion_length, **(args.generation_kwargs or {})}
-        options |= self._options
-        if options["max_tokens"] is None:
-            raise BadConfig("rollouts from workers need a limit: set max_completion_length")
-        prompt_ids = [_token_ids(prompt, trainer) for prompt in prompts]
+        options = _request_of(trainer, self._options, self._unchecked)
+        if options.get("seed") is not None:
+            options["seed"] = self._next_seed(options["seed"], trainer)
+        prompt_ids, version = _token_ids(prompts, trainer), self._callback.wait()
         rollouts = self._workers.generate(prompt_ids, min_version=version.number, **options)
         for segment in (it for rollout in rollouts for it in rollout.segments):
-            if segment.run != version.run and segment.hash != version.hash:
+            if segment.run not in self._callback.runs and segment.hash != version.hash:
                 raise Fenced(
                     f"a rollout came from version {segment.version}, of another run than this"
                     f" trainer's version {version.number}: check for a second publisher"
                 )
+        read = zip(rollouts, prompt_ids, strict=True)  # The worker may have cut a prompt short.
+        # TRL's own logprobs are from after the temperature. Without ours, it compares with those.
+        are_comparable = trainer.args.temperature == 1
         return {
-            "prompt_ids": prompt_ids,
+            "prompt_ids": [it.prompt_token_ids or sent for it, sent in read],
             "completion_ids": [it.token_ids for it in rollouts],
-            "logprobs": [it.logprobs for it in rollouts],
+            "logprobs": [it.logprobs for it in rollouts] if are_comparable else None,
             "weights_version": [it.segments[-1].version for it in rollouts],
         }
 
+    def _next_seed(self, seed: int, trainer: Any) -> int:
+        """No two batches may get the same draws, and a resumed run gets those that it had."""
+        step, rank = trainer.state.global_step, trainer.args.process_index
+        self._step, self._calls = step, self._calls + 1 if step == self._step else 1
+        return random.Random(f"{seed} {rank} {step} {self._calls}").getrandbits(30)
 
-def _token_ids(prompt: Any, trainer: Any) -> list[int]:
-    """By the trainer's tokenizer, so that it trains on the very tokens that the worker read."""
-    tokenizer = getattr(trainer.processing_class, "tokenizer", trainer.processing_class)
-    if isinstance(prompt, str):
-        has_start = bool(tokenizer.bos_token) and prompt.startswith(tokenizer.bos_token)
-        return list(tokenizer(prompt, add_special_tokens=not has_start)["input_ids"])
-    lists = [it["content"] for it in prompt if isinstance(it.get("content"), list)]
+
+def _request_of(
+    trainer: Any, given: Mapping[str, Any], unchecked: Mapping[str, Any]
+) -> dict[str, Any]:
+    """The fields with which an engine samples as TRL would by itself."""
+    args = trainer.args
+    if args.use_vllm and args.vllm_importance_sampling_correction and args.temperature != 1:
+        raise BadConfig(
+            "TRL would weigh tokens by logprobs from before the temperature: leave use_vllm off"
+        )
+    fields = {name: getattr(args, name) for name in _SAMPLING}
+    fields["max_tokens"] = args.max_completion_length
+    # The trainer's own have what TRL adds, such as a bar on a vision model's image token.
+    for source in getattr(trainer, "generation_kwargs", {}), args.generation_kwargs or {}, given:
+        fields |= {_RENAMED.get(name, name): value for name, value in source.items()}
+    fields = {
+        name: value
+        for name, value in fields.items()
+        if name not in _INERT and value not in (None, _IDLE.get(name))
+    }
+    samples, barred = fields.pop("do_sample", True), fields.pop("suppress_tokens", ())
+    ends = fields.pop("eos_token_id", [])
+    if unknown := sorted(fields.keys() - KNOWN_FIELDS - _OURS):
+        raise BadConfig(
+            f"the workers' engines would ignore {unknown[0]}: leave it out, or if yours knows it,"
+            " give it to WorkerRollouts within extra_body="
+        )
+    if "max_tokens" not in fields:
+        raise BadConfig("rollouts from workers need a limit: set max_completion_length")
+    fields = {**unchecked, **fields}
+    if not samples:
+        fields["temperature"] = 0
+    size = trainer.model.config.get_text_config().vocab_size  # An image's token may lie beyond.
+    if bias := {str(it): _BARRED for it in barred if it < size}:
+        fields["logit_bias"] = {str(k): it for k, it in fields.get("logit_bias", {}).items()} | bias
+    if not fields.get("ignore_eos"):
+        ends = [*trainer.eos_token_ids, *([ends] if isinstance(ends, int) else ends)]
+        fields["stop_token_ids"] = sorted({*ends, *fields.get("stop_token_ids", ())} - {None})
+    return fields
+
+
+def _token_ids(prompts: list[Any], trainer: Any) -> list[list[int]]:
+    """By TRL's own method, since any copy of its rules would differ for some model."""
+    messages = [it for prompt in prompts if not isinstance(prompt, str) for it in prompt]
+    lists = [it["content"] for it in messages if isinstance(it.get("content"), list)]
     if any(part["type"] != "text" for parts in lists for part in parts):
         raise BadConfig("token ids can't carry an image or a sound: write your own rollout_func")
-    encoded = trainer.processing_class.apply_chat_template(
-        [prompt],
-        chat_template=trainer.chat_template,
-        add_generation_prompt=True,
-        tokenize=True,
-        return_dict=True,
-        **trainer.chat_template_kwargs,
-    )
-    return [int(token) for token in encoded["input_ids"][0]]
+    return [list(map(int, ids)) for ids in trainer._tokenize_prompts(prompts)[0]]
