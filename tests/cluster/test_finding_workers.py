@@ -1,13 +1,26 @@
 """A trainer's rollouts outlast the worker that was making them."""
 
+import asyncio
+import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
-from tests.cluster.kit import Train
+from tests.cluster.kit import Train, cli, metric
 from tests.conftest import Launch
-from weightrelay import Rejected, Unavailable, Workers
-from weightrelay.config import EngineSettings
+from tests.ports import reserved_port
+from tests.waiting import wait_until
+from weightrelay import BadConfig, Rejected, Unavailable, Workers
+from weightrelay.config import EngineSettings, Settings
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.local.namespaces import OBSERVER_IP, Namespaces, can_make_namespaces
+from weightrelay.segments import Rollout
+
+ADMITTED = 'weightrelay_rollouts_total{outcome="admitted"}'
+WORKER, RELAYS = "us-worker-1", ["us-relay-1", "us-relay-2"]
+STANDIN = EngineSettings("standin")
 
 
 def test_a_dead_and_a_frozen_worker_cost_only_time(launch: Launch, train: Train) -> None:
@@ -25,3 +38,96 @@ def test_a_dead_and_a_frozen_worker_cost_only_time(launch: Launch, train: Train)
     assert again.result() == expected
     with pytest.raises(Rejected):
         workers.generate(prompts, min_version=1, max_tokens=-1)
+
+
+def wait_for_a_rollout(local: LocalCluster) -> None:
+    wait_until(lambda: metric(local, WORKER, ADMITTED), "a rollout to begin")
+
+
+def test_either_relay_alone_tells_of_every_worker(launch: Launch, train: Train) -> None:
+    local = launch(engine=STANDIN, settings=Settings())
+    local.wait_for_version(train(local).publish().number)
+    config = local.config_path.with_name("trainers.toml")
+    for relay in map(local.address, RELAYS):
+        nowhere = f"127.0.0.1:{reserved_port()}"
+        config.write_text(local.config_path.read_text().replace(relay, nowhere))
+        [made] = Workers(config, patience_s=10).generate(["a"], min_version=1, max_tokens=2)
+        assert len(made.token_ids) == 2
+
+
+def test_a_rollout_outlasts_the_silence_of_both_relays(launch: Launch, train: Train) -> None:
+    local = launch(engine=STANDIN)
+    local.wait_for_version(train(local).publish().number)
+    workers = Workers(local.config_path, patience_s=5)
+    with ThreadPoolExecutor() as pool:
+        slow = {"max_tokens": 22, "token_interval_s": 1}
+        batch = pool.submit(workers.generate, ["a"], min_version=1, **slow)
+        wait_for_a_rollout(local)
+        for relay in RELAYS:
+            local.kill(relay)
+    assert len(batch.result()[0].token_ids) == 22
+
+
+def test_one_worker_with_another_model_ends_no_batch(launch: Launch, train: Train) -> None:
+    local = launch(workers=2, engine=STANDIN, settings=Settings())
+    config = local.config_path.with_name("other.toml")
+    other = replace(local.cluster, engine=EngineSettings("standin", "other"))
+    config.write_text(other.to_toml())
+    local.kill(WORKER)
+    local.start(WORKER, options=[f"--config={config}"])
+    local.wait_for_version(train(local).publish().number)
+    workers = Workers(local.config_path, patience_s=60)
+    wait_until(lambda: cli("status", "--config", local.config_path).returncode == 0)
+    assert len(workers.generate(list("abcdef"), min_version=1, max_tokens=2)) == 6
+    with pytest.raises(BadConfig, match="check the API key"):
+        workers.generate(["a"], min_version=1, max_tokens=2, model="neither")
+
+
+def test_a_batch_outlasts_a_rotation_of_the_keys(launch: Launch, train: Train) -> None:
+    local = launch(engine=STANDIN, settings=Settings())
+    local.wait_for_version(train(local).publish().number)
+    home = local.dir.with_name("trainer")
+    shutil.copytree(local.dir / "keys", home / "keys")
+    config = shutil.copy(local.config_path, home)
+    shutil.copy(home / "keys/trust/etcd-ca.pem", home / "keys/trust/ca.pem")
+    (home / "keys/client/api-key").write_text("retired")
+
+    async def bring_the_current_keys_into_a_batch() -> list[Rollout]:
+        workers = Workers(config, patience_s=30)
+        batch = asyncio.ensure_future(workers.agenerate(["a"], min_version=1, max_tokens=2))
+        await asyncio.sleep(0)  # It has loaded the old ones.
+        shutil.copytree(local.dir / "keys", home / "keys", dirs_exist_ok=True)
+        return await batch
+
+    [made] = asyncio.run(bring_the_current_keys_into_a_batch())
+    assert len(made.token_ids) == 2
+
+
+@pytest.mark.skipif(not can_make_namespaces(), reason="needs root and iproute2")
+def test_a_rollout_whose_connection_died_without_a_word_starts_again(
+    launch: Launch, train: Train
+) -> None:
+    """As after its host's reboot, or once a firewall has forgotten it. The relays hear no gap."""
+    local = launch(engine=STANDIN, settings=Settings(), network=Namespaces(200e6, [0.02]))
+    local.wait_for_version(train(local).publish().number)
+
+    def on_host(*command: str) -> str:
+        return subprocess.check_output([*local.placements[WORKER].prefix, *command], text=True)
+
+    def silence_its_connections() -> None:
+        wait_for_a_rollout(local)
+        found = on_host("ss", "-Htn", "state", "established", "dst", OBSERVER_IP).splitlines()
+        ports = ", ".join(line.split()[-1].rpartition(":")[2] for line in found)
+        rule = f"ip daddr {OBSERVER_IP} tcp dport {{ {ports} }} drop"
+        on_host(
+            "nft", f"table ip t {{ chain c {{ type filter hook output priority 0; {rule}; }}; }}"
+        )
+
+    async def ask() -> list[Rollout]:
+        slow = {"max_tokens": 10, "token_interval_s": 0.5}
+        batch = Workers(local.config_path).agenerate(["a"], min_version=1, **slow)
+        async with asyncio.timeout(60):
+            return (await asyncio.gather(batch, asyncio.to_thread(silence_its_connections)))[0]
+
+    assert len(asyncio.run(ask())[0].token_ids) == 10
+    assert metric(local, WORKER, ADMITTED) == 2

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from weightrelay.protocol.reports import Condition, Row
 
 LOST_S = 15.0  # A host that is preempted or frozen closes no connection.
+_UNHEARD_S = LOST_S / 3  # after which the worker itself is asked
 _REST_S = 2.0  # after a failure, which the worker's relay may not know of yet
 
 
@@ -18,7 +19,9 @@ class Balancer:
         self.running = Counter[str]()
         self._conditions: dict[str, Condition] = {}
         self._heard_at_s: dict[str, float] = {}
+        self._answered_at_s: dict[str, float] = {}
         self._rested_at_s: dict[str, float] = {}
+        self._misconfigured_s: dict[str, tuple[float, float]] = {}  # first and last seen to be
 
     def hear(self, rows: Iterable[Row], now_s: float) -> None:
         """Each relay has a row for a worker that has ever asked it. The newest counts."""
@@ -28,11 +31,30 @@ class Balancer:
                 self._heard_at_s[row.address] = heard_at_s
                 self._conditions[row.address] = row.condition
 
-    def rest(self, worker: str, now_s: float) -> None:
+    def unheard_of(self, now_s: float) -> list[str]:
+        """The silence may be only their relays'."""
+        return [it for it, at_s in self._heard_at_s.items() if now_s - at_s > _UNHEARD_S]
+
+    def note_running(self, worker: str, now_s: float) -> None:
+        self._answered_at_s[worker] = now_s
+
+    def rest(self, worker: str, now_s: float, *, is_misconfigured: bool) -> None:
         self._rested_at_s[worker] = now_s + _REST_S
+        first_s, last_s = self._misconfigured_s.pop(worker, (now_s, now_s))
+        if is_misconfigured:
+            self._misconfigured_s[worker] = now_s if now_s - last_s > LOST_S else first_s, now_s
 
     def is_lost(self, worker: str, now_s: float) -> bool:
-        return now_s - self._heard_at_s[worker] > LOST_S
+        answered_at_s = self._answered_at_s.get(worker, -math.inf)
+        return now_s - max(self._heard_at_s[worker], answered_at_s) > LOST_S
+
+    def all_are_misconfigured(self, now_s: float) -> bool:
+        """Each must have said so again after its rest, by when new keys would have been loaded."""
+        present = (worker for worker in self._conditions if not self.is_lost(worker, now_s))
+        spans = [self._misconfigured_s.get(worker, (now_s, now_s)) for worker in present]
+        return bool(spans) and all(
+            last_s - first_s >= _REST_S and now_s - last_s < LOST_S for first_s, last_s in spans
+        )
 
     def choose(self, now_s: float) -> str | None:
         """The least busy. Other ranks are choosing too, so ties are broken at random."""

@@ -2,8 +2,7 @@
 failure. See journal/task-pages.md."""
 
 import asyncio
-import json
-from collections.abc import Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
@@ -12,15 +11,15 @@ import aiohttp
 
 from weightrelay.client import segments
 from weightrelay.client.segments import Rollout
-from weightrelay.client.trust import worker_tls
 from weightrelay.codec import packing
-from weightrelay.config import Cluster, load_cluster
-from weightrelay.errors import BadConfig, Rejected, Unavailable, WeightRelayError
+from weightrelay.config import load_cluster
+from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import MAX_REPORT_BYTES, RegistryReport
 from weightrelay.rollouts.balancer import LOST_S, Balancer
+from weightrelay.rollouts.gateway import Credentials, Gateway, Misconfigured, open_session
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of, map_bounded
@@ -40,7 +39,7 @@ class Workers:
     def __init__(self, config: str | Path, *, patience_s: float = 900.0) -> None:
         """`patience_s` is for how long a rollout is tried again. Engines take minutes to start."""
         self._config, self._patience_s = config, patience_s
-        _authorization(load_cluster(config))
+        Credentials(load_cluster(config).keys_dir)
 
     def generate(
         self, prompts: Iterable[Prompt], *, min_version: int, max_tokens: int, **options: Any
@@ -63,19 +62,8 @@ class Workers:
         options = (options.pop("extra_body", None) or {}) | options
         options.setdefault("model", cluster.engine.model if cluster.engine else "policy")
         options |= {"min_weights_version": min_version, "max_tokens": max_tokens}
-        keys, headers = (
-            Keyring.any_of(cluster, Role.TRAINER, Role.OPERATOR),
-            _authorization(cluster),
-        )
-        trust = worker_tls(cluster.keys_dir / "trust/ca.pem") if cluster.keys_dir else None
-        async with (
-            Client(cluster, keys) as client,
-            aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=trust or True, limit=0),
-                headers=headers,
-                timeout=aiohttp.ClientTimeout(sock_connect=LOST_S),
-            ) as session,
-        ):
+        keys = Keyring.any_of(cluster, Role.TRAINER, Role.OPERATOR)
+        async with Client(cluster, keys) as client, open_session() as session:
             return await _Batch(client, session, options, self._patience_s).run(list(prompts))
 
 
@@ -90,7 +78,8 @@ class _Batch:
         self._client, self._session = client, session
         self._options, self._patience_s = options, patience_s
         self._balancer = Balancer()
-        self._relay_errors: dict[str, str] = {}
+        self._credentials = Credentials(client.cluster.keys_dir)
+        self._relay_errors: dict[str, str | None] = {}  # of those that have been asked
         self._warn_at_s = now_s() + _WARN_EVERY_S
 
     async def run(self, prompts: list[Prompt]) -> list[Rollout]:
@@ -101,20 +90,33 @@ class _Batch:
             options = self._options | ({} if seed is None else {"seed": seed + number})
             made[number] = await self._finish(prompts[number], options)
 
-        watches = (self._watch(relay.address) for relay in self._client.cluster.relays)
+        watches = (
+            _keep_asking(self._relays, self._ask_relay),
+            _keep_asking(lambda: self._balancer.unheard_of(now_s()), self._probe),
+            self._credentials.follow(),
+        )
         await first_of(map_bounded(range(len(prompts)), make, width=_AT_ONCE), *watches)
         return [made[number] for number in range(len(prompts))]
 
-    async def _watch(self, relay: str) -> NoReturn:
-        while True:
-            try:
-                reply = await self._client.request(relay, "GET", "/report", timeout_s=LOST_S / 2)
-                report = packing.unpack(memoryview(reply), MAX_REPORT_BYTES, "a relay's report")
-                self._balancer.hear(messages.decode(report, RegistryReport).rows, now_s())
-                self._relay_errors.pop(relay, None)
-            except WeightRelayError as error:
-                self._relay_errors[relay] = str(error)
-            await asyncio.sleep(_LOOK_EVERY_S)
+    def _relays(self) -> list[str]:
+        return [relay.address for relay in self._client.cluster.relays]
+
+    def _gateway(self, worker: str) -> Gateway:
+        return Gateway(self._session, self._credentials, self._client.url(worker))
+
+    async def _ask_relay(self, relay: str) -> None:
+        """Also of the workers that ask another, which may be out of the trainer's reach."""
+        try:
+            reply = await self._client.request(relay, "GET", "/report?all", timeout_s=LOST_S / 2)
+            report = packing.unpack(memoryview(reply), MAX_REPORT_BYTES, "a relay's report")
+            self._balancer.hear(messages.decode(report, RegistryReport).rows, now_s())
+            self._relay_errors[relay] = None
+        except WeightRelayError as error:
+            self._relay_errors[relay] = str(error)
+
+    async def _probe(self, worker: str) -> None:
+        if await self._gateway(worker).is_running():
+            self._balancer.note_running(worker, now_s())
 
     async def _finish(self, prompt: Prompt, options: dict[str, Any]) -> Rollout:
         """Patience begins anew at the first failure, which may come late in a long rollout."""
@@ -125,7 +127,10 @@ class _Batch:
                 try:
                     return await first_of(self._ask(worker, prompt, options), self._loss_of(worker))
                 except Unavailable as error:
-                    balancer.rest(worker, now_s())
+                    is_misconfigured = isinstance(error, Misconfigured)
+                    balancer.rest(worker, now_s(), is_misconfigured=is_misconfigured)
+                    if is_misconfigured and self._is_hopeless():
+                        raise BadConfig(f"{worker}: {error}") from None
                     deadline_s = deadline_s if failure else now_s() + self._patience_s
                     failure = f"{worker}: {error}"
                 finally:
@@ -139,12 +144,18 @@ class _Batch:
                 logger.warning("a rollout is waiting for a worker %s", self._why(failure))
             await asyncio.sleep(_RETRY_S)
 
+    def _is_hopeless(self) -> bool:
+        """If no worker of any region knows the key or the model, the fault is the trainer's."""
+        knows_all = self._relay_errors.keys() >= set(self._relays())
+        return knows_all and self._balancer.all_are_misconfigured(now_s())
+
     def _why(self, failure: str) -> str:
-        reasons = [failure or self._balancer.why_none(now_s()), *self._relay_errors.values()]
+        errors = filter(None, map(self._relay_errors.get, self._relays()))
+        reasons = [failure or self._balancer.why_none(now_s()), *errors]
         return f"({'; '.join(reasons[:3])}): see `weightrelay status --all`"
 
     async def _ask(self, worker: str, prompt: Prompt, options: dict[str, Any]) -> Rollout:
-        gateway: Any = _Gateway(self._session, self._client.url(worker))
+        gateway: Any = self._gateway(worker)
         given: Any = prompt
         if given and isinstance(given[0], dict):
             roll_out = partial(segments.chat, messages=given, logprobs=True)
@@ -159,39 +170,16 @@ class _Batch:
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             if self._balancer.is_lost(worker, now_s()):
-                raise Unavailable(f"no relay has told of it for {LOST_S:g} s")
+                raise Unavailable(f"neither it nor a relay has told of it for {LOST_S:g} s")
 
 
-class _BadRequest(Rejected):
-    status_code = 400  # by which `segments` knows a refusal
-
-
-class _Gateway:
-    """As much of OpenAI's client as `segments` uses, so that a trainer needn't install that."""
-
-    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
-        self._session, self._url = session, url
-
-    async def post(self, route: str, *, body: object, cast_to: object) -> object:
-        try:
-            async with self._session.post(f"{self._url}/v1{route}", json=body) as reply:
-                status, text = reply.status, await reply.text()
-        except (aiohttp.ClientError, OSError) as error:
-            raise Unavailable(str(error)) from None
-        if status == 200:
-            return json.loads(text)
-        if status >= 500:
-            raise Unavailable(text)
-        if status in (401, 404):
-            raise BadConfig(f"{self._url}: {text}: check the API key, and the workers' [engine]")
-        raise _BadRequest(f"{self._url}: {text}")
-
-
-def _authorization(cluster: Cluster) -> dict[str, str]:
-    if cluster.keys_dir is None:
-        return {}
-    try:
-        key = (cluster.keys_dir / "client/api-key").read_text().strip()
-    except OSError as error:
-        raise BadConfig(f"no API key ({error}): copy it from where `init` ran") from None
-    return {"Authorization": f"Bearer {key}"}
+async def _keep_asking(
+    addresses: Callable[[], Iterable[str]], ask: Callable[[str], Coroutine[Any, Any, None]]
+) -> NoReturn:
+    """One that is slow to answer holds up no other."""
+    asks: dict[str, asyncio.Task[None]] = {}
+    async with asyncio.TaskGroup() as group:
+        while True:
+            asks = {address: task for address, task in asks.items() if not task.done()}
+            asks |= {it: group.create_task(ask(it)) for it in addresses() if it not in asks}
+            await asyncio.sleep(_LOOK_EVERY_S)

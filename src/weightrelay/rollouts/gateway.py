@@ -1,0 +1,118 @@
+"""A trainer's requests to one worker's gateway, and the keys that they are made with."""
+
+import asyncio
+import contextlib
+import json
+import socket
+import ssl
+from pathlib import Path
+from typing import NoReturn
+
+import aiohappyeyeballs
+import aiohttp
+
+from weightrelay.client.trust import worker_tls
+from weightrelay.errors import BadConfig, Rejected, Unavailable
+from weightrelay.net.transport import make_socket
+from weightrelay.rollouts.balancer import LOST_S
+from weightrelay.runtime.threads import DaemonThread
+
+_RECHECK_S = 1.0
+
+
+class Misconfigured(Unavailable):
+    """This worker doesn't know the API key or the model. Another may."""
+
+
+class _BadRequest(Rejected):
+    status_code = 400  # by which `segments` knows a refusal
+
+
+class Credentials:
+    """The API key, and the authorities of the workers' certificates."""
+
+    def __init__(self, keys_dir: Path | None) -> None:
+        self._keys_dir = keys_dir
+        self._authorities: bytes | None = None
+        self.tls: ssl.SSLContext | bool = True
+        self.headers: dict[str, str] = {}
+        self._load()
+
+    async def follow(self) -> NoReturn:
+        """A batch may outlast a rotation."""
+        with DaemonThread() as thread:
+            while True:
+                await asyncio.sleep(_RECHECK_S)
+                with contextlib.suppress(BadConfig):  # They may be being copied.
+                    await thread.call(self._load)
+
+    def _load(self) -> None:
+        if self._keys_dir is None:
+            return
+        key_path, trust_path = self._keys_dir / "client/api-key", self._keys_dir / "trust/ca.pem"
+        advice = "copy it from where `init` ran"
+        try:
+            key = key_path.read_text().strip()
+        except (OSError, ValueError) as error:
+            raise BadConfig(f"no API key ({error}): {advice}") from None
+        if not key:
+            raise BadConfig(f"no API key ({key_path} is empty): {advice}")
+        self.headers = {"Authorization": f"Bearer {key}"}
+        try:
+            if (authorities := trust_path.read_bytes()) != self._authorities:
+                self.tls, self._authorities = worker_tls(trust_path), authorities
+        except OSError as error:
+            raise BadConfig(f"can't load {trust_path} ({error}): {advice}") from None
+
+
+def open_session() -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, socket_factory=_make_socket),
+        timeout=aiohttp.ClientTimeout(connect=LOST_S),
+    )
+
+
+def _make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
+    """A rollout may take any time, and its worker may be out of the trainer's reach alone. So only
+    the connection's own probes can tell that no reply will come."""
+    made = make_socket(address)
+    made.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    made.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(LOST_S * 1000))
+    return made
+
+
+class Gateway:
+    """As much of OpenAI's client as `segments` uses, so that a trainer needn't install that."""
+
+    def __init__(self, session: aiohttp.ClientSession, credentials: Credentials, url: str) -> None:
+        self._session, self._credentials, self._url = session, credentials, url
+
+    async def post(self, route: str, *, body: object, cast_to: object) -> object:
+        status, text = await self._request("POST", f"/v1{route}", body)
+        if status == 200:
+            try:
+                return json.loads(text)
+            except ValueError as error:
+                raise Unavailable(f"its reply is no JSON ({error})") from None
+        if status in (400, 413, 422):
+            raise _BadRequest(f"{self._url}: {text}")
+        if status in (401, 403, 404):
+            raise Misconfigured(f"{text}: check the API key, and the workers' [engine]")
+        raise Unavailable(text)
+
+    async def is_running(self) -> bool:
+        try:
+            async with asyncio.timeout(LOST_S / 2):
+                return (await self._request("GET", "/healthz"))[0] == 200
+        except (Unavailable, TimeoutError):
+            return False
+
+    async def _request(self, method: str, path: str, body: object = None) -> tuple[int, str]:
+        keys = self._credentials
+        try:
+            async with self._session.request(
+                method, self._url + path, json=body, headers=keys.headers, ssl=keys.tls
+            ) as reply:
+                return reply.status, await reply.text(errors="replace")
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(str(error)) from None
