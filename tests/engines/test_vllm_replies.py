@@ -10,10 +10,11 @@ from typing import Any
 
 import openai
 import pytest
+import torch
 import transformers
 
 import weightrelay
-from tests.cluster.kit import openai_options
+from tests.cluster.kit import metric, openai_options
 from tests.engines import models
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL, text_of
@@ -25,6 +26,7 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.worker.engine import Json
 
 WORKER = "us-worker-1"
+ADMITTED = 'weightrelay_rollouts_total{outcome="admitted"}'
 WORDS = [f"w{number};" for number in range(1200)]
 CALLS = [f'<tool_call>\n{{"name": "f", "arguments": {{"x": {x}}}}}\n</tool_call>' for x in (1, 2)]
 TOOLS: list[Json] = [
@@ -45,7 +47,8 @@ def save_reciter(folder: Path) -> Any:
     model = models.tiny_model(1, "llama", vocab_size=len(tokenizer), num_hidden_layers=1).float()
     for name, parameter in model.named_parameters():
         parameter.data.fill_(float("norm" in name))
-    embedding = model.model.embed_tokens.weight.data.normal_()
+    seeded = torch.Generator().manual_seed(0)
+    embedding = model.model.embed_tokens.weight.data.normal_(generator=seeded)
     for ids in tokenizer.convert_tokens_to_ids(SCRIPT), tokenizer.encode(EURO * 2)[:4]:
         for token, following in itertools.pairwise(ids):
             model.lm_head.weight.data[following] += embedding[token]
@@ -65,19 +68,24 @@ class Lab:
             return self._publisher.publish(weights, files=self._folder).number
 
     def run(self, *calls: Callable[[Any], Awaitable[Any]], swapping: bool = False) -> list[Any]:
+        # Found beforehand, since the rollouts would run on during the search.
+        core = kit.processes_under(self._local.pid(WORKER))["core"]
+        admitted = partial(metric, self._local, WORKER, ADMITTED)
+        with_these = admitted() + len(calls)
+
         async def run_all() -> list[Any]:
             options = openai_options(self._local, WORKER, is_async=True)
             async with openai.AsyncOpenAI(**options, max_retries=0) as client:
                 running = asyncio.gather(*(call(client) for call in calls))
                 if swapping:
+                    await asyncio.to_thread(wait_until, lambda: admitted() >= with_these)
                     await _wait_for_steps(client)
-                    await asyncio.to_thread(self._swap_in_a_long_step)
+                    await asyncio.to_thread(self._swap_in_a_long_step, core)
                 return await running
 
         return asyncio.run(run_all())
 
-    def _swap_in_a_long_step(self) -> None:
-        core = kit.processes_under(self._local.pid(WORKER))["core"]
+    def _swap_in_a_long_step(self, core: Any) -> None:
         core.suspend()
         try:
             loading = f"the engine is loading version {self.publish()}"
@@ -92,7 +100,7 @@ class Lab:
 
 
 async def _wait_for_steps(client: Any) -> None:
-    """Every request that is running makes a token with each of this one's."""
+    """Every request that was admitted before it makes a token with each of this one's."""
     body = {"prompt": EURO, "max_tokens": 100, "temperature": 0}
     await client.post("/completions", body=body, cast_to=object)
 
@@ -149,11 +157,13 @@ class TestReplies:
     ) -> None:
         grammar = {"regex": "x{1400}"}
         calls = [
-            rollout(prompt="hi", structured_outputs=grammar),
+            rollout(prompt="</think>", structured_outputs=grammar),  # No grammar binds reasoning.
             rollout(prompt=EURO, frequency_penalty=0.001),
             rollout(prompt=EURO, max_tokens=1700),
         ]
-        for whole, cut in zip(lab.run(*calls), lab.run(*calls, swapping=True), strict=True):
+        wholes, cuts = lab.run(*calls), lab.run(*calls, swapping=True)
+        assert wholes[0].text == "x" * 1400
+        for whole, cut in zip(wholes, cuts, strict=True):
             assert whole.finish_reason != cut.finish_reason == "abort"
             assert len(cut.segments) == 1 and whole.text.startswith(cut.text)
 
