@@ -4,6 +4,9 @@ PROFILE ?= standin
 SEED ?= 1
 ARGS ?=
 
+# Or each node that a test starts would compile the package again, and starve those beside it.
+unexport PYTHONDONTWRITEBYTECODE
+
 VENV := .venv
 BIN := $(VENV)/bin
 ENGINES := .venv-engines
@@ -105,7 +108,7 @@ fuzz: setup
 	$(BIN)/python -m tests.fuzz.pump $(ARGS)
 	$(BIN)/python -m tests.fuzz.guided $(ARGS)
 	FUZZ_SCALE=30 $(BIN)/python -m pytest -n auto --timeout 1800 tests/fuzz/test_routes.py \
-		tests/fuzz/test_fields.py
+		tests/fuzz/test_fields.py --hypothesis-profile fresh
 
 bench-codec: $(VENV)/.installed-bench
 	$(BIN)/python -m benchmarks.codec $(ARGS)

@@ -81,6 +81,7 @@ def run_cluster(order: Order, keep: bool) -> Outcome:
     command = [sys.executable, "-m", "tests.faults.campaign", msgspec.json.encode(order).decode()]
     environment = {**os.environ, CROWD_VARIABLE: "yes" if order.is_crowd else ""}
     environment[LEVEL_VARIABLE] = "debug"  # Nothing is muted, and every swap is told.
+    environment["OPENBLAS_NUM_THREADS"] = "1"  # Each client's pool would start by spinning.
     with (folder / "campaign.log").open("wb") as log:
         subprocess.run([*prefix, *command], stdout=log, stderr=log, env=environment, check=False)
     try:
