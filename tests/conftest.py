@@ -19,9 +19,13 @@ from weightrelay.local.processes import Processes
 
 # Tests share their cores with whole clusters, so how long an example takes says nothing.
 hypothesis_settings.register_profile(
-    "untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow]
+    "fresh", deadline=None, suppress_health_check=[HealthCheck.too_slow], derandomize=False
 )
-hypothesis_settings.load_profile("untimed")
+# Each run draws the same examples, unless it is given `--hypothesis-profile fresh`.
+hypothesis_settings.register_profile(
+    "fixed", hypothesis_settings.get_profile("fresh"), derandomize=True
+)
+hypothesis_settings.load_profile("fixed")
 
 
 @pytest.hookimpl(optionalhook=True)

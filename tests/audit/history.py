@@ -395,7 +395,7 @@ class History:
         ][-1] / 8
 
     def cold_starts(self, region):
-        """Each is like a publish of the whole chain so far, which has to cross again."""
+        """At each, the whole chain so far has to cross again. That excuses its bytes, and no lateness."""
         return [
             e | {"bytes": sum(v["bytes"] for v in self.versions if v["tag"] <= e["tag"])}
             for e in self.of["cold_start"]
@@ -408,7 +408,7 @@ class History:
         usable = self.spans_of(self.sure, lambda net: net.fed(region))
         steps = sorted({*rates, *itertools.chain(*usable), NEVER})
         done, t = {self.versions[0]["tag"]: self.zero}, self.zero  # The first had arrived by then.
-        calls = self.versions[1:] + self.unsure + self.cold_starts(region)
+        calls = self.versions[1:] + self.unsure
         for call in sorted(calls, key=lambda call: call["t"]):
             unasked = call.get("whole") and call["plain"] is not None and not call.get("keyframe")
             t, left = max(t, call["t"]), HEADERS * (call["plain"] if unasked else call["bytes"])

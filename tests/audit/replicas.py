@@ -1,6 +1,5 @@
 """Scenarios for docs/replicas.md. Their hosts are unlisted, and run beside the cluster's own workers."""
 
-import os
 import signal
 
 from tests.audit.rig import STORES, Fault, heal, now, sleep
@@ -34,7 +33,7 @@ class Hosts:
             self.has[host] = got["version"]
             return {"tag": got["version"]} | {key: got[key] for key in ("hash", "tokens", "parts")}
 
-        body = {"prompt": os.urandom(6).hex(), "max_tokens": 3, "name_tensors": True}
+        body = {"prompt": self.r.new_prompt(), "max_tokens": 3, "name_tensors": True}
         body["token_interval_s"] = self.r.rng.choice([0, 0, 0.05, 1])
         await self.r._request("across", host, "/rollout", body, read, 60, prompt=body["prompt"])
 

@@ -101,6 +101,7 @@ class Rig:
     ):
         self.name, self.seed, self.tmp, self.out = name, seed, Path(tmp), Path(out)
         self.rng, self.log = random.Random(seed), Record(self.out / "record.jsonl")
+        self._prompts = random.Random(f"{seed} prompts")
         self.size = int(megabytes * scale * 1e6)
         self.rate = speed * self.size * 8 / FULL_WEIGHTS_S
         self.engine, self.long_rollouts, self.own_disks, self.slow_uploads = (
@@ -524,11 +525,14 @@ class Rig:
             self.has[worker] = max(self.has.get(worker, 0), event["tag"] or 0)
         self.log("guest" if worker in self.guests and e != "across" else e, **event)
 
+    def new_prompt(self):
+        return self._prompts.randbytes(6).hex()
+
     def rollout(
         self, worker, tokens=2, interval=0.01, minimum=None, across=False, route=None, wanted=None
     ):
         """`route` is one of the engine's own, which takes a completion's body. `wanted` names a version."""
-        prompt, limit = os.urandom(6).hex(), 50 + tokens * interval
+        prompt, limit = self.new_prompt(), 50 + tokens * interval
         body = {"max_tokens": tokens, "token_interval_s": interval}
 
         def tagged(reply, tags, made, finished):

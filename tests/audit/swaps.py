@@ -124,14 +124,11 @@ async def lasting_servers(r):
 
 async def wave(r, faults):
     await r.settle()
-    # As for a version that is skipped, the documents promise them neither pins nor the 30 s.
-    doubts = [r.note_fault("doubtful", node=worker) for worker in r.workers()]
     await r.publish(at=r.called + 6, files={"config.json": f'{{"after": {r.head}}}'})
     t0, tag = now(), r.head
     await together(faults(), r.versions(1, every=12))
     await r.settle()
     r.log("wave", t0=t0, tag=tag, start_s=START_S)
-    await heal(*doubts)
 
 
 @scenario(190, **WAVES)

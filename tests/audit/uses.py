@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import os
 import shutil
 import subprocess
 import sys
@@ -190,7 +189,7 @@ async def long_rollouts(r):
         request.url = request.url.copy_with(host=host, port=int(port))
 
     async def roll_out(is_chat, pauses):
-        prompt, t0 = os.urandom(6).hex(), now()
+        prompt, t0 = r.new_prompt(), now()
         options = {"model": "policy", "max_tokens": 80, "token_interval_s": 0.5}
         options["across_versions"] = pauses
         try:

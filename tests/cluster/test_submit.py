@@ -123,8 +123,8 @@ def test_the_end_of_the_process_waits_for_the_last_version(launch: Launch, last_
 import atexit, sys, numpy, weightrelay
 publisher = weightrelay.Publisher(sys.argv[1])
 {last_words}
-for _ in range(2):  # The second has to wait for its turn to commit.
-    future = publisher.submit({{"w": numpy.random.default_rng().random(3_000_000)}})
+for seed in range(2):  # The second has to wait for its turn to commit.
+    future = publisher.submit({{"w": numpy.random.default_rng(seed).random(3_000_000)}})
 future.add_done_callback(lambda it: print(it.exception() or it.result().number))
 """
     command = [sys.executable, "-c", trainer, str(launch(regions=0).config_path)]

@@ -76,8 +76,9 @@ class Caller:
     """All the traffic to one worker. It doesn't wait for replies, so it can't be slowed down."""
 
     def __init__(
-        self, session: aiohttp.ClientSession, worker: str, url: str, recorder: Recorder
+        self, session: aiohttp.ClientSession, worker: str, url: str, recorder: Recorder, seed: int
     ) -> None:
+        self._ways = random.Random(f"{seed} {worker} ways")  # in which each rollout is asked for
         self._session = session
         self._worker = worker
         self._url = url
@@ -158,12 +159,11 @@ class GatewayCaller(Caller):
     newest = 0
 
     async def _rollout(self, ask: Ask) -> None:
-        has_twin = ask.token_interval_s or random.Random(now()).random() < ACROSS_SHARE
+        has_twin = ask.token_interval_s or self._ways.random() < ACROSS_SHARE
         await asyncio.gather(*(self._ask(ask, it) for it in {False, bool(has_twin)}))
 
     async def _ask(self, ask: Ask, across_versions: bool) -> None:
-        start = now()
-        rng = random.Random(start)
+        start, rng = now(), self._ways
         stream, min_version = rng.random() < 0.5, self.newest * (rng.random() < MINIMUM_SHARE)
         options = {"stream": stream, "min_weights_version": min_version, "return_token_ids": True}
         options |= {"across_versions": across_versions, "replay": True}
@@ -244,10 +244,11 @@ async def run(options: argparse.Namespace, recorder: Recorder, stop: threading.E
     connector = aiohttp.TCPConnector(ssl=fleet.tls, limit=0, force_close=True)
     timeout = aiohttp.ClientTimeout(PATIENCE_S)
     session = aiohttp.ClientSession(connector=connector, headers=fleet.headers, timeout=timeout)
-    caller = GatewayCaller if fleet.has_gateways else Caller
+    kind = GatewayCaller if fleet.has_gateways else Caller
     async with session, asyncio.TaskGroup() as group:
         for name in options.worker or fleet.urls:
-            group.create_task(caller(session, name, fleet.urls[name], recorder).run(options, stop))
+            caller = kind(session, name, fleet.urls[name], recorder, options.seed)
+            group.create_task(caller.run(options, stop))
 
 
 def main() -> None:

@@ -1,4 +1,5 @@
 import os
+import random
 import subprocess
 import sys
 from pathlib import Path
@@ -16,12 +17,13 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.local.topology import plan_hosts
 
+DRAWS = random.Random(1)
 QUICK = Settings(cutoff_s=3.0)
 
 
 def publish(local: LocalCluster) -> int:
     with Publisher(local.config_path) as publisher:
-        return publisher.publish({"w": np.frombuffer(os.urandom(100_000), np.uint8)}).number
+        return publisher.publish({"w": np.frombuffer(DRAWS.randbytes(100_000), np.uint8)}).number
 
 
 def test_the_same_folder_resumes_with_its_data_even_with_a_larger_fleet(tmp_path: Path) -> None:

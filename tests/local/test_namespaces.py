@@ -1,4 +1,4 @@
-import os
+import random
 import signal
 import socket
 import subprocess
@@ -17,6 +17,7 @@ from weightrelay.net.transport import make_control_socket, make_socket
 
 pytestmark = pytest.mark.skipif(not can_make_namespaces(), reason="needs root and iproute2")
 
+DRAWS = random.Random(1)
 HOSTS = [
     Host("store", "store"),
     Host("relay", "relay", "eu"),
@@ -44,7 +45,7 @@ class World:
 
     def send(self, sender: str | None, receiver: str, size_bytes: int) -> float:
         """Returns how long it took to connect and deliver."""
-        address, data = (self.places[receiver].ip, PORT), os.urandom(size_bytes)
+        address, data = (self.places[receiver].ip, PORT), DRAWS.randbytes(size_bytes)
         with self.on(receiver):
             listener = socket.create_server(address)
         start = time.monotonic()
@@ -167,7 +168,7 @@ def test_a_killed_owner_leaves_no_process_and_no_device() -> None:
 def test_only_control_traffic_can_pass_a_nic_unshaped(make: Callable[..., socket.socket]) -> None:
     network = Namespaces(LINK_BITS_PER_S, ROUND_TRIPS_S, {"relay": 100e6}, shape_control=False)
     with network.open("test", HOSTS) as places:
-        address, reply = (places["relay"].ip, PORT), os.urandom(10_000)
+        address, reply = (places["relay"].ip, PORT), DRAWS.randbytes(10_000)
         with network.inside("relay").entered():
             listener = socket.create_server(address)
         with network.inside("worker").entered():

@@ -1,6 +1,6 @@
 """Times here are only ever lower bounds, which a busy machine can't break."""
 
-import os
+import random
 import socket
 import socketserver
 import threading
@@ -14,6 +14,7 @@ import pytest
 from weightrelay.config import split_address
 from weightrelay.local.network import Host, LinkBytes, ShapedProxy
 
+DRAWS = random.Random(1)
 HOSTS = [Host("us-relay-1", "relay", "us"), Host("eu-relay-1", "relay", "eu")]
 
 
@@ -53,7 +54,7 @@ def exchange(address: str, data: bytes) -> bytes:
 
 
 def test_bytes_arrive_whole_and_are_counted_for_their_own_region_and_direction(store: str) -> None:
-    data = os.urandom(3_000_001)
+    data = DRAWS.randbytes(3_000_001)
     with proxy() as network:
         assert exchange(network.route("eu", store), data) == data * 2
         assert network.link_bytes("eu") == LinkBytes(down=2 * len(data), up=len(data))
@@ -61,7 +62,7 @@ def test_bytes_arrive_whole_and_are_counted_for_their_own_region_and_direction(s
 
 
 def test_all_connections_of_a_region_share_one_rate(store: str) -> None:
-    data = os.urandom(50_000)
+    data = DRAWS.randbytes(50_000)
     with proxy(rate_bits_per_s=8e6) as network, ThreadPoolExecutor(6) as pool:
         routes = [network.route("eu", store) for _ in range(2)] * 3
         started_at = time.monotonic()
@@ -91,7 +92,7 @@ def test_a_cut_link_is_silent_until_healed_and_spares_other_regions(store: str) 
 
 
 def test_a_cut_stops_a_transfer_half_way_and_healing_finishes_it(store: str) -> None:
-    data = os.urandom(100_000)
+    data = DRAWS.randbytes(100_000)
     with proxy(rate_bits_per_s=2e6) as network, send(network.route("eu", store), data) as held:
         received = held.recv(1)
         network.cut("eu")

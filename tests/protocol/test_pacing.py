@@ -91,12 +91,20 @@ def test_a_delta_that_overflows_the_queue_sets_a_cap_though_its_rate_swings() ->
     assert 0.85 * LINK < pace < LINK
 
 
-@pytest.mark.xfail(strict=True, reason="a relay learns its link's rate only by overflowing it")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a relay learns its link's rate only by overflowing it",
+)
 def test_a_link_is_paced_before_it_first_overflows() -> None:
     assert Region().receive(*[LINK] * 5) <= LINK
 
 
-@pytest.mark.xfail(strict=True, reason="a long wait lifts the cap, though the cap isn't its cause")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a long wait lifts the cap, though the cap isn't its cause",
+)
 def test_slow_stores_do_not_lift_the_cap() -> None:
     region = Region()
     region.receive(*[LINK] * 5, is_congested=True)

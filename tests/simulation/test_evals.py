@@ -65,7 +65,7 @@ def _serve_an_old_version(trouble: str) -> tuple[float, float, int]:
         return fleet.crossed.count(1) / pieces, among / len(live), len(kept)
 
 
-@pytest.mark.parametrize("trouble", ["a relay dies", "no room"])
+@pytest.mark.parametrize("trouble", ["none", "a relay dies", "no room"])
 def test_an_old_version_crosses_once_and_gives_way_to_the_live_fleet(trouble: str) -> None:
     copies, share_of_link, files_kept = _apart(_serve_an_old_version, trouble)
     assert 1 <= copies <= (1.1 if trouble == "a relay dies" else 1)

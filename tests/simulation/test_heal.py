@@ -52,6 +52,11 @@ def _brief_cut(seed: int) -> str | None:
         return world.violation
 
 
+def _violation(cut: Callable[[int], str | None], seed: int) -> str | None:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        return pool.apply(cut, [seed])
+
+
 # It matters which relay answers whom first.
 @pytest.mark.parametrize(
     ("cut", "seed"),
@@ -60,10 +65,11 @@ def _brief_cut(seed: int) -> str | None:
 def test_workers_do_not_wait_for_each_other_after_a_cut(
     cut: Callable[[int], str | None], seed: int
 ) -> None:
-    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
-        assert pool.apply(cut, [seed]) is None
+    assert _violation(cut, seed) is None
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a stall gets it from a relay")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a stall gets it from a relay")
 def test_nor_for_a_delta_that_no_peer_offers() -> None:
-    test_workers_do_not_wait_for_each_other_after_a_cut(_long_cut, 33)
+    if (violation := _violation(_long_cut, 33)) and "a worker is late" in violation:
+        raise TimeoutError(violation)
+    assert violation is None

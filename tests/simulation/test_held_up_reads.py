@@ -55,4 +55,4 @@ def _oldest_read_s(elections: int) -> float:
 
 
 def test_a_lease_outlasts_an_election_between_slow_reads() -> None:
-    assert _ELECTION_S < _apart(_oldest_read_s, 6) < _LEASE_S
+    assert _ELECTION_S < _apart(_oldest_read_s, 10) < _LEASE_S

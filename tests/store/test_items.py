@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import os
+import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from unittest.mock import patch
 
@@ -20,6 +20,7 @@ from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel
 from weightrelay.storage import requests
 
+DRAWS = random.Random(1)
 STORE, ATTEMPT = "store-1", Attempt(1, 1, 1)
 
 
@@ -39,7 +40,7 @@ def as_the_trainer(local: LocalCluster, work: Callable[[Client, str], Awaitable[
 
 
 def piece(client: Client, index: int, chunks: int = 1) -> tuple[PieceName, bytes]:
-    name, coded = PieceName(ATTEMPT, index), [os.urandom(500_000) for _ in range(chunks)]
+    name, coded = PieceName(ATTEMPT, index), [DRAWS.randbytes(500_000) for _ in range(chunks)]
     return name, encode_piece(name, 0, coded, client.keys.sign)
 
 
