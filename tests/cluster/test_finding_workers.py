@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -60,7 +61,7 @@ def test_a_rollout_outlasts_the_silence_of_both_relays(launch: Launch, train: Tr
     local.wait_for_version(train(local).publish().number)
     workers = Workers(local.config_path, patience_s=5)
     with ThreadPoolExecutor() as pool:
-        slow = {"max_tokens": 22, "token_interval_s": 1}
+        slow: dict[str, Any] = {"max_tokens": 22, "token_interval_s": 1}
         batch = pool.submit(workers.generate, ["a"], min_version=1, **slow)
         wait_for_a_rollout(local)
         for relay in RELAYS:
@@ -124,7 +125,7 @@ def test_a_rollout_whose_connection_died_without_a_word_starts_again(
         )
 
     async def ask() -> list[Rollout]:
-        slow = {"max_tokens": 10, "token_interval_s": 0.5}
+        slow: dict[str, Any] = {"max_tokens": 10, "token_interval_s": 0.5}
         batch = Workers(local.config_path).agenerate(["a"], min_version=1, **slow)
         async with asyncio.timeout(60):
             return (await asyncio.gather(batch, asyncio.to_thread(silence_its_connections)))[0]
