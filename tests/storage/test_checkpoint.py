@@ -319,3 +319,56 @@ def test_a_download_of_one_commit_is_whole_in_any_order(
         tick(folder := download(source, name, "second"))
     with pytest.raises(WeightRelayError):
         read(folder)
+
+
+def test_an_index_that_leaves_out_one_of_its_shards_is_refused(folder: Path) -> None:
+    with pytest.raises(Corrupt, match=f"leaves out {B}"):
+        read(save(save(folder, B), A, index=INDEX))
+
+
+@pytest.mark.parametrize("name", ["sft-ep1-step40.safetensors", "step_5_of_10.safetensors"])
+def test_a_name_may_count_epochs_and_steps(folder: Path, name: str) -> None:
+    assert read(save(folder, name)) == read(folder / name) == [name]
+
+
+def test_folders_of_epochs_are_no_ranks(tmp_path: Path) -> None:
+    first, _ = (save(tmp_path / name, "model.safetensors") for name in ("ep1", "ep2"))
+    assert read(first) == ["model.safetensors"]
+
+
+def save_layer(folder: Path, cut: int = 1, experts: int = 4) -> Path:
+    """Of a model with 4 experts, whose matrices are cut into so many parts."""
+    sizes = {"hidden_size": 8, "intermediate_size": 12, "num_attention_heads": 2}
+    sizes |= {"num_hidden_layers": 1, "num_local_experts": 4}
+    (save(folder) / "config.json").write_text(json.dumps(sizes))
+    widths = {"self_attn.o_proj": 8} | {f"mlp.experts.{it}.down_proj": 12 for it in range(experts)}
+    tensors = {f"model.layers.0.{n}.weight": np.ones((8, it // cut)) for n, it in widths.items()}
+    save_file(tensors, folder / "model.safetensors")
+    return folder
+
+
+@pytest.mark.parametrize("share", [{"cut": 2}, {"experts": 2}])
+def test_one_rank_s_file_is_refused_by_its_shapes(folder: Path, share: dict[str, int]) -> None:
+    with pytest.raises(BadConfig, match="it has 1/2 of"):
+        read(save_layer(folder, **share))
+
+
+@pytest.mark.parametrize("names", [("ep1", "ep2"), ("rank8", "rank16")])
+def test_shapes_that_show_a_whole_model_outweigh_its_folder_s_name(
+    tmp_path: Path, names: tuple[str, str]
+) -> None:
+    first, _ = (save_layer(tmp_path / name) for name in names)
+    assert len(read(first)) == 5
+
+
+@pytest.mark.xfail(strict=True, raises=Corrupt, reason="K97: it looks like half of a second copy")
+def test_a_whole_copy_whose_index_came_first_is_read(folder: Path) -> None:
+    source = save(folder.parent / "source", A, B, index=INDEX)
+    assert read(copy(source, [INDEX, B, A], folder, keeps_times=False)) == [A, B]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K13: it is a whole base")
+def test_a_copy_that_its_adapter_has_yet_to_reach_is_refused(folder: Path) -> None:
+    names = "model.safetensors", adapter.ADAPTER_FILE, adapter.CONFIG_FILE
+    with pytest.raises(WeightRelayError):
+        read(copy(save(folder.parent / "source", *names), names[:1], folder))

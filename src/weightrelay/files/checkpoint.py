@@ -14,19 +14,21 @@ from pathlib import Path
 import msgspec
 
 from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.files.shares import count_shares
 from weightrelay.weights.adapter import ADAPTER_FILE, CONFIG_FILE
 from weightrelay.weights.difference import some_of
-from weightrelay.weights.layout import WEIGHTS_FILE
+from weightrelay.weights.layout import WEIGHTS_FILE, Layout
 
 _INDEX = f"{WEIGHTS_FILE}.index.json"
 _INDEXES = "*.safetensors.index*.json"  # A variant's is model.safetensors.index.fp16.json.
 _ADAPTER_FILES = (ADAPTER_FILE, "adapter_model.bin", CONFIG_FILE)
 _PICKLES = ("pytorch_model*.bin", "pytorch_model.bin.index*.json")
-_NUMBERED = re.compile(r"[-_.]([0-9]+)[-_]of[-_]([0-9]+)(?![0-9])")
+_NUMBERED = re.compile(r"(?<!step)(?<!epoch)(?<!iter)[-_.]([0-9]+)[-_]of[-_]([0-9]+)(?![0-9])")
 # How torch, verl, Megatron, vLLM, TensorRT-LLM, DeepSeek and Meta name what one rank has saved.
 _OF_A_RANK = re.compile(
     r"^shard-[0-9]+-model|\.distcp$|^consolidated\.[0-9]+\.|(?<![a-z])(rank|[tpem]p)[-_]?[0-9]+"
 )
+_EPOCH = re.compile(r"(?<![a-z])ep[-_]?[0-9]+", re.IGNORECASE)  # in a model that has no experts
 # What diffusers and AutoGPTQ write beside a config.json.
 _OTHER_USUAL = re.compile(
     r"(diffusion_pytorch_model|gptq_model[-\w]*)\.safetensors(\.index\.json)?"
@@ -57,10 +59,21 @@ class Checkpoint:
 
 def find_checkpoint(path: Path) -> Checkpoint:
     """`path` is a folder, an index or a safetensors file."""
-    found = _in_folder(path) if path.is_dir() else _named(path)
-    for shard in found.shards:
-        _refuse_one_rank(shard)
-    return found
+    return _in_folder(path) if path.is_dir() else _named(path)
+
+
+def check_is_no_share(checkpoint: Checkpoint, layout: Layout) -> None:
+    """Refuses what one rank has saved: by its shapes if they tell, and otherwise by its name."""
+    first = checkpoint.index_path or checkpoint.shards[0]
+    if (count := count_shares(first.parent, layout)) is None:
+        has_experts = any("expert" in tensor.name for tensor in layout.tensors)
+        for shard in checkpoint.shards:
+            _refuse_one_rank(shard, has_experts)
+    elif count > 1:
+        raise BadConfig(
+            f"{first} is one rank's shard of a distributed checkpoint, as it has 1/{count} of the"
+            f" layers' weights that its config.json describes: {JOIN_ADVICE}"
+        )
 
 
 def _in_folder(folder: Path) -> Checkpoint:
@@ -120,7 +133,7 @@ def _only_model(folder: Path) -> Checkpoint:
         )
     for path in _matching(folder, ["*.distcp", "*.pt", "*.pth", "*.safetensors"]):
         if "optim" not in path.name:
-            _refuse_one_rank(path)
+            _refuse_one_rank(path, has_experts=False, by_folder=False)
     indexes = _matching(folder, [_INDEXES])
     listed = {shard for index in indexes for shard in _indexed(index).shards}
     files = [it for it in _safetensors_in(folder) if it not in listed]
@@ -151,7 +164,7 @@ def _only_model(folder: Path) -> Checkpoint:
 def _named(path: Path) -> Checkpoint:
     if path.match(_INDEXES):
         return _indexed(path)
-    _refuse_one_rank(path)
+    _refuse_one_rank(path, has_experts=False, by_folder=False)
     found = Checkpoint([path])
     for name in dict.fromkeys([path.absolute(), _target_of(path)]):
         for indexed in _indexes_in(name.parent):
@@ -199,11 +212,14 @@ def _is_numbered(path: Path) -> bool:
     return found is not None and (int(found[1]), int(found[2])) != (1, 1)
 
 
-def _refuse_one_rank(path: Path) -> None:
+def _refuse_one_rank(path: Path, has_experts: bool, by_folder: bool = True) -> None:
     """Its tensors have the model's names, and only some of its rows. Nothing says how many ranks
     there were, so even all the files that are here can't be joined with certainty."""
     for it in dict.fromkeys([path.absolute(), _target_of(path)]):
-        if _names_a_rank(it.name) or _is_among_ranks(it.parent):
+        name, folder = (
+            each.name if has_experts else _EPOCH.sub("", each.name) for each in (it, it.parent)
+        )
+        if _names_a_rank(name) or (by_folder and folder and _is_among_ranks(it.parent)):
             raise BadConfig(
                 f"{path} is one rank's shard of a distributed checkpoint, by its name:"
                 f" {JOIN_ADVICE}. If it is a whole model, rename it"
@@ -247,3 +263,20 @@ def check_lists(checkpoint: Checkpoint, tensors: Mapping[str, object]) -> None:
             f"{checkpoint.index_path} lists {some_of(missing)}, which no shard has:"
             " save or copy the model again"
         )
+    _check_lists_each_shard(checkpoint)
+
+
+def _check_lists_each_shard(checkpoint: Checkpoint) -> None:
+    """Their names say which shards belong together."""
+    listed = set(checkpoint.shards)
+    series = {_series_of(it) for it in listed if _is_numbered(it)}
+    beside = (it for folder in {it.parent for it in series} for it in _safetensors_in(folder))
+    if omitted := [it.name for it in beside if it not in listed and _series_of(it) in series]:
+        raise Corrupt(
+            f"{checkpoint.index_path} leaves out {some_of(omitted)}: save the model again, or move"
+            " away what is no part of it"
+        )
+
+
+def _series_of(path: Path) -> Path:
+    return path.with_name(_NUMBERED.sub(r"-of-\2", path.name))

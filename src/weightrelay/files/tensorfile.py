@@ -17,7 +17,13 @@ from typing import Self
 import numpy as np
 
 from weightrelay.errors import BadConfig, Corrupt
-from weightrelay.files.checkpoint import JOIN_ADVICE, Checkpoint, check_lists, find_checkpoint
+from weightrelay.files.checkpoint import (
+    JOIN_ADVICE,
+    Checkpoint,
+    check_is_no_share,
+    check_lists,
+    find_checkpoint,
+)
 from weightrelay.files.finished import newer_stray, out_of_order
 from weightrelay.files.runs import runs_of
 from weightrelay.runtime.garbage import without_collections
@@ -104,6 +110,8 @@ class TensorFiles:
             if checkpoint.adapter:
                 tensors += self._add_adapter(checkpoint.adapter, files)
             self.layout = Layout(tensors)
+            if not may_lack_shards:
+                check_is_no_share(checkpoint, self.layout)
             self._files = files.pop_all()
         # With the data, this is enough to write the same file again.
         self.header = headers[0] if len(self._opened) == 1 else None
@@ -209,7 +217,10 @@ class TensorFiles:
         tensors = self._add(factors).layout.tensors
         if not tensors or not all(adapter.is_adapter(it.name) for it in tensors):
             raise BadConfig(f"{path} is not as PEFT saves an adapter: save it again, or merge it")
-        return [*tensors, Tensor(adapter.CONFIG_TENSOR, DTYPES["U8"], (len(self._adapter_config),))]
+        for tensor in tensors:
+            self._places[adapter.name_in_version(tensor.name)] = self._places.pop(tensor.name)
+        renamed = [Tensor(adapter.name_in_version(it.name), it.dtype, it.shape) for it in tensors]
+        return [*renamed, Tensor(adapter.CONFIG_TENSOR, DTYPES["U8"], (len(self._adapter_config),))]
 
     def _add(self, file: InputFile) -> Header:
         header = _read_header(file)

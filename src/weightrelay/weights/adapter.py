@@ -33,6 +33,7 @@ ADAPTER_FILE = "adapter_model.safetensors"
 PARAMETERS_DTYPE = "target_parameters_dtype"
 
 _THREADS = 8
+_MAGNITUDES = ".lora_magnitude_vector"
 _FACTOR = re.compile(rf"{re.escape(PREFIX)}(.+)\.lora_(?:[AB]\.weight|embedding_[AB])")
 # With any other, PEFT changes the base as it loads the adapter.
 _PLAIN_STARTS = (True, False, "gaussian", "eva", "orthogonal")
@@ -81,6 +82,15 @@ def base_of(layout: Layout) -> Layout:
 def adapter_of(layout: Layout) -> Layout:
     """What goes into ADAPTER_FILE."""
     return Layout(it for it in layout.tensors if is_adapter(it.name) and it.name != CONFIG_TENSOR)
+
+
+def name_in_folder(name: str) -> str:
+    """PEFT saves DoRA's magnitudes under a name that transformers doesn't load. Both load this."""
+    return f"{name}.weight" if name.endswith(_MAGNITUDES) else name
+
+
+def name_in_version(name: str) -> str:
+    return name.removesuffix(".weight") if name.endswith(f"{_MAGNITUDES}.weight") else name
 
 
 def padded(config: bytes) -> bytes:
@@ -186,7 +196,7 @@ class Adapter:
         """As PEFT would save it. The folder must exist."""
         (folder / CONFIG_FILE).write_bytes(msgspec.json.encode(self.config))
         with (folder / ADAPTER_FILE).open("wb") as file:
-            file.write(encode_header(self.layout))
+            file.write(encode_header(self.layout, name_in_folder))
             file.writelines(self.data[tensor.name] for tensor in self.layout.tensors)
 
 

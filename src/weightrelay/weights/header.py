@@ -1,6 +1,7 @@
 """The header of a safetensors file: an 8-byte length, then that much JSON. The data follows."""
 
 import json
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -31,14 +32,14 @@ class _Row(msgspec.Struct):
     data_offsets: tuple[int, int]
 
 
-def encode_header(layout: Layout) -> bytes:
+def encode_header(layout: Layout, rename: Callable[[str], str] = str) -> bytes:
     """A whole number of pages. Followed by the weights' data, it makes a safetensors file."""
     # transformers refuses a file that doesn't name its framework.
     rows: dict[str, object] = {"__metadata__": {"format": "pt"}}
     for tensor in layout.weights.tensors:
         start = layout.starts_bytes[tensor.name]
         offsets = (start, start + tensor.size_bytes)
-        rows[tensor.name] = _Row(tensor.dtype.name, tensor.shape, offsets)
+        rows[rename(tensor.name)] = _Row(tensor.dtype.name, tensor.shape, offsets)
     text = msgspec.json.encode(rows)
     text += b" " * (-(LENGTH_BYTES + len(text)) % PAGE_BYTES)
     return len(text).to_bytes(LENGTH_BYTES, "little") + text
