@@ -7,6 +7,7 @@ import pytest
 from weightrelay.errors import Rejected
 from weightrelay.integrations.sglang.requests import check_request
 from weightrelay.integrations.sglang.settings import MEDIA_CACHE, SANITIZE, Settings
+from weightrelay.integrations.vllm.answers import check_options
 from weightrelay.worker.engine import Json
 
 TOOLS = [{"function": {"name": "f"}}]
@@ -52,3 +53,10 @@ def test_an_image_needs_a_server_that_has_the_encoder_and_keeps_no_embeddings() 
         check(IMAGE)
     with pytest.raises(Rejected, match="encoders"):
         check(IMAGE, False, **{MEDIA_CACHE: "0"})
+
+
+def test_neither_engine_is_sent_the_other_s_options_to_ignore() -> None:
+    with pytest.raises(Rejected, match="SGLang would ignore allowed_token_ids"):
+        check({"prompt": "a", "allowed_token_ids": [1]})
+    with pytest.raises(Rejected, match="vLLM would ignore regex"):
+        check_options({"prompt": "a", "regex": "a"})

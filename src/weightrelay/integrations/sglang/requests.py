@@ -7,6 +7,7 @@ from typing import Annotated, Any
 import msgspec
 
 from weightrelay.errors import Rejected
+from weightrelay.integrations.request_fields import check_are_heeded
 from weightrelay.integrations.sglang.settings import MEDIA_CACHE, SANITIZE, Settings
 from weightrelay.integrations.streams import check_sizes
 from weightrelay.worker.engine import Json
@@ -69,6 +70,7 @@ def check_request(body: Json, settings: Settings, vocabulary_size: float, sees: 
             "SGLang could answer from an older version's embedding of an image: send only"
             f" text, or start it with {MEDIA_CACHE}=0"
         )
+    check_are_heeded(body, "SGLang")
     check_sizes(body)
     _check_numbers(body, vocabulary_size)
     if not settings.is_on(SANITIZE) and _may_bar_every_token(body, vocabulary_size):

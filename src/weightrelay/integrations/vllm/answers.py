@@ -9,6 +9,7 @@ import aiohttp
 import msgspec
 
 from weightrelay.errors import Rejected, Unavailable
+from weightrelay.integrations.request_fields import check_are_heeded
 from weightrelay.integrations.streams import aborting, check_sizes, posting, read_chunks
 from weightrelay.integrations.vllm.gate import (
     ABORT,
@@ -45,6 +46,7 @@ def check_options(body: Json) -> None:
     scores_echo = "prompt" in body and body.get("echo") and body.get("logprobs") is not None
     if scores_echo and body.get("stream") and (body.get("n") or 1) > 1:
         raise Rejected("vLLM can't stream an echo's logprobs for several choices: leave out stream")
+    check_are_heeded(body, "vLLM")
     check_sizes(body)
 
 
