@@ -26,6 +26,7 @@ from verl.workers.engine_workers import ActorRolloutRefWorker
 
 from tests.conftest import Launch
 from tests.publisher.reading import Bits, bits_of
+from weightrelay.config import Settings
 from weightrelay.errors import BadConfig
 from weightrelay.integrations.verl import RelayCheckpointEngine
 from weightrelay.local.launcher import LocalCluster
@@ -163,3 +164,23 @@ def test_the_bare_base_of_a_lora_model_is_never_published(
         asyncio.run(send(Trainer({"r": 8}), engine, global_steps=1))
     with Publisher(config) as publisher:
         assert publisher.publish({"first": torch.ones(1)}).number == 1
+
+
+def test_a_slow_load_outlasts_the_repeats_of_a_resume(launch: Launch) -> None:
+    local = launch(settings=Settings(cutoff_s=1.5, drain_s=4))
+    state = {f"layer.{n}": torch.full((4,), n) for n in range(12)}
+    engine = RelayCheckpointEngine(1, str(local.config_path), worker="us-worker-1")
+    engine.init_process_group("a")
+
+    async def load(publisher: Publisher) -> Bits:
+        held = {}
+        async for name, tensor in engine.receive_weights():
+            held[name] = tensor
+            if len(held) <= 3:
+                publisher.publish(state, labels={"update": "a"})
+            await asyncio.sleep(0.6)  # The whole load is to take longer than `drain_s`.
+        return bits_of(held)
+
+    with Publisher(local.config_path) as publisher:
+        publisher.publish(state, labels={"update": "a"})
+        assert asyncio.run(load(publisher)) == bits_of(state)

@@ -26,6 +26,7 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.attachment import Attachment, Weights, attach
 
 _POLL_S = 0.05
+_RENEW_EVERY_S = 0.5
 
 Arguments = dict[str, list[Any]]  # of `init_process_group`, with a value for each process
 
@@ -108,10 +109,26 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         )
         with contextlib.ExitStack() as pin:
             weights = await self._await_update(self._update, pin)
-            with safe_open(weights.path, "pt") as file:
-                for name in weights.tensors:
-                    # A copy, as verl may keep it for longer than we keep the pin.
-                    yield name, file.get_tensor(name).to(device or "cpu", copy=True)
+            file = pin.enter_context(safe_open(weights.path, "pt"))
+            renew_at_s = now_s() + _RENEW_EVERY_S
+            for name in list(weights.tensors):
+                if now_s() > renew_at_s:
+                    if repeat := await self._move_to_a_repeat(weights, pin):
+                        weights, file = repeat, pin.enter_context(safe_open(repeat.path, "pt"))
+                    renew_at_s = now_s() + _RENEW_EVERY_S
+                # A copy, as verl may keep it for longer than we keep the pin.
+                yield name, file.get_tensor(name).to(device or "cpu", copy=True)
+
+    async def _move_to_a_repeat(self, held: Weights, pin: contextlib.ExitStack) -> Weights | None:
+        """A resume publishes the same weights again, which would revoke a slow load's pin."""
+        assert self._attachment is not None
+        with contextlib.suppress(Stale), contextlib.ExitStack() as new:
+            newest: Weights = await in_thread(None, new.enter_context, self._attachment.pin())
+            if newest.version > held.version and newest.hash == held.hash:
+                pin.close()
+                pin.push(new.pop_all())
+                return newest
+        return None
 
     async def _await_update(self, update: str, pin: contextlib.ExitStack) -> Weights:
         self._attachment = self._attachment or attach(self._config, self._worker)
