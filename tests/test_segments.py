@@ -5,6 +5,7 @@ import itertools
 import re
 from collections.abc import Iterable
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 from openai.types.chat import ChatCompletionMessage
@@ -298,3 +299,18 @@ def test_a_rollout_cut_at_its_last_token_is_finished() -> None:
             return super()._generate(body) | {"finish_reason": "abort"}
 
     assert Late(b"abc").chat(max_tokens=2).finish_reason == "length"
+
+
+def test_reasoning_is_left_out_here_since_an_engine_would_drop_the_ids_with_it() -> None:
+    rollout = (worker := Worker(b"(so)a", cuts=[2])).chat(include_reasoning=False)
+    assert (rollout.text, rollout.reasoning, rollout.token_ids) == ("a", "", [*b"(so)a", END])
+    assert not any("include_reasoning" in body for _, body in worker.asked)
+
+
+def test_headers_take_effect_as_in_openai_s_own_calls() -> None:
+    client = Mock(with_options=Mock(return_value=(worker := Worker(b"a"))))
+    Worker.complete(client, extra_headers={"X-Weights-Version": "1", "X-Trace": "7"}, timeout=3)
+    client.with_options.assert_called_once_with(default_headers={"X-Trace": "7"}, timeout=3)
+    [(_, body)] = worker.asked
+    assert body["weights_version"] == 1
+    assert not body.keys() & {"extra_headers", "timeout", "across_versions"}

@@ -107,6 +107,12 @@ async def _roll_out(
 ) -> Rollout:
     asked = {"return_token_ids": True} | (asked.pop("extra_body", None) or {}) | asked
     asked = {name: value for name, value in asked.items() if value is not None}
+    client = _with_client_options(client, asked)
+    if not asked.get("include_reasoning", True):  # vLLM would leave out every id and logprob too.
+        del asked["include_reasoning"]
+        return replace(
+            await _roll_out(client, max_tokens, max_segments, extra_body=asked), reasoning=""
+        )
     # An engine would not count segments, and only token ids can divide a text among spans.
     if max_segments is None and asked.get("return_token_ids") and not asked.keys() & _CEILINGS:
         asked.setdefault(_ACROSS, True)
@@ -141,6 +147,20 @@ async def _roll_out(
                 rollout = await continuation.decode(await continuation.extend(rollout))
                 tries_left -= 1
     return await continuation.divide_text(rollout) if asked.get(_ACROSS) else rollout
+
+
+def _with_client_options(client: "AsyncOpenAI", asked: _Json) -> "AsyncOpenAI":
+    """Takes out of `asked` what OpenAI's `create` keeps out of the body. A header that names a
+    version becomes its field, since it bears on how the rollout goes on."""
+    headers = dict(asked.pop("extra_headers", {}))
+    for header in list(headers):
+        name = header.lower().removeprefix("x-").replace("-", "_")
+        if name in {*_CEILINGS, "min_weights_version"} - asked.keys():
+            asked[name] = int(headers.pop(header))
+    given = {"default_headers": headers, "default_query": asked.pop("extra_query", None)}
+    given["timeout"] = asked.pop("timeout", None)
+    options = {name: value for name, value in given.items() if value}
+    return client.with_options(**options) if options else client
 
 
 def _give_up_pausing(asked: _Json) -> bool:

@@ -87,6 +87,9 @@ class Gateway:
     def __init__(self, session: aiohttp.ClientSession, credentials: Credentials, url: str) -> None:
         self._session, self._credentials, self._url = session, credentials, url
 
+    def with_options(self, **_: object) -> None:
+        raise BadConfig("Workers takes no timeout, extra_query or extra_headers: leave them out")
+
     async def post(self, route: str, *, body: object, cast_to: object) -> object:
         status, text = await self._request("POST", f"/v1{route}", body)
         if status == 200:
