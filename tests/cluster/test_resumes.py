@@ -8,6 +8,7 @@ import torch
 
 import weightrelay
 from tests.cluster.kit import QUICK
+from tests.cluster.test_trainers import on_two_ranks
 from tests.conftest import Launch
 from weightrelay.errors import Missing
 from weightrelay.protocol.freshness import MAX_BEHIND
@@ -57,3 +58,21 @@ def test_a_head_whose_manifest_is_lost_may_be_abandoned(
     with after_three_steps(launch) as publisher:
         monkeypatch.setattr(resuming, "named_manifest", lost)
         assert publisher.publish(weights_of(1), step=1).number == REPEATED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K11: it looks like the next step")
+def test_a_resume_without_a_step_from_weights_that_were_never_published_is_noticed(
+    launch: Launch,
+) -> None:
+    with after_three_steps(launch) as publisher:
+        publisher.resume(weights_of(0))
+        assert publisher.publish(weights_of(0)).number == REPEATED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K18: the steps agree")
+def test_ranks_that_count_their_own_calls_cannot_mix_two_steps(launch: Launch) -> None:
+    def train(publisher: weightrelay.Publisher, rank: int) -> object:
+        weights = {f"of rank {rank}": np.full(4, 1 + rank)}  # Rank 1 has left out its first step.
+        return type(publisher.submit(weights, step=1).exception())
+
+    assert on_two_ranks(launch(regions=0, settings=QUICK), train) == [weightrelay.BadWeights] * 2

@@ -16,6 +16,8 @@ from tests.cluster.test_ranks import outcomes
 from tests.conftest import Launch
 from tests.ports import reserved_port
 from weightrelay import Fenced, Publisher, Ranks
+from weightrelay.publisher import session
+from weightrelay.publisher.identity import this_process
 
 
 def named(process: object, version: int) -> str:
@@ -70,3 +72,13 @@ def test_the_command_line_and_every_rank_under_a_hold(launch: Launch, tmp_path: 
     for outcome in opened:
         with pytest.raises(Fenced, match="after_rollback=4"):
             outcome.result()
+
+
+def test_a_second_publisher_of_the_same_process_is_named(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    config, holder = launch(regions=0, settings=QUICK).config_path, this_process()
+    monkeypatch.setattr(session, "this_process", lambda: holder)  # as within one second
+    with Publisher(config) as first, Publisher(config):
+        failure = first.submit(model(1)).exception()
+    assert isinstance(failure, Fenced) and f"by process {os.getpid()} " in str(failure)

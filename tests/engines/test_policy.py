@@ -305,3 +305,40 @@ def test_a_conversion_that_loses_or_repeats_elements_is_refused(
     monkeypatch.setattr(checkpoint, "_own_conversions", lambda *_: [conversion])
     with pytest.raises(BadWeights, match=words):
         published(tiny_model())
+
+
+class Changing(WithValueHead):
+    def __init__(self, model: Any, change: Callable[[Any], Any]) -> None:
+        super().__init__(model)
+        self._change = change
+
+    def forward(self, input_ids: Any, attention_mask: Any) -> Any:
+        made = self.pretrained_model(input_ids, attention_mask, output_hidden_states=True)
+        return self._change(made.logits), self.v_head(made.hidden_states[-1])
+
+
+def test_a_wrapper_is_refused_only_if_it_changes_the_logits() -> None:
+    model = tiny_model()
+    changes: list[Callable[[Any], Any]] = [lambda it: it / 0.9, lambda it: 30 * (it / 30).tanh()]
+    for change in *changes, lambda it: it.index_fill_(-1, torch.tensor([5]), -torch.inf):
+        with pytest.raises(BadWeights, match="changes the logits"):
+            published(torch.nn.DataParallel(Changing(model, change)))
+    for keep in lambda it: it[:, :-1], lambda it: it.bfloat16().log_softmax(-1), torch.mean:
+        assert published(Changing(model, keep)) == published(model)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: no logits come out")
+def test_a_wrapper_that_changes_the_logits_and_gives_only_a_loss_is_refused() -> None:
+    with pytest.raises(BadWeights):
+        published(Changing(tiny_model(), lambda it: it.tanh().log_softmax(-1)[..., 0].mean()))
+
+
+def test_a_model_that_lacks_layers_of_its_configuration_is_refused() -> None:
+    shorter, wrapped = tiny_model(), tiny_model(tie_word_embeddings=False)
+    del shorter.model.layers[1]
+    wrapped.lm_head = torch.nn.Sequential(wrapped.lm_head)
+    for model, name in (shorter, "model.layers.1"), (wrapped, "lm_head.weight"):
+        with pytest.raises(BadWeights, match=f"lacks {name}"):
+            published(model)
+    shorter.config.num_hidden_layers = 1
+    assert published(shorter).keys() == published(tiny_model(num_hidden_layers=1)).keys()

@@ -21,6 +21,7 @@ from weightrelay.errors import BadConfig, BadWeights, WeightRelayError
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.publisher import lora_targets
 from weightrelay.publisher.casting import casts_to_fp16
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
@@ -396,7 +397,14 @@ class Publisher:
             except BaseException as error:
                 made.set_exception(error)
 
-        meet = partial(self._group.meet, after=lambda: asyncio.wrap_future(made))
+        async def own_config() -> bytes:
+            return (await asyncio.wrap_future(made)).adapter_config()
+
+        def widen(whole: bytes) -> None:
+            if made.result().adapter_config():
+                made.result().widen_adapter_config(whole)
+
+        meet = partial(self._group.meet, own_config, lora_targets.joined, widen)
         try:
             self._exchanged = exchanged
             threading.Thread(target=run, name="weightrelay-exchange", daemon=True).start()

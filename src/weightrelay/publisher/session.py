@@ -83,8 +83,9 @@ class Session:
             yield
         except Fenced as error:
             other = await _briefly(self._log.holder_of(self._fence + 1))
-            if other == self._holder:  # Its own last try for a fence landed after all.
-                other = await _briefly(self._log.holder_of(self._fence + 2))
+            # Its own last try for a fence landed after all, or this process has opened another.
+            if other == self._holder:
+                other = await _briefly(self._log.holder_of(self._fence + 2)) or other
             if other is None:
                 raise
             named = other.describe(this_process().active_at_s)

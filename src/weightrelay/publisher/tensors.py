@@ -23,9 +23,11 @@ from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.publisher.casting import carrier_of, convert, dtype_of, rules_of
 from weightrelay.publisher.description import Kind, describe
 from weightrelay.publisher.extents import Extents
+from weightrelay.publisher.lora_targets import adds_only_others_layers
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import Latch
+from weightrelay.weights.adapter import CONFIG_TENSOR
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import Column
 
@@ -97,6 +99,14 @@ class Tensors(ABC):
 
     def watched(self, read: Callable[[], T]) -> T:
         return read()
+
+    def adapter_config(self) -> bytes:
+        """Empty unless it has one that may be of this rank's layers alone."""
+        return b""
+
+    def widen_adapter_config(self, whole: bytes) -> None:
+        """Takes the one that has the other ranks' layers too."""
+        raise NotImplementedError
 
     def release(self) -> None:
         """They will not be read again."""
@@ -227,6 +237,18 @@ class Arrays(Tensors):
     def lazy(self) -> Mapping[str, Lazy]:
         named = () if self.is_in_place else zip(self._about.numbers, self._sources, strict=True)
         return {name: it for name, it in named if isinstance(it, Lazy)}
+
+    def adapter_config(self) -> bytes:
+        number = self._about.numbers.get(CONFIG_TENSOR)
+        source = None if number is None else self._sources[number]
+        return source.bits().tobytes() if isinstance(source, InMemory) else b""
+
+    def widen_adapter_config(self, whole: bytes) -> None:
+        if adds_only_others_layers(whole, self.adapter_config(), self._about.numbers):
+            number = self._about.numbers[CONFIG_TENSOR]
+            self._sources[number] = self._in_place[number] = np.frombuffer(whole, np.uint8)
+            self.holdings = [*self.holdings]  # Later calls share the description's.
+            self.holdings[number] = Holding(CONFIG_TENSOR, "U8", (len(whole),))
 
     def release(self) -> None:
         # They may be copies that the caller made, and would now be rid of.

@@ -30,7 +30,7 @@ from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import cancel, first_of
+from weightrelay.runtime.tasks import cancel, first_of, gather_or_cancel
 from weightrelay.runtime.waiting import Notifier
 
 T = TypeVar("T")
@@ -38,6 +38,7 @@ V = TypeVar("V", bound=Version | None)
 
 # The longest has a range's worth of codings that don't shrink at all, with their sizes and hashes.
 MAX_MESSAGE_BYTES = 2 * MAX_RANGE_BYTES
+_HERE = b"here"
 _LINGER_S = 2.0
 _PAUSE_S = 0.5  # A timeout that comes so late shows that this process was paused.
 _UNREAD_MESSAGES = 4  # from each rank. Beyond these, its sends wait.
@@ -117,23 +118,37 @@ class Group:
         finally:
             await self._end(call, ending)
 
-    async def meet(self, after: Callable[[], Awaitable[object]] | None = None) -> None:
+    async def meet(
+        self,
+        after: Callable[[], Awaitable[bytes]] | None = None,
+        combine: Callable[[list[bytes]], bytes] = b"".join,
+        hear: Callable[[bytes], None] = lambda _: None,
+    ) -> None:
         """The work of a call that ends well once every rank has made it, and has done `after`.
 
-        That may take any time, but no rank may take much longer than another.
+        That may take any time, but no rank may take much longer than another. It returns a note.
+        Rank 0 combines the notes, and each rank hears the result, unless that is empty.
         """
 
+        async def lead(note: bytes) -> None:
+            notes = [note, *[(await self.receive(it))[len(_HERE) :] for it in self.followers]]
+            if combined := combine(notes):
+                hear(combined)
+                await gather_or_cancel(*(self.send(rank, combined) for rank in self.followers))
+                for rank in self.followers:
+                    await self.receive(rank)
+
+        async def follow(note: bytes) -> None:
+            await self.send(LEADER, _HERE + note)
+            hear(await self.receive(LEADER))
+            await self.send(LEADER, _HERE)
+            await asyncio.Event().wait()
+
         async def come() -> None:
-            if after:
-                await after()
+            note = await after() if after else b""
             try:
                 async with asyncio.timeout(self._timeout_s if after else None):
-                    if self.rank == LEADER:
-                        for rank in self.followers:
-                            await self.receive(rank)
-                    else:
-                        await self.send(LEADER, b"here")
-                        await asyncio.Event().wait()
+                    await (lead if self.rank == LEADER else follow)(note)
             except TimeoutError:
                 raise Unavailable("another rank is late with its tensors: publish again") from None
 

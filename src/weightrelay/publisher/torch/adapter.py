@@ -4,16 +4,14 @@ Its configuration is made from the layers, and names each in full. So it says no
 adapter was begun or trained, which PEFT would do again as it loads one.
 """
 
-import re
-from collections import Counter
 from typing import Any
 
-import msgspec
 import torch
 
 from weightrelay.errors import BadWeights
+from weightrelay.publisher.lora_targets import Target, encoded, settings_of
 from weightrelay.publisher.torch.adapted import Adapted
-from weightrelay.weights.adapter import CONFIG_TENSOR, PARAMETERS_DTYPE, PREFIX, padded
+from weightrelay.weights.adapter import CONFIG_TENSOR, PARAMETERS_DTYPE, PREFIX
 
 
 def tensors_of(adapted: dict[str, list[Adapted]]) -> dict[str, Any]:
@@ -21,7 +19,7 @@ def tensors_of(adapted: dict[str, list[Adapted]]) -> dict[str, Any]:
     every = [it for nested in adapted.values() for it in nested]
     if not every:
         return {}
-    config = bytearray(padded(msgspec.json.encode(_config(every), order="sorted")))
+    config = bytearray(encoded(_config(every)))
     tensors = {CONFIG_TENSOR: torch.frombuffer(config, dtype=torch.uint8)}
     for path, nested in adapted.items():
         for depth, each in enumerate(nested):
@@ -52,27 +50,18 @@ def _config(every: list[Adapted]) -> dict[str, Any]:
     if kinds != {(False, False)} and (len(kinds) > 1 or any(it.adapters[1:] for it in every)):
         raise BadWeights("DoRA or lora_bias can't be joined with another adapter: activate one")
     [(has_dora, has_bias)] = kinds
-    targets = {it.weight_name if it.is_on_parameter else it.path: it for it in every}
-    ranks = {name: sum(map(it.layer.r.get, it.adapters)) for name, it in targets.items()}
-    # PEFT divides by the rank again, and engines compute with far fewer digits than these.
-    alphas = {name: float(f"{_scale(it) * ranks[name]:.14g}") for name, it in targets.items()}
-    rank, rank_pattern = _usual_and_others(ranks)
-    alpha, alpha_pattern = _usual_and_others(alphas)
+    targets = {it.weight_name if it.is_on_parameter else it.path: _target(it) for it in every}
     is_wide = any(it.is_on_parameter and it.layer.get_param().itemsize > 2 for it in every)
     return ({PARAMETERS_DTYPE: "float32"} if is_wide else {}) | {
         "peft_type": "LORA",
-        "r": rank,
-        "rank_pattern": rank_pattern,
-        "lora_alpha": int(alpha) if alpha.is_integer() else alpha,
-        "alpha_pattern": alpha_pattern,
-        "target_modules": sorted(name for name, it in targets.items() if not it.is_on_parameter),
-        "target_parameters": sorted(name for name, it in targets.items() if it.is_on_parameter),
+        **settings_of(targets),
         "fan_in_fan_out": all(getattr(it.layer, "is_target_conv_1d_layer", 0) for it in every),
         "use_dora": has_dora,
         "lora_bias": has_bias,
     }
 
 
-def _usual_and_others(values: dict[str, Any]) -> tuple[Any, dict[str, Any]]:
-    [(usual, _)] = Counter(values.values()).most_common(1)
-    return usual, {re.escape(name): it for name, it in values.items() if it != usual}
+def _target(each: Adapted) -> Target:
+    rank = sum(map(each.layer.r.get, each.adapters))
+    # PEFT divides by the rank again, and engines compute with far fewer digits than these.
+    return Target(rank, float(f"{_scale(each) * rank:.14g}"), each.is_on_parameter)

@@ -74,11 +74,15 @@ def _is_a_part(value: object) -> bool:
     return isinstance(value, dict) and "model_type" in value
 
 
-def _spelled_out(settings: Settings, kind: Any) -> Settings:
-    """With every default, and with today's names for older settings."""
+def config_from(settings: Settings, kind: Any) -> Any:
     with tempfile.NamedTemporaryFile("w", buffering=1) as file:  # `from_dict` reads less.
         print(json.dumps(settings), file=file)
-        said: Settings = json.loads(kind.from_json_file(file.name).to_json_string(use_diff=False))
+        return kind.from_json_file(file.name)
+
+
+def _spelled_out(settings: Settings, kind: Any) -> Settings:
+    """With every default, and with today's names for older settings."""
+    said: Settings = json.loads(config_from(settings, kind).to_json_string(use_diff=False))
     # transformers sorts the rules of a quantization, of which the first that matches wins.
     return said | {key: settings[key] for key in settings.keys() & {"quantization_config"}}
 

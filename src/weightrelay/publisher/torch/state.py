@@ -22,6 +22,7 @@ from weightrelay.publisher.torch.devices import (
     readable,
     wait_for_devices,
 )
+from weightrelay.publisher.torch.likeness import check_has_its_layers, check_keeps_the_logits
 from weightrelay.publisher.torch.merging import Merged
 from weightrelay.publisher.torch.policy import (
     PARALLEL,
@@ -159,6 +160,7 @@ def _plan_module(root: Any, to_fp16: bool, merge_lora: bool, ranks: int) -> Call
     _refuse_plain_shards(modules)
     if policy.model is not None:
         check_computes_with_its_state(policy.model)
+        check_keeps_the_logits(root, policy)
     parallel = {_plain(path) for path, it in modules.items() if isinstance(it, PARALLEL)}
     layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
     buffers = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
@@ -168,17 +170,27 @@ def _plan_module(root: Any, to_fp16: bool, merge_lora: bool, ranks: int) -> Call
         state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
         return state, _check_memory(state, ranks)
 
+    def check_is_whole(base: dict[str, Any]) -> None:
+        """One of several ranks may have only some layers, and a quantizer renames tensors."""
+        model = policy.model
+        if ranks == 1 and model is not None and not getattr(model, "hf_quantizer", None):
+            check_has_its_layers(model, base)
+
     def as_published(state: dict[str, Any], usual: _Usual) -> State:
         if "peft" not in sys.modules:
+            check_is_whole(state)
             return _own_state(*_as_published(state, buffers, layers[""], layers, to_fp16), usual)
         from weightrelay.publisher.torch.lora import base_model_path, without_peft
 
         base, uncast, adapter = without_peft(state, buffers, layers, merge_lora)
+        check_is_whole(base)
         base, uncast = _as_published(base, uncast, layers[base_model_path(layers)], layers, to_fp16)
         return _own_state(base | adapter, uncast | adapter.keys(), usual)
 
     def gathered() -> State:
         state, usual = checked_state()
+        if not state:  # Under `rank0_only`, rank 0 has it all.
+            return State({}, set(), set())
         return as_published(_tied_again(state, layers), usual)
 
     _refuse_a_part_of_fsdp1(parameters)

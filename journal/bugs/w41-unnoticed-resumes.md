@@ -1,0 +1,13 @@
+# A resume went unnoticed, so workers served the abandoned run (W41, K11)
+
+After a resume with `step=torch.tensor(2)`, a worker served the abandoned version 4. Found by an independent test of the trainers' connectors, and a review of the design.
+
+**Cause.** The step was stored as `tensor(2)`, which reads as none. With no step, or with the head's manifest lost, nothing counted as abandoned.
+
+**Fix.** A step is any whole number, or is refused. A trainer's first call without a step begins a run if its weights are an older version's. A head without a manifest counts as abandoned, unless the log shows an earlier step. The first try left out that last part, and repeated every keyframe that replaces a lost chain, so the holder's record now has the step.
+
+**Still open.** A checkpoint that was never published, with no step or a later one, looks like the next version. It was tried to begin a run whenever `resume` is given other weights than the head's. But then a trainer that resumes and goes on past the head takes 4 versions, where the tests of checkpoints, the fault campaign and the audit all hold it to the next number.
+
+**Test.** `tests/cluster/test_resumes.py`.
+
+**Cost.** A first call without a step reads the recent manifests, not measured. The holder's record has one more optional field.
