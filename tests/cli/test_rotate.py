@@ -2,7 +2,10 @@ from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock, patch
 
 from tests.cluster.kit import cli
+from tests.machine.test_folders import HOSTS, run_init
 from weightrelay.cli import rotate
+from weightrelay.config import load_cluster
+from weightrelay.net.authority import Authority
 
 
 def test_the_old_keys_are_retired_only_once_the_relays_have_reconnected() -> None:
@@ -32,3 +35,15 @@ def test_switching_writes_the_operator_s_own_keys_again(tmp_path: Path) -> None:
     (certificate := tmp_path / "keys" / "operator" / "tls.pem").write_text("rot")
     rotate.run(rotate.Stage.SWITCH, config)
     assert "CERTIFICATE" in certificate.read_text()
+
+
+def test_a_rotation_keeps_the_authority_of_a_shared_etcd_and_drops_its_own(tmp_path: Path) -> None:
+    for name in ("ours", "theirs"):
+        run_init(tmp_path / name, *HOSTS, "--own-etcd")
+    ours, theirs = (tmp_path / name / "keys/trust/etcd-ca.pem" for name in ("ours", "theirs"))
+    ours.write_text((old := ours.read_text()) + theirs.read_text())
+    authority = Authority(load_cluster(tmp_path / "ours/cluster.toml"))
+    for stage in (authority.add_generation, authority.issue, authority.retire):
+        stage()
+        assert theirs.read_text() in ours.read_text()
+    assert old not in ours.read_text()

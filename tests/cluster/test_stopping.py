@@ -136,8 +136,10 @@ def hang():
 
 class Cluster:
     settings = Settings(stop_timeout_s=0.1)
+    stores = []
 
 store.load_cluster, store.run_store = lambda *_: Cluster, lambda *_: in_thread(None, hang)
+store.find_node = store.take_over_data = lambda *_: None
 store.run("cluster.toml", "store-1")
 """
     subprocess.run([sys.executable, "-c", node], timeout=60, check=True)

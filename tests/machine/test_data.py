@@ -2,6 +2,7 @@
 
 import os
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -11,6 +12,7 @@ from tests.machine.kit import Site, publish
 from tests.waiting import wait_until
 from weightrelay.local.synth import Synth
 from weightrelay.net.service import lock_folder
+from weightrelay.storage.disk_files import DiskFiles
 
 
 @pytest.fixture
@@ -96,3 +98,19 @@ def test_stores_keep_their_versions_from_one_kind_of_unit_to_the_other(lab: Site
         lab.settle()
     assert cli("export", "--config", config, "-o", lab.folder / "w.safetensors").returncode == 0
     assert_one_clear_line(cli("store", "--config", config, "--name=store-1", beside), "is in use")
+
+
+def test_a_store_leaves_room_for_the_member_of_etcd_beside_it(
+    lab: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    lab.edit(f"{lab.hosts[2]}:2379", f"{lab.hosts[0]}:2379")
+    for host in lab.hosts[:2]:
+        outcome(lab, host)
+        lab.kill(host)
+    disk = SimpleNamespace(f_blocks=9_000_000, f_bavail=5_000_000, f_frsize=1000)
+    monkeypatch.setattr(os, "statvfs", lambda _: disk)
+    beside, alone = (
+        DiskFiles(lab.data(host) / f"store-{number}", 1 << 40, durable=True).free_bytes()
+        for number, host in enumerate(lab.hosts[:2], 1)
+    )
+    assert alone - beside == 1_000_000_000

@@ -94,6 +94,10 @@ def test_the_engine_is_set_for_every_worker(tmp_path: Path) -> None:
         "arguments": ["--a=1"],
         "n": 2,
     }
+    config = tmp_path / "cluster.toml"
+    config.write_text(config.read_text().replace('"vllm"', '"vLLM"'))
+    with pytest.raises(BadConfig, match="engine's kind"):
+        run_init(tmp_path, "--update")
 
 
 @pytest.mark.parametrize(

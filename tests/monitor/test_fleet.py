@@ -193,3 +193,37 @@ def test_an_excused_worker_holds_up_only_a_change_of_members() -> None:
     found = preempted(GONE)
     assert not list(unaware(found, [], tag=1))
     assert "us-worker-0 is silent" in next(unaware(found, [], tag=2))
+
+
+@pytest.mark.parametrize(("in_bucket", "expected"), [(3, set()), (6, {"safe"})])
+def test_older_versions_must_be_in_the_bucket_or_on_two_machines(
+    in_bucket: int, expected: set[str]
+) -> None:
+    found = healthy()
+    found.bucket = fleet.BucketReport("s3://b")
+    for store in found.stores:
+        store.oldest, store.bucket_oldest, store.bucket_version = 6, in_bucket, 9
+    assert at_risk(found, 10) == expected
+
+
+def test_a_fleet_in_which_no_worker_serves_is_at_risk_at_once() -> None:
+    found = healthy()
+    for worker in found.workers:
+        worker.state, worker.version, worker.connected_s = "starting", 0, 5
+    assert at_risk(found, 500) == {"timely"}
+
+
+def test_a_reason_keeps_the_remedy_at_its_end() -> None:
+    found = healthy()
+    found.workers[0].state, found.workers[0].reason = "stale", "it failed " * 20 + "restart-it"
+    console = Console(width=100, markup=False)
+    with console.capture() as captured:
+        console.print(screen(fleet.conclude(found, {})))
+    assert "restart-it" in captured.get()
+
+
+def test_empty_stores_are_no_copies_though_no_store_has_read_the_log() -> None:
+    found = healthy()
+    for store in found.stores[1:]:
+        store.oldest = store.version = 0
+    assert fleet.conclude(found, {}).copies == 1

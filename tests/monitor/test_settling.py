@@ -119,3 +119,10 @@ def test_a_spare_host_is_waited_for_only_while_its_replica_refuses(
     ]
     found = unsettled(FleetStatus(stores=[StoreReport(name="store")], workers=workers), 0)
     assert any("replica a refuses" in reason for reason in found) == is_awaited
+
+
+def test_versions_that_no_store_has_yet_are_waited_for() -> None:
+    held: dict[str, Any] = {"oldest": 5, "version": 9, "bucket_oldest": 2, "bucket_version": 9}
+    stores = [StoreReport(name=it, machine=it, **held) for it in "abc"]
+    found = FleetStatus(floor=2, bucket=BucketReport("s3://bucket"), stores=stores)
+    assert any("no store has version 2" in reason for reason in unsettled(found, 9))

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from weightrelay.codec.packing import unpack
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.monitor.fleet import WorkerReport
-from weightrelay.monitor.roster import Roster
+from weightrelay.monitor.roster import Roster, is_heard
 from weightrelay.net.client import _SMALL_REPLY_BYTES
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, RegistryReport, Report, Row, Spread
@@ -150,10 +150,13 @@ class Relays:
             with patch("weightrelay.relay.registry._COPY_EVERY_S", 0):
                 asyncio.run(copy())
 
-    def shown(self, said: Condition | None = None) -> list[WorkerReport]:
+    def roster(self) -> Roster:
         replies = (memoryview(asyncio.run(self._report(name))) for name in self.running)
         calls = [messages.decode(unpack(it, 1 << 30, ""), RegistryReport) for it in replies]
-        roster = Roster([], calls)
+        return Roster([], calls)
+
+    def shown(self, said: Condition | None = None) -> list[WorkerReport]:
+        roster = self.roster()
         reports = (roster.report(name, said, lease_s=10) for name in roster.rows)
         return [report for report in reports if report.state != "stopped"]
 
@@ -256,3 +259,50 @@ def test_a_goodbye_outweighs_the_row_of_a_relay_that_froze_just_before(
         rows = [*other._silent_copies(), replace(row, silent_s=30)]
     roster = Roster([], [cast(Any, SimpleNamespace(rows=rows, running_s=999))])
     assert roster.report("gone", None, lease_s=10).state == "stopped"
+
+
+def test_a_worker_that_keeps_crashing_as_it_starts_does_not_stay_new(relays: Relays) -> None:
+    def report(state: str) -> WorkerReport:
+        said = Report(Condition("w", 0, None, state, None, False, 1))
+        with relays.running["a"].attending("w:1", said):
+            [shown] = relays.shown()
+        relays.let_pass(14)
+        return shown
+
+    assert [report("starting").connected_s for _ in range(7)][-1] == 120
+    assert report("serving").connected_s == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K37: goodbyes are not saved")
+def test_a_goodbye_outlasts_the_restart_of_the_only_relay_that_heard_it(relays: Relays) -> None:
+    relays.hear("w")
+    relays.let_pass(0)
+    del relays.running["a"]
+    relays.running["b"].take_goodbye(replace(served("w", 3, 0).condition, state="stopped"))
+    relays.let_pass(0)
+    relays.start("a", "b")
+    relays.let_pass(0)
+    assert relays.shown() == []
+
+
+def test_a_silent_worker_is_not_hidden_by_one_that_shares_its_name(relays: Relays) -> None:
+    def shown() -> dict[str, bool]:
+        return {name: is_heard(row) for name, row in relays.roster().rows.items()}
+
+    relays.let_pass(0)
+    condition = Condition("w", 3, None, "serving", None, False, 60)
+    for address in ("one:1", "two:1"):
+        with relays.running["a"].attending(address, Report(condition)):
+            pass
+    for restarted in ("", "ab"):
+        relays.start(*restarted)
+        relays.let_pass(1e6)
+        relays.hear("w", "two:1")
+        assert shown() == {"w@one:1": False, "w@two:1": True}
+    for registry in relays.running.values():
+        registry.take_goodbye(replace(condition, state="stopped"), "two:1")
+    relays.let_pass(1e6)
+    assert [it.state for it in relays.shown()] == ["unreachable"]
+    relays.running["a"].forget({"w@one:1"})
+    relays.let_pass(0)
+    assert relays.shown() == []

@@ -62,7 +62,9 @@ def run(
         settings = (monitor, engine, engine_option, own_etcd, port_offset, trial)
         if any((name, etcd, store, relay, worker, *settings)):
             raise BadConfig(f"--update takes only --dir: make the change in {path}")
-        Authority(load_cluster(path)).name_new_hosts()
+        if engine_settings := (cluster := load_cluster(path)).engine:
+            engine_path(engine_settings.kind)
+        Authority(cluster).name_new_hosts()
         _write_folders(path)
         print(
             "Running nodes follow new stores, relays and etcd. For the rest, restart them in turn."

@@ -67,6 +67,8 @@ def run(
         Processes(None, [], lock_fd) as processes,
     ):
         check_ports(roles)
+        for member in (role for role in roles if role.kind == "etcd"):
+            make_folder(root / member.name, 0o700)  # Stores look for it, to leave it room.
         logger.info("running %s, with data in %s", ", ".join(it.name for it in roles), root)
         Supervisor(roles, processes).run()
 

@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import re
-import textwrap
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Annotated
@@ -29,7 +28,6 @@ _WATCH_S = 1.0
 _MOST_GROUPS = 6
 _SLOWEST = 3
 _SLOW_S = 2.0  # Reports are a second or so old.
-_REASON_CHARACTERS = 100
 _NODE_COLUMNS = ("node", "state", ">version", "reason")
 _WORST_FIRST = ("stale", "unreachable", "serving", "starting", "unknown", "draining", "stopped")
 
@@ -170,7 +168,7 @@ def _notable_nodes(found: FleetStatus) -> Table:
     rows, groups = table(*_NODE_COLUMNS), _alike(found)
     for node, *others in groups[:_MOST_GROUPS]:
         name = f"{node.name} +{len(others)}" if others else node.name
-        _add_node(rows, node, name, textwrap.shorten(_reason(node), _REASON_CHARACTERS))
+        _add_node(rows, node, name, _reason(node))
     if more := sum(map(len, groups[_MOST_GROUPS:])):
         rows.add_row("...", "", "", f"and {more} more, which --all lists")
     return rows

@@ -8,7 +8,7 @@ from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Unavailable
 from weightrelay.monitor.collector import open_collector
-from weightrelay.monitor.settling import unaware, unsettled
+from weightrelay.monitor.settling import Awaited, unaware, unsettled
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
 
@@ -25,7 +25,7 @@ def run(
     # might come back with the old file. Set it to the number that you know to be gone. See
     # journal/bugs/l11-wait.md.
     lost_workers: Annotated[
-        int, typer.Option(min=0, help="Don't wait for this many silent workers to show the file.")
+        int, typer.Option(min=0, help="Don't wait for this many workers that are out or silent.")
     ] = 0,
 ) -> None:
     """Wait until the cluster has recovered from a change, and can spare a machine again."""
@@ -40,6 +40,7 @@ async def _settle(
     cluster: Cluster, deadline_s: float, checks_members: bool, lost_workers: int
 ) -> int:
     version = None  # The first head that is read: a busy trainer's would keep moving away.
+    awaited, began_at_s = Awaited(lost_workers), now_s()
     async with open_collector(cluster, is_thorough=True) as collector:
         while True:
             fleet_status, records = await asyncio.gather(collector.collect(), collector.history(2))
@@ -48,6 +49,7 @@ async def _settle(
             reasons = list(unsettled(fleet_status, version or 0))
             if checks_members:
                 reasons += unaware(fleet_status, records, cluster.members_tag, lost_workers)
+            reasons += awaited.reasons(fleet_status, now_s() - began_at_s)
             if not reasons:
                 return version or 0
             if now_s() > deadline_s:

@@ -7,14 +7,16 @@ import subprocess
 import sys
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from weightrelay.config import Cluster, Node, join_address, split_address
+from weightrelay.config import Cluster, Node, WorkerNode, join_address, load_cluster, split_address
 from weightrelay.doctor.etcd import judge_release
 from weightrelay.errors import BadConfig
 from weightrelay.local.etcd import direct_environment, etcd_on_path
 from weightrelay.local.probe import Probe
+from weightrelay.machine.announcing import announce
 from weightrelay.machine.folders import host_of
 from weightrelay.machine.membership import Membership, peer_address
 from weightrelay.machine.supervisor import Role
@@ -74,10 +76,19 @@ def workers(
         if not (nodes[0] in cluster.workers or options["replica"]):
             raise BadConfig(f"{doubt}: try again once it does, or give this worker's --name")
         logger.warning(doubt)
-    return [
-        _node(config, "worker", node, [*words, f"--name={node.name}"] if names else words)
-        for node in nodes
-    ]
+    roles = []
+    for node in nodes:
+        role = _node(config, "worker", node, [*words, f"--name={node.name}"] if names else words)
+        roles.append(role if options.get("version") else _announced(role, config, node))
+    return roles
+
+
+def _announced(role: Role, config: Path, node: WorkerNode) -> Role:
+    def command() -> list[str]:
+        announce(load_cluster(config), node)
+        return role.command()
+
+    return replace(role, command=command)
 
 
 def check_ports(roles: Sequence[Role]) -> None:

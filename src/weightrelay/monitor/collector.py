@@ -29,6 +29,7 @@ from weightrelay.protocol.reports import (
     HISTORY_VERSIONS,
     MEMBER_TIMEOUT_S,
     NO_MAJORITY,
+    UNLISTED,
     Condition,
     LogReport,
     Publication,
@@ -44,6 +45,7 @@ _FEW_WORKERS = 12  # So few are all asked, since their own word is newer than th
 _WORKER_GOOD_FOR_S = 3.0
 # It starts only where a word does, or a hostile text could make it take quadratic time.
 _ADDRESS = re.compile(r"(?<![\w.:\[\]-])[\w.:\[\]-]+:\d+")
+_UNREADY = (ALARMED, NO_MAJORITY, UNLISTED)
 _LATEST = (1 << 63) - 1
 
 
@@ -144,9 +146,9 @@ class StatusCollector:
             report.first_version < fleet_status.head.version for report in reports
         ):
             fleet_status.head_age_s = ages_s.get(fleet_status.head.version)
-        fleet_status.etcd = [
-            self._member(address, reports) for address in self._client.cluster.etcd
-        ]
+        unlisted = (at for report in reports for at, why in report.members if why == UNLISTED)
+        voters = dict.fromkeys([*self._client.cluster.etcd, *unlisted])
+        fleet_status.etcd = [self._member(address, reports) for address in voters]
 
     async def _read_head(self) -> LogState:
         try:
@@ -163,7 +165,7 @@ class StatusCollector:
             member.state, member.reason = "unknown", "no store says"
         elif all(troubles):
             member.reason = troubles[0]
-            member.state = "unready" if member.reason in (ALARMED, NO_MAJORITY) else "unreachable"
+            member.state = "unready" if member.reason in _UNREADY else "unreachable"
         return member
 
     # The rollout regions.
@@ -184,6 +186,7 @@ class StatusCollector:
         has_relay = any(status.state != "unreachable" for status in statuses)
         listed = [node for node in self._client.cluster.workers if node.region == region.name]
         roster = Roster(listed, list(calls.values()))
+        region.just_stopped = roster.count_just_stopped()
         workers = await self._workers(region.name, roster, has_relay)
         fleet_status.workers += workers
 
@@ -254,7 +257,7 @@ def make_readable(fleet_status: FleetStatus, names: Mapping[str, str]) -> None:
         node.hash = readable(node.hash)
         node.reason = readable(node.reason and node.reason.replace(f"{_at(node)}: ", ""))
     for worker in fleet_status.workers:
-        worker.slowest = readable(worker.slowest)
+        worker.slowest, worker.last_state = readable(worker.slowest), readable(worker.last_state)
         worker.replica, worker.part = readable(worker.replica), readable(worker.part)
         worker.waits_for = tuple(map(printable, worker.waits_for))
     for store in fleet_status.stores:

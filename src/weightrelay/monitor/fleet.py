@@ -12,7 +12,7 @@ from rich.filesize import decimal
 
 from weightrelay.protocol.keeps import MAX_KEEPS, name_keeps
 from weightrelay.protocol.manifest import Natural
-from weightrelay.protocol.reports import printable
+from weightrelay.protocol.reports import RESTARTING, printable
 from weightrelay.storage.stores import COPIES
 
 LATE_S = 20.0  # of the 30 s in which a connected worker is to serve a version
@@ -93,6 +93,7 @@ class WorkerReport(NodeReport, kw_only=True):
     part: str | None = None
     waits_for: tuple[str, ...] = ()  # the hosts that keep its replica from serving or swapping
     is_excused: bool = False  # It is missing, and its region may miss that many.
+    last_state: str | None = None  # what one that is unreachable last said, or `restarting`
 
     @property
     def is_following(self) -> bool:
@@ -111,7 +112,7 @@ class WorkerReport(NodeReport, kw_only=True):
         """What preemption makes of a host: it is silent, and then its engine is slow to start."""
         if self.state == "starting":
             return self.is_late and self.connected_s <= LONGEST_START_S
-        return self.state == "unreachable"
+        return self.state == "unreachable" and self.last_state != RESTARTING
 
 
 class RegionReport(msgspec.Struct, kw_only=True):
@@ -121,6 +122,7 @@ class RegionReport(msgspec.Struct, kw_only=True):
     serving: int = 0
     at_head: int = 0
     missing: int = 0  # silent, or slow to start
+    just_stopped: int = 0  # so lately that they may be about to start again
     may_miss: int = 0  # by `missing_workers_share`
     # Of the worker that is furthest behind, among those that are heard from and have a version.
     lag_versions: int = 0
@@ -159,12 +161,24 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     workers: list[WorkerReport] = []
 
 
+def not_serving(fleet_status: FleetStatus) -> list[WorkerReport]:
+    """But for those that have stopped, and spares, whose part another host serves."""
+    workers = fleet_status.workers
+    served = {(it.region, it.replica, it.part) for it in workers if it.state == "serving"}
+    out = (it for it in workers if it.state not in ("serving", "stopped"))
+    return [it for it in out if not it.part or (it.region, it.replica, it.part) not in served]
+
+
 def refusing_hosts(fleet_status: FleetStatus) -> list[WorkerReport]:
-    """Of the replicas that span hosts. A spare is stale too, but another host serves its part."""
-    hosts = [worker for worker in fleet_status.workers if worker.part]
-    served = {(it.region, it.replica, it.part) for it in hosts if it.state == "serving"}
-    stale = (host for host in hosts if host.state == "stale")
-    return [it for it in stale if (it.region, it.replica, it.part) not in served]
+    """Of the replicas that span hosts."""
+    return [it for it in not_serving(fleet_status) if it.part and it.state == "stale"]
+
+
+def is_unserved(fleet_status: FleetStatus) -> bool:
+    """Whether there is a version, and there are workers, but none that serves."""
+    states = {worker.state for worker in fleet_status.workers} - {"stopped"}
+    has_version = fleet_status.head is not None and fleet_status.head.version > 0
+    return has_version and bool(states) and "serving" not in states
 
 
 def conclude(
@@ -182,7 +196,8 @@ def conclude(
         _sum_up_region(region, workers, head)
         is_gone = head > 0 and not region.serving
         _excuse_missing(region, workers, 0.0 if is_gone else missing_share)
-    settled = max((v for v, age_s in ages_s.items() if age_s > _SETTLING_S), default=0)
+    untimed = min(ages_s, default=head + 1) - 1  # It is from before the stores started.
+    settled = max((v for v, age_s in ages_s.items() if age_s > _SETTLING_S), default=untimed)
     fleet_status.copies = _copies(
         fleet_status.stores, range(max(1, fleet_status.floor), min(settled, head) + 1)
     )
@@ -274,10 +289,17 @@ def unsafe_keeps(fleet_status: FleetStatus) -> Iterator[str]:
             yield f"the kept version {version} has only {count} of its {COPIES} copies in reach"
 
 
+def _bucket_lacks_older(fleet_status: FleetStatus) -> bool:
+    found = [store.bucket_oldest for store in fleet_status.stores if store.bucket_version]
+    return min(found, default=0) > fleet_status.floor
+
+
 def _risks_to_versions(fleet_status: FleetStatus) -> Iterator[Risk]:
     if bucket := fleet_status.bucket:
         if bucket.is_behind:
             yield Risk("safe", f"no store finds the head whole in {bucket.url}")
+        elif fleet_status.copies < COPIES and _bucket_lacks_older(fleet_status):
+            yield Risk("safe", f"an older version is neither in {bucket.url} nor on two machines")
         if bucket.reason:
             yield Risk("publishable", bucket.reason)
     elif fleet_status.copies < COPIES:
@@ -305,6 +327,10 @@ def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
             yield Risk("timely", f"{region.name} is short of a relay: {_names(down)}")
         if not region.is_known and len(down) < len(relays):
             yield Risk("timely", f"no relay of {region.name} says how its workers stand")
+    head, age_s = fleet_status.head, fleet_status.head_age_s
+    is_first_spreading = head and head.version == 1 and age_s is not None and age_s <= LATE_S
+    if is_unserved(fleet_status) and not is_first_spreading:
+        yield Risk("timely", "no worker serves")
     counted = [worker for worker in fleet_status.workers if not worker.is_excused]
     troubles: list[tuple[Promise, str, Iterable[WorkerReport]]] = [
         ("fresh", "stale, and refusing", (w for w in counted if w.state == "stale")),

@@ -9,9 +9,17 @@ from weightrelay.config import Node
 from weightrelay.errors import WeightRelayError
 from weightrelay.monitor.fleet import JOINING_S, WORKER_STATES, WorkerReport
 from weightrelay.monitor.questions import OtherWorker
-from weightrelay.protocol.reports import SILENT_S, UNKNOWN_SILENCE_S, Condition, RegistryReport, Row
+from weightrelay.protocol.reports import (
+    RESTARTING,
+    SILENT_S,
+    UNKNOWN_SILENCE_S,
+    Condition,
+    RegistryReport,
+    Row,
+)
 
 _MOST_SILENT_ASKED = 64
+_RETURN_S = 10  # For so long after its goodbye, a worker may just be between a stop and a start.
 _ASKED_WITHOUT_RELAY = 4  # The region is probably cut off, so a sample will do.
 
 
@@ -34,6 +42,9 @@ class Roster:
         sample = unheard if has_relay else unheard[:_ASKED_WITHOUT_RELAY]
         return [*silent[-_MOST_SILENT_ASKED:], *sample]
 
+    def count_just_stopped(self) -> int:
+        return sum(_has_left(row) and row.silent_s < _RETURN_S for row in self.rows.values())
+
     def has_joined_as_another(self, name: str, said: Condition | WeightRelayError | None) -> bool:
         """A unit starts a worker under its host's name, whatever the configuration lists it as."""
         return isinstance(said, OtherWorker) and name not in self.rows and said.name in self.rows
@@ -50,8 +61,12 @@ class Roster:
             state = "unknown" if self._relays_are_new else "unreachable"
             return WorkerReport(name=name, state=state, reason=f"no relay speaks for it: {said}")
         report = WorkerReport(**asdict(condition))
+        if report.state == RESTARTING:
+            report.state, report.reason = "draining", "it is being restarted"
         if report.state not in WORKER_STATES:
             report.state = "unknown"
+        if row and report.state == "starting":  # Its relay also counts its earlier tries.
+            report.connected_s = max(report.connected_s, row.condition.connected_s)
         if row and row.condition.version == report.version:
             report.took_s, report.slowest = row.took_s, row.slowest
         limit_s = SILENT_S if said else lease_s
@@ -59,6 +74,10 @@ class Roster:
             report.state, report.staging = "unreachable", False
             is_timed = row.silent_s < UNKNOWN_SILENCE_S
             silence = f"for {row.silent_s} s" if is_timed else "since its relay restarted"
+            if is_timed:  # A relay saves a row as the worker joins, and not as its state changes.
+                report.last_state = condition.state
+            if report.last_state == RESTARTING:
+                silence += ", and not back from a restart"
             report.reason = f"silent {silence}" + (f": {said}" if said else "")
         if not isinstance(said, Condition) and condition.name not in self._witnessed:
             report.is_hearsay = True
@@ -67,13 +86,20 @@ class Roster:
 
 
 def _by_name(rows: list[Row]) -> dict[str, Row]:
-    """A worker may have come back at another address. If both still speak, they are two that share
-    a name, and are shown as NAME@ADDRESS."""
+    """A worker may have come back at another address. If both speak, or ever spoke at once, they
+    are two that share a name, and are shown as NAME@ADDRESS."""
     latest_last = sorted(rows, key=_recency)
     named = {row.condition.name: row for row in latest_last}
-    heard = {(row.condition.name, row.address): row for row in latest_last if is_heard(row)}
-    counts = Counter(name for name, _ in heard)
-    twins = {f"{name}@{at}": row for (name, at), row in heard.items() if counts[name] > 1}
+    latest = {(row.condition.name, row.address): row for row in latest_last}
+    marked = {(row.condition.name, row.address) for row in rows if row.has_namesake}
+    present = {
+        key: row
+        for key, row in latest.items()
+        if is_heard(row) or (key in marked and _is_silent(row))
+    }
+    named |= {name: row for (name, at), row in present.items() if (name, at) in marked}
+    counts = Counter(name for name, _ in present)
+    twins = {f"{name}@{at}": row for (name, at), row in present.items() if counts[name] > 1}
     return {name: row for name, row in named.items() if counts[name] < 2} | twins
 
 
@@ -92,4 +118,5 @@ def is_heard(row: Row) -> bool:
 def _recency(row: Row) -> tuple[int, bool, bool, int]:
     """A worker that has changed relays is in both registries. Silences are in whole seconds, so a
     goodbye may tie with the last question before it."""
-    return -row.silent_s, is_heard(row), _has_left(row), row.condition.version
+    is_goodbye = _has_left(row) or row.condition.state == RESTARTING
+    return -row.silent_s, is_heard(row), is_goodbye, row.condition.version

@@ -5,22 +5,26 @@ from collections.abc import Iterator
 from weightrelay.monitor.fleet import (
     FleetStatus,
     NodeReport,
+    WorkerReport,
+    is_unserved,
     key_trouble,
+    not_serving,
     refusing_hosts,
     unsafe_keeps,
 )
 from weightrelay.monitor.history import VersionRecord
+from weightrelay.protocol.reports import RESTARTING
 from weightrelay.storage.stores import COPIES
 
 _SILENT = ("unreachable", "unknown")
+_NOTICE_S = 15.0  # A restart that came just before `wait` has shown by then.
 _TRAINER_GONE_S, _TRAINER_GONE_STEPS = 300.0, 3  # whichever is longer
 _LONGEST_STEP_S = 3600.0  # A longer gap between two versions was a pause.
 _RECORDING_S = 3.0  # The trainer's account of a version reaches the stores after the commit.
 
 
 def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
-    """The reasons to wait. A worker that is down holds nothing that the others need, unless they
-    are hosts of its replica."""
+    """The reasons to wait, but for the workers that are `Awaited`."""
     if fleet_status.log_error:
         yield f"the log can't be read: {fleet_status.log_error}"
     for node in [*fleet_status.etcd, *fleet_status.stores, *fleet_status.relays]:
@@ -30,8 +34,10 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
         yield trouble
     if len({store.machine for store in fleet_status.stores}) < COPIES:
         yield "the stores all run on one machine, and so are one copy"
-    oldest = max(fleet_status.floor, min(store.oldest for store in fleet_status.stores))
+    oldest = fleet_status.floor
     machines_with_older = {it.machine for it in fleet_status.stores if it.oldest <= oldest}
+    if version and not machines_with_older:
+        yield f"no store has version {oldest} yet: if it is lost, `weightrelay prune` gives it up"
     for store in fleet_status.stores:
         if store.is_rotting:
             yield f"{store.name} has found damage on its disk, and is checking the rest"
@@ -54,6 +60,42 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
     yield from (f"{it.name} lacks version {version}" for it in serving if it.version < version)
     for host in refusing_hosts(fleet_status):
         yield f"replica {host.replica} refuses rollouts: {host.reason}"
+
+
+class Awaited:
+    """The workers that are out as `wait` begins, and are to come back. `lost_workers` needn't.
+
+    One that died while it served holds nothing that the others need, unless none serves. Those that
+    go out later are not waited for, since a large fleet always has some.
+    """
+
+    def __init__(self, lost_workers: int) -> None:
+        self._lost_workers = lost_workers
+        self._names: set[tuple[str | None, str]] = set()
+
+    def reasons(self, fleet_status: FleetStatus, waited_s: float) -> list[str]:
+        out, reasons = not_serving(fleet_status), []
+        if waited_s < _NOTICE_S:
+            self._names |= {(it.region, it.name) for it in out}
+            regions = (it.name for it in fleet_status.regions if it.just_stopped)
+            reasons += [
+                f"a worker of {it} has just stopped, and may be restarting" for it in regions
+            ]
+        if not is_unserved(fleet_status):
+            has_version = bool(fleet_status.head and fleet_status.head.version)
+            out = [it for it in out if _is_on_its_way(it, has_version)]
+            out = [it for it in out if (it.region, it.name) in self._names]
+        if len(out) > self._lost_workers:
+            advice = f"mend it, stop or forget it, or give --lost-workers {len(out)}"
+            reasons += [f"{it.name} is {it.state} ({it.reason}): {advice}" for it in out]
+        return reasons
+
+
+def _is_on_its_way(worker: WorkerReport, has_version: bool) -> bool:
+    if worker.state == "unreachable":
+        was_starting = worker.last_state == "starting" and has_version and not worker.is_excused
+        return was_starting or worker.last_state == RESTARTING
+    return worker.state in ("stale", "draining") or (worker.state == "starting" and has_version)
 
 
 def unaware(

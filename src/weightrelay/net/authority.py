@@ -4,6 +4,7 @@ Every secret belongs to a numbered *generation*, kept in `authority/`, which no 
 other folders are derived: `trust/` from all generations, and each role's from one of them.
 """
 
+import contextlib
 import datetime
 import ipaddress
 import os
@@ -28,7 +29,8 @@ from weightrelay.runtime.writing import output_file, write_at
 _VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _VALID_FOR = datetime.timedelta(days=3650)
 # etcd admits anyone whom its authority has signed, so it has one of its own.
-_AUTHORITIES = ("ca.pem", "etcd-ca.pem")
+_OF_ETCD = "etcd-ca.pem"
+_AUTHORITIES = ("ca.pem", _OF_ETCD)
 
 
 class Authority:
@@ -56,7 +58,7 @@ class Authority:
         for name in (*(f"{signer}.key" for signer in SIGNERS), "api-key"):
             write_text(draft / name, secrets.token_hex(32) + "\n")
         draft.rename(self._secrets / str(number))
-        self._write_trust()
+        self._write_trust(self._generations())
 
     def issue(self) -> None:
         """Gives every role credentials of the newest generation, for the hosts now configured."""
@@ -94,9 +96,9 @@ class Authority:
     def retire(self) -> None:
         """Forgets every generation but the newest."""
         self.check_switched()
+        self._write_trust(self._generations()[-1:])
         for generation in self._generations()[:-1]:
             shutil.rmtree(generation)
-        self._write_trust()
 
     @property
     def is_rotating(self) -> bool:
@@ -120,14 +122,22 @@ class Authority:
         self._check_present()
         return sorted(self._secrets.glob("[0-9]*"), key=lambda folder: int(folder.name))
 
-    def _write_trust(self) -> None:
-        generations = self._generations()
+    def _added_by_the_operator(self, name: str) -> list[str]:
+        """An etcd that clusters share has its certificate from another authority than ours."""
+        own = [_Identity.read(each / name).certificate for each in self._generations()]
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            held = x509.load_pem_x509_certificates((self._folder / "trust" / name).read_bytes())
+            pem = serialization.Encoding.PEM
+            return [each.public_bytes(pem).decode() for each in held if each not in own]
+        return []
 
+    def _write_trust(self, generations: list[Path]) -> None:
         def publish(name: str, parts: Iterable[str]) -> None:
             write_text(self._folder / "trust" / name, "".join(parts), public=True)
 
         for name in _AUTHORITIES:
-            publish(name, (_Identity.read(each / name).certificate_pem for each in generations))
+            own = [_Identity.read(each / name).certificate_pem for each in generations]
+            publish(name, own + (self._added_by_the_operator(name) if name == _OF_ETCD else []))
         for signer in SIGNERS:
             keys = (_public_key(each, signer).public_bytes_raw() for each in generations)
             publish(f"{signer}.pub", (key.hex() + "\n" for key in keys))

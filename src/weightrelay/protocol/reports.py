@@ -21,6 +21,8 @@ MAX_REPORT_BYTES = 32 << 20
 MEMBER_TIMEOUT_S = 1.2  # for which a store that is asked for its report waits for a member of etcd
 ALARMED = "it takes no write, and may be full: see `etcdctl alarm list`"
 NO_MAJORITY = "it answers, but has no majority"
+UNLISTED = "it still has a vote, though cluster.toml doesn't list it: use `etcdctl member remove`"
+RESTARTING = "restarting"  # the state in the goodbye of a worker that is to come back
 HISTORY_VERSIONS = 1000  # a day, at one every 90 s
 OPEN_VERSIONS = 64  # that are still being timed, for workers that have fallen behind
 SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is about to.
@@ -108,6 +110,7 @@ class Row(_Record, frozen=True):
     took_s: Seconds | None  # from its version's commit until it served it
     slowest: Text | None  # the stage that most of that went on
     is_hearsay: bool = False  # This relay has only another's word that there is such a worker.
+    has_namesake: bool = False  # Another worker of its name has run at the same time.
 
 
 class RegistryReport(_Record, frozen=True):

@@ -249,7 +249,8 @@ class Relay:
             self._seeder.pass_on(message)
 
     async def _goodbye(self, request: web.Request) -> web.Response:
-        self._registry.take_goodbye(messages.decode(await request.read(), Condition))
+        condition = messages.decode(await request.read(), Condition)
+        self._registry.take_goodbye(condition, request.query.get("address"))
         return web.Response()
 
     async def _head(self, request: web.Request) -> web.Response:

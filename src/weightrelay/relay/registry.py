@@ -31,6 +31,7 @@ from weightrelay.protocol.reports import (
     MAX_REPORT_BYTES,
     MAX_TEXT,
     OPEN_VERSIONS,
+    RESTARTING,
     SILENT_S,
     UNKNOWN_SILENCE_S,
     Condition,
@@ -55,6 +56,7 @@ from weightrelay.weights.parts import MAX_PARTS
 
 _LINGER_S = 900.0  # for a goodbye to reach every relay, before its worker's rows are dropped
 _CROWDED = MAX_WORKERS * 9 // 10  # From this many rows on, those that have left go at once.
+_LONGEST_BACKOFF_S = 30.0  # A worker that is away for longer was not just waiting to be restarted.
 _COPY_EVERY_S = 2.0
 _VOUCHED_S = 2 * _COPY_EVERY_S + 1  # While a copy is newer, its own relay is there to speak for it.
 # Half of the longest reply that is read, so another relay's lies can't make this one's unreadable.
@@ -70,6 +72,8 @@ class _Entry:
     heard_at_s: float
     connected_at_s: float = 0.0
     started_at_s: float = -math.inf  # when it first served, which is infinite until it has
+    starting_s: float = 0.0  # since it last served, over all of its crashes
+    asked_at_s: float = 0.0
     questions: int = 0  # that the relay is holding
 
     @property
@@ -78,7 +82,7 @@ class _Entry:
 
     @property
     def is_leaving(self) -> bool:
-        return self.condition.state in ("draining", "stopped")
+        return self.condition.state in ("draining", RESTARTING, "stopped")
 
     @property
     def is_connected(self) -> bool:
@@ -103,6 +107,8 @@ class WorkerRegistry:
         self._copies = {
             _key(row): (row, self._began_at_s - UNKNOWN_SILENCE_S) for row in self._saved
         }
+        # These have run beside another of their name, so neither replaces the other.
+        self._namesakes = {_key(row) for row in self._saved if row.has_namesake}
         self._missed_a_sibling_at_s = -math.inf
         self._claims = Claims()
         # Times here are on this relay's clock, since its idea of when the commit was may improve.
@@ -169,6 +175,8 @@ class WorkerRegistry:
             if heard_at_s > known[1] if known else len(self._copies) < MAX_WORKERS:
                 is_hearsay = key not in self._entries and (known is None or known[0].is_hearsay)
                 self._copies[key] = replace(_bare(row), is_hearsay=is_hearsay), heard_at_s
+                if row.has_namesake:
+                    self._namesakes.add(key)
 
     def has_fresh_worker(self) -> bool:
         oldest = max(self._watcher.state.version - MAX_BEHIND, 1)
@@ -176,25 +184,29 @@ class WorkerRegistry:
             it.is_connected and it.condition.version >= oldest for it in self._entries.values()
         )
 
-    def take_goodbye(self, condition: Condition) -> None:
-        """It is taken for the worker last heard from under that name. If that is another worker,
-        its next question puts the registry right."""
+    def take_goodbye(self, condition: Condition, address: str | None = None) -> None:
+        """It is taken for the worker last heard from under that name, or of namesakes, for the one
+        at that address. If that is another worker, its next question puts the registry right."""
+
+        def is_meant(key: tuple[str, str]) -> bool:
+            return key[0] == condition.name and (key[1] == address or key not in self._namesakes)
+
         self._claims.drop(condition.name)
         for key, (row, _) in self._copies.items():
-            if key[0] == condition.name:
+            if is_meant(key):
                 self._copies[key] = replace(row, condition=condition), now_s()
-        for (name, _), entry in reversed(self._entries.items()):
-            if name == condition.name:
+        for key, entry in reversed(self._entries.items()):
+            if is_meant(key):
                 entry.condition, entry.heard_at_s = condition, now_s()
                 return
 
     def forget(self, names: Collection[str]) -> None:
         """As if each had said goodbye. One that is running puts that right by its next question."""
         for key, (row, _) in self._copies.items():
-            if key[0] in names:
+            if key[0] in names or "@".join(key) in names:
                 self._copies[key] = replace(row, condition=_stopped(row.condition)), now_s()
-        for (name, _), entry in self._entries.items():
-            if name in names:
+        for key, entry in self._entries.items():
+            if key[0] in names or "@".join(key) in names:
                 entry.condition, entry.heard_at_s = _stopped(entry.condition), now_s()
 
     async def post_forget(self, request: web.Request) -> web.Response:
@@ -205,7 +217,7 @@ class WorkerRegistry:
         """With `?all`, also the newest copies, whose own relay may have stopped just now."""
         rows = [self._row(entry) for entry in self._entries.values()]
         copies = self._silent_copies(0.0 if "all" in request.query else _VOUCHED_S)
-        rows += copies[: MAX_WORKERS - len(rows)]
+        rows = list(map(self._marked, rows + copies[: MAX_WORKERS - len(rows)]))
         head_bytes = self._traffic.crossed(self._watcher.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
         return packed(RegistryReport(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
@@ -216,7 +228,7 @@ class WorkerRegistry:
         # A claim is renewed every second, and needs no list. Hosts may ask different relays.
         for row, heard_at_s in () if asked.claims else self._newest_rows().values():
             said, is_there = row.condition, now - heard_at_s < _VOUCHED_S
-            if said.replica == asked.replica and said.part and is_there and not _has_left(said):
+            if said.replica == asked.replica and said.part and is_there and _is_running(said):
                 with contextlib.suppress(Corrupt):
                     hosts.append(Host(said.name, row.address, said.part))
         claimants = self._claims.take(asked, now, self._watcher.state.lease_s)
@@ -227,7 +239,7 @@ class WorkerRegistry:
         present = (
             row.condition
             for row, heard_at_s in self._newest_rows().values()
-            if now - heard_at_s < SILENT_S + _VOUCHED_S and not _has_left(row.condition)
+            if now - heard_at_s < SILENT_S + _VOUCHED_S and _is_running(row.condition)
         )
         return web.Response(body=messages.encode(may_restart(asked, present)))
 
@@ -252,7 +264,11 @@ class WorkerRegistry:
         self._entries[condition.name, address] = entry
         counted_version = max(report.told_version, known.condition.version if known else 0)
         is_new = known is None or entry.condition.version != condition.version
-        entry.condition = condition
+        gap_s = min(now - entry.asked_at_s, _LONGEST_BACKOFF_S) if known else 0.0
+        is_owed = condition.state == "starting" and self._watcher.state.version > 0
+        was_out = entry.condition.state in ("starting", RESTARTING)
+        entry.starting_s = entry.starting_s + gap_s if is_owed and was_out else 0.0
+        entry.condition, entry.asked_at_s = condition, now
         entry.connected_at_s = now - condition.connected_s - 1  # It has rounded down.
         if is_new:
             entry.report, entry.reported_at_s = report, now
@@ -268,10 +284,11 @@ class WorkerRegistry:
         """Those whose name's newest row is a goodbye, or is from another address."""
         now = now_s()
         known = self._newest_rows()
-        last_of = {it[0].condition.name: it for it in sorted(known.values(), key=_recency)}
+        self._note_namesakes(known)
+        last_of = {self._identity(it[0]): it for it in sorted(known.values(), key=_recency)}
         is_crowded = max(len(self._entries), len(self._copies)) >= _CROWDED
         for key, (row, heard_at_s) in known.items():
-            last, last_at_s = last_of[key[0]]
+            last, last_at_s = last_of[self._identity(row)]
             if not _has_left(last.condition):
                 is_over = row is not last and now - heard_at_s > _LINGER_S
             elif row is not last:
@@ -286,6 +303,23 @@ class WorkerRegistry:
                 self._entries.pop(key, None)
             if is_over:
                 self._copies.pop(key, None)
+
+    def _note_namesakes(self, known: dict[tuple[str, str], tuple[Row, float]]) -> None:
+        """A worker that has come back at another address joined only after it was last heard."""
+        self._namesakes &= known.keys()
+        running = [it for it in known.values() if _is_running(it[0].condition)]
+        last_of = {it[0].condition.name: it for it in sorted(running, key=_recency)}
+        for row, heard_at_s in running:
+            last, last_at_s = last_of[row.condition.name]
+            joined_at_s = max(last_at_s - last.condition.connected_s, self._began_at_s)
+            if row is not last and joined_at_s + SILENT_S < heard_at_s:
+                self._namesakes |= {_key(row), _key(last)}
+
+    def _identity(self, row: Row) -> object:
+        return _key(row) if _key(row) in self._namesakes else row.condition.name
+
+    def _marked(self, row: Row) -> Row:
+        return replace(row, has_namesake=True) if _key(row) in self._namesakes else row
 
     def _newest_rows(self) -> dict[tuple[str, str], tuple[Row, float]]:
         """Of each worker, its own row or the copy, and when it was last heard."""
@@ -303,7 +337,9 @@ class WorkerRegistry:
     async def _save(self) -> None:
         """Only when workers have come or gone. A disk that fails is complained of elsewhere."""
         kept = [row for row, _ in self._newest_rows().values() if not _has_left(row.condition)]
-        if set(map(_key, kept)) != set(map(_key, self._saved)):
+        kept = list(map(self._marked, kept))
+        new, old = ({(_key(it), it.has_namesake) for it in rows} for rows in (kept, self._saved))
+        if new != old:
             data = messages.seal(list(map(_bare, kept)))
             with contextlib.suppress(OSError):
                 write = partial(replace_file, self._path, data, durable=False)
@@ -330,7 +366,10 @@ class WorkerRegistry:
             took_s = round(sum(stages_s.values()), 2)
             stage = max(stages_s, key=stages_s.__getitem__)
             slowest = describe(stage, entry.report.sender)[:MAX_TEXT]
-        return Row(entry.condition, entry.address, int(entry.silent_s), took_s, slowest)
+        # A worker that keeps crashing as it starts must not seem to have only just joined.
+        connected_s = max(entry.condition.connected_s, int(entry.starting_s))
+        condition = replace(entry.condition, connected_s=connected_s)
+        return Row(condition, entry.address, int(entry.silent_s), took_s, slowest)
 
     # The versions.
 
@@ -373,6 +412,11 @@ def _key(row: Row) -> tuple[str, str]:
 
 def _has_left(condition: Condition) -> bool:
     return condition.state == "stopped"
+
+
+def _is_running(condition: Condition) -> bool:
+    """One that is being restarted has not left: its row stays, so that it is missed."""
+    return condition.state not in (RESTARTING, "stopped")
 
 
 def _recency(known: tuple[Row, float]) -> float:

@@ -22,8 +22,17 @@ from weightrelay.storage.blobs import key_of
 
 # No piece may take the last of a file system, where the node must still save the log's state.
 _SMALL_FILES_BYTES = 256 << 10
+# Nor the room of a member of etcd that `run` keeps beside it, which exits when a write fails. Its
+# WAL grows to six or seven files of 64 MB.
+_ETCD_BYTES = 1_000_000_000
 _NAME_LOCKS = 64
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+
+
+def _count_etcd_members(folder: Path) -> int:
+    """Those in etcd-HOST-PORT beside a node's folder, and on the same file system."""
+    members = (it for it in folder.parent.glob("etcd-*-*") if it.is_dir())
+    return sum(it.stat().st_dev == folder.stat().st_dev for it in members)
 
 
 class DiskFiles:
@@ -32,6 +41,7 @@ class DiskFiles:
         self._partial = folder / "partial"
         self.write_trouble: str | None = None  # why the last write failed, unless for want of room
         self._limit_bytes = limit_bytes
+        self._spared_bytes = _SMALL_FILES_BYTES + _ETCD_BYTES * _count_etcd_members(folder)
         self.durable = durable
         self._lock = threading.Lock()  # for the counts of bytes, and held only for a moment
         # One is held while a file gets its name and is counted. Under a single lock, every writer
@@ -117,7 +127,7 @@ class DiskFiles:
         """One that doesn't tell its size is taken to have room, until it refuses a write."""
         with contextlib.suppress(OSError):
             if (status := os.statvfs(self.root.parent)).f_blocks:
-                return status.f_bavail * status.f_frsize - _SMALL_FILES_BYTES
+                return status.f_bavail * status.f_frsize - self._spared_bytes
         return self._limit_bytes
 
     # Changes.

@@ -129,7 +129,13 @@ class HeadWatcher:
         async def tell(relay: str) -> None:
             ask, body = self._relays.client.ask, messages.encode(condition)
             with contextlib.suppress(WeightRelayError):
-                await ask(relay, "POST", "/goodbye", body, timeout_s=_GOODBYE_TIMEOUT_S)
+                await ask(
+                    relay,
+                    "POST",
+                    f"/goodbye?address={self._address}",
+                    body,
+                    timeout_s=_GOODBYE_TIMEOUT_S,
+                )
 
         await gather_or_cancel(*map(tell, self._relays.addresses))
 

@@ -7,6 +7,7 @@ hosts that serve its model. `engine_node.py` adds an inference engine, and `proc
 
 import math
 import zlib
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -23,7 +24,7 @@ from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import Read
 from weightrelay.protocol.replica import Host, PinQuestion
-from weightrelay.protocol.reports import Condition
+from weightrelay.protocol.reports import RESTARTING, Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
@@ -49,6 +50,7 @@ class Worker:
     ) -> None:
         """With a `version` it serves only that: it follows no head, and joins no mesh."""
         self._is_live = version is None
+        self.will_restart: Callable[[], bool] = lambda: False
         settings, self._node, self._client = cluster.settings, node, client
         self._url = client.url(node.address)
         relays = Sources(
@@ -191,7 +193,8 @@ class Worker:
 
     async def close(self) -> None:
         if self._is_live and self.admission.is_closed:  # One that has failed ought to be missed.
-            last = replace(self._condition(), state="stopped", reason=None)
+            state = RESTARTING if self.will_restart() else "stopped"
+            last = replace(self._condition(), state=state, reason=None)
             await self._watcher.say_goodbye(last)
 
     def _check_now(self) -> None:

@@ -48,6 +48,7 @@ async def run_worker(
                 from weightrelay.worker.engine_node import EngineWorker
 
                 worker = EngineWorker(cluster, node, client, make_engine, version)
+            worker.will_restart = will_restart
             if checkpoint:
                 worker.start_from(checkpoint)
             async with serving(cluster, node, client.keys, worker):

@@ -1,0 +1,34 @@
+"""Tells a region's relays that a worker is on its way back.
+
+One that fails as it starts never reaches them itself, and its last goodbye would have `status` and
+`wait` take it for retired.
+"""
+
+import asyncio
+import contextlib
+import threading
+
+from weightrelay.config import Cluster, WorkerNode
+from weightrelay.errors import WeightRelayError
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.protocol import messages
+from weightrelay.protocol.reports import RESTARTING, Condition
+
+_TIMEOUT_S = 5.0
+
+
+def announce(cluster: Cluster, node: WorkerNode) -> None:
+    """It returns at once. If the worker gets there first, its next report puts things right."""
+    condition = Condition(node.name, 0, None, RESTARTING, None, False, 0, cluster.members_tag)
+
+    async def tell(relay: str) -> None:
+        with contextlib.suppress(WeightRelayError):
+            async with Client(cluster, Keyring(cluster, Role.WORKER)) as client:
+                body = messages.encode(condition)
+                await client.request(
+                    relay, "POST", f"/goodbye?address={node.address}", body, timeout_s=_TIMEOUT_S
+                )
+
+    for relay in cluster.relays_of(node.region):
+        threading.Thread(target=asyncio.run, args=[tell(relay.address)], daemon=True).start()

@@ -1,0 +1,50 @@
+"""The procedures that have `weightrelay wait` after each step stop where something is amiss."""
+
+import signal
+import subprocess
+
+import weightrelay
+from tests.cluster.kit import cli
+from tests.machine.kit import Site, publish
+from tests.waiting import wait_until
+from weightrelay.local.synth import Synth
+
+
+def ask(site: Site, *words: str) -> subprocess.CompletedProcess[str]:
+    return cli(*words, "--config", site.lab / "cluster.toml")
+
+
+def test_a_worker_that_does_not_come_back_is_reported_however_it_was_stopped(site: Site) -> None:
+    a, b, first, second = site.hosts[:4]
+    site.init("--name=lab", "--trial", f"--etcd={a}", f"--store={a},{b}", f"--relay=eu={b}")
+    site.edit("[security]", f'[settings]\nshm_dir = "{site.folder}/shm"\n[security]')
+    folder = site.copy("eu-workers")
+    sound = (folder / "cluster.toml").read_text()
+
+    def start(worker: str, text: str = sound) -> None:
+        (folder / "cluster.toml").write_text(text)
+        site.spawn(worker, "run", str(folder), f"--name=w{worker}", f"--address={worker}")
+
+    def assert_is_missed() -> None:
+        wait_until(lambda: f"not answering: w{second}" in ask(site, "status").stdout, "a risk")
+        assert f"w{second} is " in ask(site, "wait", "--timeout=0").stderr
+
+    for host in (a, b):
+        site.start(host)
+    for worker in (first, second):
+        start(worker)
+        site.wait_for(worker, "listening on")
+    site.settle()
+    with weightrelay.Publisher(site.lab / "cluster.toml") as publisher:
+        publish(publisher, Synth(1_000_000, 0.03, 1))
+    site.settle()
+
+    site.runs[second].send_signal(signal.SIGUSR1)
+    site.runs[second].wait(60)
+    assert_is_missed()
+    start(second)
+    site.settle()
+    site.runs[second].terminate()
+    site.runs[second].wait(60)
+    start(second, f'{sound}\n[engine]\nkind = "vLLM"\n')
+    assert_is_missed()
