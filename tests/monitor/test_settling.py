@@ -1,5 +1,6 @@
 """What `weightrelay wait` waits for."""
 
+import time
 from typing import Any
 
 import pytest
@@ -126,3 +127,11 @@ def test_versions_that_no_store_has_yet_are_waited_for() -> None:
     stores = [StoreReport(name=it, machine=it, **held) for it in "abc"]
     found = FleetStatus(floor=2, bucket=BucketReport("s3://bucket"), stores=stores)
     assert any("no store has version 2" in reason for reason in unsettled(found, 9))
+
+
+@pytest.mark.parametrize(("age_s", "count"), [(80, 1), (900, 0)])
+def test_a_trainer_is_not_taken_for_gone_because_the_stores_have_restarted(
+    age_s: int, count: int
+) -> None:
+    records = [VersionRecord(version=9, members_tag=6, published_at=time.time() - age_s)]
+    assert len(list(unaware(FleetStatus(head=HeadReport(9, None)), records, 7))) == count

@@ -1,5 +1,6 @@
 """Whether a cluster has got over the last change, so that the next machine may be taken away."""
 
+import time
 from collections.abc import Iterator
 
 from weightrelay.monitor.fleet import (
@@ -131,6 +132,8 @@ def _tag_of_trainer(fleet_status: FleetStatus, records: list[VersionRecord]) -> 
     """A trainer has no address to ask, so its tag is the one recorded with a recent head."""
     age_s = fleet_status.head_age_s
     times = [it.published_at for it in records if it.published_at is not None]
+    if age_s is None and times:  # Every store has restarted since, so only wall clocks can tell.
+        age_s = max(time.time() - max(times), _RECORDING_S)
     step_s = min(max(times, default=0.0) - min(times, default=0.0), _LONGEST_STEP_S)
     gone_s = max(_TRAINER_GONE_S, _TRAINER_GONE_STEPS * step_s)
     if fleet_status.head is None or age_s is None or age_s > gone_s:
