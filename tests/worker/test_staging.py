@@ -35,7 +35,7 @@ OWN = slice(0, 600, 5)
 class Host:
     """It is the builder's replica too."""
 
-    is_split = True
+    is_first = False
 
     def __init__(self, folder: Path) -> None:
         self.manifests: list[Manifest] = []
@@ -111,6 +111,9 @@ class Host:
         return 0 < self._staged <= self.serving
 
     def note_bootstrap(self) -> None: ...
+
+    async def until_recalled(self, _: Entry) -> None:
+        await asyncio.Event().wait()
 
     async def _manifest(self, attempt: Attempt) -> Manifest:
         return self.manifests[attempt.version - 1]

@@ -137,6 +137,7 @@ class Agreement:
         # Another host's word doesn't show that a version was committed, nor that it is new enough
         # for a host that has just started. So only heads that this host has read are built.
         self._heads: list[Entry] = []
+        self._declined = 0  # the latest version that another host has declined
         self._failed: Entry | None = None  # the last target that it could not build
 
     def note_log(self, state: LogState | None) -> None:
@@ -184,6 +185,11 @@ class Agreement:
         self._target = preferred
         return preferred
 
+    def was_declined(self, version: int) -> bool:
+        """Then the first host must not go back to it from the head."""
+        self._declined = max([self._declined, *(it.declined for it in self.others.values())])
+        return version <= self._declined
+
     def may_swap(self, held: Held) -> bool:
         if held.staged is None:
             return False
@@ -227,7 +233,8 @@ class Agreement:
     def _can_build(self, target: Entry | None, held: Held) -> bool:
         if target == self._failed and target not in self._heads[-1:]:
             return False
-        return target is not None and target in self._heads and target.version >= held.newest
+        oldest = held.active.version if held.active else held.newest  # that deltas can start from
+        return target is not None and target in self._heads and target.version >= oldest
 
     def _behind(self, held: Held) -> list[Holding]:
         """A host that is absent or empty is not waited for. The replica refuses anyway, and by

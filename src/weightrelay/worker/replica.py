@@ -136,6 +136,18 @@ class Replica:
         self._buffers.changes.announce()
         return chosen
 
+    def was_declined(self, version: int) -> bool:
+        return self._agreement.was_declined(version)
+
+    async def until_recalled(self, entry: Entry) -> None:
+        """Until the first host wants an earlier version built before this one."""
+
+        def is_recalled() -> object:
+            due = self._current().to_build(self._held())
+            return not self.is_first and due and due.version < entry.version
+
+        await self._watcher.changes.until(is_recalled)
+
     def note_bootstrap(self) -> None:
         self._current().note_bootstrap()
 

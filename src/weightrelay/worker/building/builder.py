@@ -21,6 +21,7 @@ from weightrelay.protocol.detour import Way
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
@@ -149,7 +150,9 @@ class Builder:
         held = self._buffers.manifest
         if self._due_before(state) or choose_keyframe(state, held.entry if held else None):
             return None
-        await first_of(self._swarm.manifest(entry.attempt), self._until_earlier_is_due(state))
+        await first_of(
+            self._swarm.manifest(entry.attempt), self._until_earlier_is_due(state, entry)
+        )
         await self._passes.until_none_is_applied()  # A change of hands leaves threads idle.
         return state
 
@@ -167,10 +170,10 @@ class Builder:
         if (entry := self._replica.choose(preferred)) is None:
             return  # The first host is lost, or has yet to name a version that will do.
         serving = partial(self._serve, state, entry, held, gathered, began_s)
-        if gathered or entry != state.head:
+        if gathered or (entry != state.head and self._replica.is_first):
             await serving()
         else:
-            await first_of(serving(), self._until_earlier_is_due(state))
+            await first_of(serving(), self._until_earlier_is_due(state, entry))
 
     async def _serve(
         self,
@@ -231,24 +234,30 @@ class Builder:
         return state.head
 
     def _due_before(self, state: LogState) -> Entry | None:
-        """The next version, if it could be served, and would be late if it waited for the dense
-        deltas after it. A swap may cost a drain, so this is only while the link has a queue.
-        The other hosts of a replica could not go back to it from the head."""
+        """The next version, if it could be served, and would be late if it waited for the dense or
+        slow deltas after it. A swap may cost a drain, so this is only while the link has a queue.
+        """
         has_queue = now_s() - self._swarm.stalls.late_at_s <= _QUEUE_LASTS_S
-        if self._replica.is_split or not (self._buffers.manifest and has_queue):
+        if not (self._replica.is_first and self._buffers.manifest and has_queue):
             return None
         for earlier in self._watcher.recent_states.values():
             is_next = earlier.epoch == state.epoch and earlier.version > self._buffers.version
+            is_next &= not self._replica.was_declined(earlier.version)
             if is_next and earlier.head and state.head:
                 later_bytes = state.head.total_bytes - earlier.head.total_bytes
-                is_dense = later_bytes > _DENSE_SHARE * self._buffers.size_bytes
-                is_fresh = state.version - earlier.version <= MAX_BEHIND
-                return earlier.head if is_dense and is_fresh else None
+                is_dense = later_bytes > _DENSE_SHARE * self._buffers.manifest.layout.size_bytes
+                waited_s = self._watcher.timeline.since_s(earlier.version + 1, "hear")
+                is_fresh = 0 < state.version - earlier.version <= MAX_BEHIND
+                is_slow = earlier.version >= state.floor and waited_s > TIMING.stall_s
+                return earlier.head if (is_dense or is_slow) and is_fresh else None
         return None
 
-    async def _until_earlier_is_due(self, state: LogState) -> None:
+    async def _until_earlier_is_due(self, state: LogState, entry: Entry) -> None:
         """Whether the link has a queue may show only once this worker has waited for the head."""
         assert state.head is not None
+        if not self._replica.is_first:
+            await self._replica.until_recalled(entry)
+            return
         await self._swarm.changes.until(lambda: self._due_before(state))
         if await self._has_arrived(state.head):
             await asyncio.Event().wait()

@@ -1,0 +1,14 @@
+# A version that had arrived waited for the next one
+
+**Found by** an independent test of the core.
+
+**How it showed.** Deltas that needed 11, 5 and 24 s of the link came 5 s apart. A replica served the second after 36 s, and a whole-model worker after 13. That one took 38 s too, if the third was under 4% of the weights.
+
+**Cause.** Serving an earlier version while the link has a queue ([T3](t3-dense-deltas.md)) was switched off for replicas, whose later hosts could not go back from the head. And it judged the later deltas by their size, whatever the link's speed.
+
+**Fix.** The first host may name the earlier version, and a later host then leaves the head and builds that, even if it has the head staged. A version that a host has declined is not named again.
+Later deltas also count as slow once they have been awaited for 5 s.
+
+**Test.** `test_a_version_that_has_arrived_does_not_wait_for_the_next`.
+
+**Cost.** After a stall a worker may swap, and so drain, once more on its way to the head.
