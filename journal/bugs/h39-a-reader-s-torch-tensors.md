@@ -6,9 +6,10 @@
 
 **Cause.** The reader's thread unmapped only the shared mapping of a deleted buffer. The pin's private one lasted until the block ended.
 
-**Fix.** Private mappings belong to their buffer's record, and that thread releases them with it.
+**Fix.** Private mappings belong to their buffer's record, and that thread releases them with it. The worker had the same mistake: it kept its own mapping of a buffer that it had
+had to unlink, and so waited 10 s in vain for that room.
 
-**Test.** `test_a_revoked_pin_s_tensors_keep_no_deleted_buffer`.
+**Tests.** `test_a_revoked_pin_s_tensors_keep_no_deleted_buffer`, `test_a_smaller_layout_beside_a_revoked_pin_waits_for_no_mapping_of_the_worker_s_own`.
 
 **Cost.** None.
 

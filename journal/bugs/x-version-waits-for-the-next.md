@@ -12,3 +12,6 @@ Later deltas also count as slow once they have been awaited for 5 s.
 **Test.** `test_a_version_that_has_arrived_does_not_wait_for_the_next`.
 
 **Cost.** After a stall a worker may swap, and so drain, once more on its way to the head.
+
+**Still open.** With 60 MB on a link of 0.5 Mbit/s, the second version was served after 26 s in one run and 36 in another. In the traced run the worker served each version as soon as it had it, but the first
+reached it after 31 s, where the link needs 12.

@@ -480,6 +480,26 @@ def test_a_layout_shrinks_no_file_that_a_reader_maps_by_itself_in_a_pin(tmp_path
     asyncio.run(shrink())
 
 
+def test_a_smaller_layout_beside_a_revoked_pin_waits_for_no_mapping_of_the_worker_s_own(
+    tmpfs: Callable[[int], Path],
+) -> None:
+    buffers = Buffers(tmpfs(2 * BUFFER_BYTES), Settings(drain_s=0.1))
+
+    async def build(version: int, size_bytes: int) -> Path:
+        buffer = await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (size_bytes,))]))
+        await buffers.take_standbys_pages()
+        buffers.stage(AsyncMock(version=version), 0)
+        buffers.swap()
+        return buffer.path
+
+    async def shrink() -> None:
+        with mapping.reading(await build(1, MODEL_BYTES)):
+            await build(2, MODEL_BYTES)
+            assert (await build(3, MODEL_BYTES // 2)).exists()
+
+    asyncio.run(shrink())
+
+
 def test_the_event_loop_runs_while_a_buffer_is_freed_and_another_allocated(
     tmpfs: Callable[[int], Path],
 ) -> None:

@@ -290,6 +290,9 @@ class Buffers:
         if not old and spares_in(self._folder):
             size_bytes = file_bytes(layout)
             spare, reused_bytes = await in_thread(None, choose_spare, self._folder, size_bytes)
+        if pages and not spare:  # Their file has gone, and they alone would keep its memory.
+            await in_thread(None, pages.release)
+            pages = None
         reused_bytes -= sum(it.untaken_bytes for it in (self.active, self._standby) if it)
         await self._room.wait_for(layout, reused_bytes, has_version=self.manifest is not None)
         own(None)
