@@ -34,6 +34,8 @@ def test_a_read_that_hangs_holds_up_nothing_else(launch: Launch, train: Train, n
         wait_until(lambda: times_open(pid, path), "the read to hang")
         local.wait_for_version(trainer.publish(3).number)
         assert times_open(pid, path) == 1
+        if name.startswith("keys"):
+            wait_until(lambda: local.status(RELAY)["has_outdated_keys"], "it to say so")
         os.kill(pid, signal.SIGTERM)
         assert exit_code(local, RELAY) == 0
 

@@ -1,18 +1,23 @@
 """The trainer's new key arrives just before a publish, or in the midst of one."""
 
+import asyncio
+import shutil
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
-from tests.cluster.kit import Trainer, files_of
+from tests.cluster.kit import Trainer, cli, files_of
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
+from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.authority import Authority
-from weightrelay.net.keyring import is_signed_by
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role, is_signed_by
 from weightrelay.protocol.manifest import Manifest
 
 WORKER = "us-worker-1"
@@ -76,3 +81,42 @@ def test_a_worker_starts_from_a_keyframe_whose_pieces_a_retired_key_signed(launc
     restart(local, "etcd-1", "etcd-2", "etcd-3")
     local.start(WORKER)
     trainer.assert_served(1)
+
+
+def test_a_kept_version_outlasts_its_key_and_that_key_signs_nothing_more(launch: Launch) -> None:
+    local = launch()
+    config, leaked = f"--config={local.config_path}", Keyring(local.cluster, Role.TRAINER)
+    trainer = Trainer(local, 500_000)
+    with trainer.publisher:
+        kept = trainer.publish(2)
+        trainer.publisher.keep(kept.number)
+        trust_new_keys(local).issue()
+        trainer.publisher.publish(trainer.synth.tensors, keyframe=True)
+    for words in (["prune"], ["rotate", "retire"], ["rotate", "trust"]):
+        result = cli(*words, config)
+        assert result.returncode == 0, result.stderr
+
+    local.wipe("store-1")
+    restart(local, "store-1", "store-2", "store-3")
+    assert cli("wait", "--timeout=100", config).returncode == 0
+    assert files_of(local, "store-1", 1)
+    assert kept.hash in cli("export", "--version=2", "-o", local.dir / "kept", config).stdout
+    with pytest.raises(Corrupt):
+        Keyring(local.cluster, Role.WORKER).verify_trainer(bytes(32), leaked.sign(bytes(32)))
+
+
+def test_a_kept_connection_is_not_used_once_its_server_s_key_is_retired(launch: Launch) -> None:
+    local = launch(regions=0)
+    shutil.copytree(local.dir / "keys", local.dir / "elsewhere/keys")
+    cluster = replace(local.cluster, root_dir=str(local.dir / "elsewhere"), source=None)
+    authority, keys = Authority(cluster), Keyring(cluster, Role.OPERATOR)
+
+    async def ask_before_and_after() -> None:
+        async with Client(cluster, keys) as client:
+            await client.request(cluster.stores[0].address, "GET", "/status", timeout_s=30)
+            for step in (authority.add_generation, authority.issue, authority.retire, keys.renew):
+                step()
+            with pytest.raises(WeightRelayError, match="certificate"):
+                await client.request(cluster.stores[0].address, "GET", "/status", timeout_s=30)
+
+    asyncio.run(ask_before_and_after())

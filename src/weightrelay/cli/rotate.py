@@ -15,7 +15,7 @@ from weightrelay.monitor.fleet import key_trouble
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
-from weightrelay.protocol.keeps import keeps_advice
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.storage.chain import manifests_of
 from weightrelay.storage.history import STATUS_READERS
 from weightrelay.storage.stores import Stores
@@ -54,11 +54,11 @@ def run(
             changed, then = "its role's keys", "give clients the new API key, then retire"
         case Stage.RETIRE:
             authority.check_switched()
-            asyncio.run(_check_chain(cluster, authority))
+            endorsed = asyncio.run(_check_chain(cluster, authority))
             asyncio.run(_wait_for_relays(cluster))
             if not force:
                 asyncio.run(_check_loaded(cluster))
-            authority.retire()
+            authority.retire(endorsed)
             changed, then = "keys/trust", "and restart etcd's members in turn"
     if (machines := config.parent / MACHINES).is_dir():
         write_folders(config)
@@ -102,22 +102,24 @@ async def until_relays_have_reconnected(client: Client) -> None:
                 await asyncio.sleep(_NOTICE_S / 3)
 
 
-async def _check_chain(cluster: Cluster, authority: Authority) -> None:
-    """A version that is still kept must not lose the key that vouches for it."""
+async def _check_chain(cluster: Cluster, authority: Authority) -> list[bytes]:
+    """The recent versions must have the new key's signature, which shows that the trainer uses it.
+
+    Returns the hash and signature of each older manifest that `keep` holds, to be endorsed.
+    """
     async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
         stores = Stores(cluster, client)
         state = await stores.read_head()
-        chains = *state.chains, *state.keeps
-        kept = [it for chain in chains for it in await manifests_of(stores.supply, chain)]
+        recent = [it for chain in state.chains for it in await manifests_of(stores.supply, chain)]
+        kept = [it for chain in state.keeps for it in await manifests_of(stores.supply, chain)]
     key = authority.newest_trainer_key()
-    for manifest in reversed(kept):
-        if not is_signed_by([key], manifest.sealed.body_hash, manifest.sealed.signature):
-            if state.is_in_a_keep(manifest.version):
-                raise BadConfig(
-                    f"a kept version is made from version {manifest.version}, and an old key signed"
-                    f" that: {keeps_advice(state)}. Export it first"
-                )
-            raise BadConfig(
-                f"version {manifest.version} is still kept, and an old key signed it:"
-                " wait until it expires, or publish with --keyframe and run `weightrelay prune`"
-            )
+
+    def is_old(manifest: Manifest) -> bool:
+        return not is_signed_by([key], manifest.sealed.body_hash, manifest.sealed.signature)
+
+    if old := list(filter(is_old, recent)):
+        raise BadConfig(
+            f"version {old[-1].version} is still kept, and an old key signed it:"
+            " wait until it expires, or publish with --keyframe and run `weightrelay prune`"
+        )
+    return [it.sealed.body_hash + it.sealed.signature for it in filter(is_old, kept)]

@@ -10,7 +10,7 @@ import ipaddress
 import os
 import secrets
 import shutil
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,7 +22,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from weightrelay.config import Cluster, split_address
 from weightrelay.errors import BadConfig
-from weightrelay.net.keyring import SIGNERS, Role, hash_api_key, read_keys
+from weightrelay.net.keyring import SIGNERS, Role, hash_api_key, is_endorsement, read_keys
 from weightrelay.runtime.writing import output_file, write_at
 
 # No node's clock can be so wrong that it finds a certificate not yet valid.
@@ -58,7 +58,9 @@ class Authority:
         for name in (*(f"{signer}.key" for signer in SIGNERS), "api-key"):
             write_text(draft / name, secrets.token_hex(32) + "\n")
         draft.rename(self._secrets / str(number))
-        self._write_trust(self._generations())
+        trusted = self._folder / "trust" / f"{Role.TRAINER}.pub"
+        lines = read_keys(trusted) if trusted.exists() else []
+        self._write_trust(self._generations(), list(filter(is_endorsement, lines)))
 
     def issue(self) -> None:
         """Gives every role credentials of the newest generation, for the hosts now configured."""
@@ -93,10 +95,10 @@ class Authority:
         }
         return [split_address(address)[0] for address in addresses.get(role, [])]
 
-    def retire(self) -> None:
-        """Forgets every generation but the newest."""
+    def retire(self, endorsed: Sequence[bytes] = ()) -> None:
+        """Forgets every generation but the newest, and all they signed but what is `endorsed`."""
         self.check_switched()
-        self._write_trust(self._generations()[-1:])
+        self._write_trust(self._generations()[-1:], endorsed)
         for generation in self._generations()[:-1]:
             shutil.rmtree(generation)
 
@@ -131,7 +133,7 @@ class Authority:
             return [each.public_bytes(pem).decode() for each in held if each not in own]
         return []
 
-    def _write_trust(self, generations: list[Path]) -> None:
+    def _write_trust(self, generations: list[Path], endorsed: Sequence[bytes]) -> None:
         def publish(name: str, parts: Iterable[str]) -> None:
             write_text(self._folder / "trust" / name, "".join(parts), public=True)
 
@@ -140,7 +142,8 @@ class Authority:
             publish(name, own + (self._added_by_the_operator(name) if name == _OF_ETCD else []))
         for signer in SIGNERS:
             keys = (_public_key(each, signer).public_bytes_raw() for each in generations)
-            publish(f"{signer}.pub", (key.hex() + "\n" for key in keys))
+            lines = (*keys, *(endorsed if signer is Role.TRAINER else ()))
+            publish(f"{signer}.pub", (line.hex() + "\n" for line in lines))
         api_keys = ((each / "api-key").read_text().strip() for each in generations)
         publish("api-keys.sha256", (hash_api_key(key).hex() + "\n" for key in api_keys))
 

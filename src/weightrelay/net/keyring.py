@@ -21,9 +21,12 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.net import tls
 from weightrelay.runtime.retries import Trouble
+from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import DaemonThread
 
 _RECHECK_S = 1.0
+_HUNG_S = 3.0  # Each time that a read of the keys takes this much longer, it counts as a failure.
+_ENDORSEMENT_BYTES = 32 + 64
 
 
 class Role(StrEnum):
@@ -65,11 +68,14 @@ class _Loaded:
             [seed] = read_keys(own / "signing.key")
             self.signing_key = Ed25519PrivateKey.from_private_bytes(seed)
         self.public_keys = {
-            signer: list(
-                map(Ed25519PublicKey.from_public_bytes, read_keys(trust / f"{signer}.pub"))
-            )
+            signer: [
+                Ed25519PublicKey.from_public_bytes(line)
+                for line in read_keys(trust / f"{signer}.pub")
+                if not is_endorsement(line)
+            ]
             for signer in SIGNERS
         }
+        self.endorsed = set(filter(is_endorsement, read_keys(trust / f"{Role.TRAINER}.pub")))
         self.api_key_hashes = set(read_keys(trust / "api-keys.sha256"))
 
 
@@ -111,7 +117,14 @@ class Keyring:
         with DaemonThread() as self._thread:
             while True:
                 await asyncio.sleep(_RECHECK_S)
-                await self._thread.call(self.renew)
+                await first_of(self._thread.call(self.renew), self._count_hanging())
+
+    async def _count_hanging(self) -> None:
+        while True:
+            await asyncio.sleep(_HUNG_S)
+            self._failed_loads += 1
+            if self.is_outdated:
+                self._trouble.note(BadConfig(f"reading {self._folder} hangs: mend that mount"))
 
     async def renew_now(self) -> None:
         """While it is followed. The read may hang, so this waits for a moment at most."""
@@ -174,7 +187,8 @@ class Keyring:
         return loaded.signing_key.sign(message)
 
     def verify_trainer(self, message: bytes, signature: bytes) -> None:
-        self._verify(Role.TRAINER, message, signature)
+        if not (self._loaded and b"".join([message, signature]) in self._loaded.endorsed):
+            self._verify(Role.TRAINER, message, signature)
 
     @property
     def is_rotating(self) -> bool:
@@ -222,6 +236,12 @@ def read_keys(path: Path) -> list[bytes]:
     if not (keys := [bytes.fromhex(line) for line in path.read_text().split()]):
         raise ValueError(f"{path.name} is empty")
     return keys
+
+
+def is_endorsement(line: bytes) -> bool:
+    """Beside keys, trainer.pub has the hash and signature of each kept manifest whose key is
+    retired. They share a file so that no node loses the key before it has these."""
+    return len(line) == _ENDORSEMENT_BYTES
 
 
 def hash_api_key(key: str) -> bytes:
