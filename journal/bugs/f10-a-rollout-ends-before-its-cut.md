@@ -13,4 +13,6 @@ others are running, but that request was sent first.
 **Fix.** The embedding has a seed, and the prompt is `</think>`. The test now also demands that the whole text obeys the grammar, so it is stricter: before, it never cut a grammar at all.
 The request of 100 tokens is sent once the worker has admitted the others, and the core's process is looked up before they begin.
 
+Both tests then passed 20 times in a row, with the whole cluster on one core of a busy machine.
+
 **Cost.** None.
