@@ -5,6 +5,7 @@ Found by a review of how the tests changed between 6cb05e6 and 2edaa188.
 | Put back | Where |
 |---|---|
 | 10 elections, from 6 | `tests/simulation/test_held_up_reads.py` |
+| All 9 cases of a host's failure, from 3 | `tests/cluster/test_replicas.py` |
 | The case with no fault | `tests/simulation/test_evals.py` |
 | A cold region's 90 s. The audit's ideal link no longer carries the chain again. | `tests/audit/history.py` |
 | B8 and D14 while engines restart in waves | `tests/audit/swaps.py` |

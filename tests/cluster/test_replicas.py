@@ -196,7 +196,8 @@ def at_moment(local: LocalCluster, trainer: Trainer, moment: str) -> Iterator[No
             assert not local.running(FIRST) or not local.running(THIRD)
 
 
-@pytest.mark.parametrize(("victim", "fault"), [(FIRST, "pause"), (SECOND, "wipe"), (THIRD, "kill")])
+@pytest.mark.parametrize("fault", ["kill", "wipe", "pause"])
+@pytest.mark.parametrize("victim", HOSTS)
 def test_no_rollout_sees_two_versions_whenever_a_host_fails(
     launch: Launch, train: Train, victim: str, fault: str
 ) -> None:
