@@ -208,3 +208,63 @@
 - [x-falsely-full](x-falsely-full.md): a store with room took itself for full, and deleted its older chain
 - [w20-sglang-split-character](w20-sglang-split-character.md): W20, a cut on SGLang dropped whole characters before a split one, and its stream repeats some (in part open)
 - [h24-forked-child-s-exit](h24-forked-child-s-exit.md): H24, a forked child that ends by `sys.exit` crashes (open)
+- [f10-a-rollout-ends-before-its-cut](f10-a-rollout-ends-before-its-cut.md): F10, a test's rollout ended before its cut
+- [f11-campaigns-on-starved-cores](f11-campaigns-on-starved-cores.md): F11, the fault campaigns refuse on starved cores
+- [f13-loosened-tests](f13-loosened-tests.md): F13, limits were raised, excuses added and workloads shrunk
+- [f14-unseeded-and-unstrict](f14-unseeded-and-unstrict.md): F14, tests that no seed repeated, and expected failures that could not fail
+- [h30-a-dead-connection-hangs-the-trainer](h30-a-dead-connection-hangs-the-trainer.md): H30, a worker's quick reboot hung the trainer
+- [h31-workers-gets-no-rollout](h31-workers-gets-no-rollout.md): H31, `Workers` got no rollout from a worker that served
+- [h32-member-cannot-join](h32-member-cannot-join.md): H32, a member of etcd couldn't join with a proxy, a second address, or five members
+- [h34-full-stores-kill-etcd](h34-full-stores-kill-etcd.md): H34, full stores crashed the etcd beside them
+- [h35-images-across-a-swap](h35-images-across-a-swap.md): H35, a swap killed vLLM under a rollout whose image was cached, or failed new ones
+- [h36-replica-stuck-on-a-version](h36-replica-stuck-on-a-version.md): H36, a replica stayed stuck on a version that one host had no room for
+- [h37-spares](h37-spares.md): H37, a spare took a sound replica down, or never took over
+- [h38-training-ends-needlessly](h38-training-ends-needlessly.md): Training ended for no good reason (H38)
+- [h39-a-reader-s-torch-tensors](h39-a-reader-s-torch-tensors.md): H39, a running reader's `torch_tensors` kept a worker out of service
+- [h40-planned-work-drops-rollouts](h40-planned-work-drops-rollouts.md): H40, planned work dropped rollouts
+- [h41-name-resolves-late](h41-name-resolves-late.md): H41, a name that resolved late made a replica's host a whole worker
+- [h42-hung-checkpoint](h42-hung-checkpoint.md): H42, a hung `--from` kept a worker from serving, and from stopping
+- [h43-needless-exits](h43-needless-exits.md): H43, a worker exited for a version that was never published, or though its bytes were sound
+- [h44-hung-sglang-looks-ready](h44-hung-sglang-looks-ready.md): H44, an SGLang whose scheduler hung looked ready
+- [j17-fenced-names-nobody](j17-fenced-names-nobody.md): `Fenced` named nobody if one process had opened both publishers (J17)
+- [j19-first-use](j19-first-use.md): J19, `doctor` checked the wrong disk, and `status` cut off a remedy
+- [j38-ranks-under-a-hold](j38-ranks-under-a-hold.md): Under a rollback's hold, only rank 0 raised `Fenced` (J38)
+- [l25-tilde-in-data-root](l25-tilde-in-data-root.md): L25, `data_root = "~/wr"` put the data inside the machine's folder
+- [l26-old-disk-votes](l26-old-disk-votes.md): L26, a member of etcd on an old disk voted, and a number was used twice
+- [l27-sound-member-erased](l27-sound-member-erased.md): L27, `run` erased a sound member, and an old machine evicted its successor
+- [l29-folders-not-synced](l29-folders-not-synced.md): L29, new folders' names were not synced
+- [l31-changing-units](l31-changing-units.md): L31, changing between the two kinds of unit started empty stores
+- [s20-ports-of-vllms-ranks](s20-ports-of-vllms-ranks.md): S20, whoever reached the ports of vLLM's ranks could run code on the host
+- [s21-one-request-kills-an-engine](s21-one-request-kills-an-engine.md): S21, W49, one small request killed vLLM, and one empty prompt SGLang
+- [s22-patterns-of-other-nodes](s22-patterns-of-other-nodes.md): S22, one node's patterns froze relays and a replica's hosts
+- [s23-costly-reading-routes](s23-costly-reading-routes.md): S23, one request held up a worker's rollouts, or took gigabytes of its memory
+- [s26-an-engines-key](s26-an-engines-key.md): S26, an engine's key was on its command line, and could load other weights under a tag
+- [t41-ordinary-folders-refused](t41-ordinary-folders-refused.md): Ordinary folders were refused (T41, K97, K98)
+- [w30-nan-outlives-its-version](w30-nan-outlives-its-version.md): W30, vLLM answered with garbage after a diverged version was rolled back
+- [w31-head-of-a-dropped-adapter](w31-head-of-a-dropped-adapter.md): W31, a vLLM that you start kept the head of an adapter that had gone
+- [w32-pin-with-a-hash](w32-pin-with-a-hash.md): W32, a pin with a hash skipped admission
+- [w33-replica-goes-back](w33-replica-goes-back.md): W33, a replica went back
+- [w34-prompts-without-their-text](w34-prompts-without-their-text.md): Chats lost their text on the way to the model (W34)
+- [w35-trl-s-sampling](w35-trl-s-sampling.md): Rollouts were not sampled as TRL had asked (W35, K22)
+- [w36-sglang-logprobs](w36-sglang-logprobs.md): W36, SGLang's logprobs were from after penalties, biases and grammars
+- [w37-config-is-not-the-model-s](w37-config-is-not-the-model-s.md): A version's config.json was not the live model's (W37)
+- [w38-alora-served-as-its-base](w38-alora-served-as-its-base.md): A folder with an aLoRA adapter was served as its bare base (W38)
+- [w39-callback-s-head-and-last-weights](w39-callback-s-head-and-last-weights.md): The callback rounded an FP32 head, and left out the last weights (W39)
+- [w40-one-rank-alone](w40-one-rank-alone.md): One rank alone published half of the experts, or hung (W40)
+- [w41-unnoticed-resumes](w41-unnoticed-resumes.md): A resume went unnoticed, so workers served the abandoned run (W41, K11)
+- [w42-all-is-well](w42-all-is-well.md): W42, `wait` and `status` said that all was well while no worker served
+- [w43-arrays-that-outlive-a-pin](w43-arrays-that-outlive-a-pin.md): W43, arrays that outlived a pin silently became other weights, or zeros
+- [w44-not-the-model](w44-not-the-model.md): What was published was not the model (W44)
+- [w46-stale-reads](w46-stale-reads.md): W46, `run` only warns of an etcd that gives stale reads (refuted in simulation)
+- [w47-rot-before-the-swap](w47-rot-before-the-swap.md): W47, a replica's host could swap to bytes that had rotted after their last check
+- [w48-rot-until-a-scrub](w48-rot-until-a-scrub.md): W48, rot gives wrong answers until it is found
+- [x-a-second-keyframe-discards-the-first](x-a-second-keyframe-discards-the-first.md): A second keyframe throws away the crossing of the first
+- [x-empty-stores-counted](x-empty-stores-counted.md): `status` counted empty stores as copies before a restore
+- [x-lora-under-rank0-only](x-lora-under-rank0-only.md): LoRA under FSDP1's `rank0_only` raised `KeyError`
+- [x-namesake-hides-a-worker](x-namesake-hides-a-worker.md): `status` dropped a cut-off worker whose namesake still ran
+- [x-rotation-drops-a-shared-etcd](x-rotation-drops-a-shared-etcd.md): A rotation cut a cluster off from a shared etcd
+- [x-segments-dropped-options](x-segments-dropped-options.md): `segments` lost a rollout's ids, and ignored headers
+- [x-verl-s-load-revoked-by-a-resume](x-verl-s-load-revoked-by-a-resume.md): A resume revoked verl's own load
+- [x-version-waits-for-the-next](x-version-waits-for-the-next.md): A version that had arrived waited for the next one
+- [x-wait-and-older-versions](x-wait-and-older-versions.md): `wait` returned while only the bucket had the older versions
+- [x-wait-overlooks-the-trainer](x-wait-overlooks-the-trainer.md): `wait` overlooked the trainer once all stores had restarted
