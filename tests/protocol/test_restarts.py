@@ -2,12 +2,13 @@
 
 import pytest
 
-from weightrelay.protocol.reports import Condition
+from weightrelay.protocol.reports import Condition, Row
 from weightrelay.protocol.restarts import Restart, may_restart
+from weightrelay.rollouts.balancer import Balancer
 
 
-def worker(name: str, version: int, part: str | None = None) -> Condition:
-    return Condition(name, version, None, "serving", None, False, 9, part=part)
+def worker(name: str, version: int, part: str | None = None, is_first: bool = True) -> Condition:
+    return Condition(name, version, None, "serving", None, False, 9, part=part, is_first=is_first)
 
 
 @pytest.mark.parametrize("count", [1, 2, 3, 8, 101])
@@ -21,5 +22,16 @@ def test_some_worker_serves_throughout_and_all_get_their_turn(count: int) -> Non
 
 
 def test_nobody_waits_for_a_newcomer_or_a_later_stage() -> None:
-    present = [worker("a", 0), worker("b", 1, "2/2"), worker("c", 1, "1/2"), worker("d", 1)]
+    present = [
+        worker("a", 0),
+        worker("b", 1, "~mlp", False),
+        worker("c", 1, "~attn"),
+        worker("d", 1),
+    ]
     assert [may_restart(Restart(name, 2), present) for name in "cd"] == [True, False]
+
+
+def test_a_trainer_asks_the_first_host_however_the_replica_is_split() -> None:
+    balancer, hosts = Balancer(), [worker("a", 1, "~attn", False), worker("b", 1, "~mlp")]
+    balancer.hear([Row(it, f"{it.name}:1", 0, None, None) for it in hosts], 0)
+    assert balancer.choose(0) == "b:1"

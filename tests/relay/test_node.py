@@ -45,14 +45,14 @@ def relay(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Relay:
     node = RegionNode(name="relay", address="relay:1", region="us")
     stores = [StoreNode(name="store", address="store:1")]
     cluster = Cluster(cluster="test", etcd=[], stores=stores, relays=[node], root_dir=str(tmp_path))
-    return Relay(cluster, node, Mock(cluster=cluster))
+    return Relay(cluster, node, Mock(cluster=cluster, keys=Mock(role_of=lambda role: role)))
 
 
-async def call(relay: Relay, path: str, message: object = None) -> bytes:
+async def call(relay: Relay, path: str, message: object = None, role: str = "worker") -> bytes:
     routes = {route.path: route for routes in relay.routes().values() for route in routes}
     handler: Any = routes[path].handler
     read = AsyncMock(return_value=messages.encode(message))
-    reply = await handler(SimpleNamespace(read=read, query={}))
+    reply = await handler(SimpleNamespace(read=read, query={}, get_extra_info=lambda _: role))
     return bytes(reply.body or b"")
 
 
@@ -60,14 +60,22 @@ def condition(name: str, state: str = "serving") -> Condition:
     return Condition(name, 9, "hash", state, None, False, 99)
 
 
-async def ask_for_the_head(relay: Relay, name: str) -> None:
+async def ask_for_the_head(relay: Relay, name: str, role: str = "worker") -> None:
     query = HeadQuery(NONCE, 9, False, f"{name}:1", report=Report(condition(name)))
-    await call(relay, "/head", query)
+    await call(relay, "/head", query, role)
 
 
 async def conditions(relay: Relay) -> list[Condition]:
     report = packing.unpack(await call(relay, "/report"), 1 << 20, "the registry")
     return [row.condition for row in messages.decode(report, RegistryReport).rows]
+
+
+def test_only_a_worker_s_certificate_can_report_a_worker(relay: Relay) -> None:
+    async def scenario() -> None:
+        await ask_for_the_head(relay, "invented", role="relay")
+        assert await conditions(relay) == []
+
+    asyncio.run(scenario())
 
 
 def test_a_question_that_a_goodbye_overtakes_does_not_revive_the_worker(relay: Relay) -> None:

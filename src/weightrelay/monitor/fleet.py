@@ -92,6 +92,7 @@ class WorkerReport(NodeReport, kw_only=True):
     replica: str | None = None  # A worker that holds the whole model is a replica of its own name.
     part: str | None = None
     waits_for: tuple[str, ...] = ()  # the hosts that keep its replica from serving or swapping
+    is_first: bool = True  # of its replica, as it last said
     is_excused: bool = False  # It is missing, and its region may miss that many.
     last_state: str | None = None  # what one that is unreachable last said, or `restarting`
 

@@ -107,6 +107,7 @@ class _WorkerStatus(msgspec.Struct):
     has_outdated_keys: bool
     replica: Word | None = None
     part: PartName | None = None
+    first_host: Word | None = None
     waits_for: HostNames = ()
 
 

@@ -79,6 +79,7 @@ class Condition(_Record, frozen=True):
     replica: Word | None = None
     part: PartName | None = None
     waits_for: HostNames = ()
+    is_first: bool = True  # It takes its replica's requests, and restarts its engines.
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
@@ -88,6 +89,7 @@ class Condition(_Record, frozen=True):
         said = cls(name, status["version"], status["hash"], status["state"], reason, *rest)
         if (part := status["part"]) is None:
             return said
+        said = replace(said, is_first=status["first_host"] == name)
         return replace(said, replica=status["replica"], part=part, waits_for=status["waits_for"])
 
 

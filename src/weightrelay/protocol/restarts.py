@@ -21,9 +21,7 @@ class Restart(msgspec.Struct, frozen=True, array_like=True):
 def may_restart(asked: Restart, present: Iterable[Condition]) -> bool:
     """The first half goes at once, and the rest when half of those have their new servers."""
     # A replica's first host restarts all its stages.
-    versions = {
-        it.name: it.version for it in present if it.version and (it.part or "1/").startswith("1/")
-    }
+    versions = {it.name: it.version for it in present if it.version and it.is_first}
     names = sorted({*versions, asked.name})
     first = names[: max(1, len(names) // 2)]
     if asked.name in first:

@@ -76,4 +76,4 @@ class Balancer:
 
 def _takes_requests(said: Condition) -> bool:
     """Of a replica's hosts, only the first does."""
-    return said.state == "serving" and (said.part is None or said.part.startswith("1/"))
+    return said.state == "serving" and said.is_first
