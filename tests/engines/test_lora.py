@@ -39,8 +39,10 @@ from tests.engines.training import with_parameters_in
 from tests.publisher.reading import bits_of, published
 from weightrelay.config import EngineSettings
 from weightrelay.errors import BadConfig, BadWeights
+from weightrelay.files.deltafile import hash_files
 from weightrelay.integrations.callback import PublishCallback
 from weightrelay.integrations.factors import in_dtype
+from weightrelay.storage.export import export
 from weightrelay.weights.adapter import CONFIG_TENSOR, PREFIX, Adapter, is_adapter
 
 Start = Callable[..., Driver]
@@ -327,3 +329,41 @@ def test_from_the_trainer_to_a_client_and_a_folder(launch: Launch, tmp_path: Pat
     local.wait_for_version(4, timeout_s=300)
     assert local.status("us-worker-1")["hash"] == version.hash
     assert json.loads((folder / "adapter_config.json").read_bytes())["r"] == 4
+
+
+def exported(launch: Launch, model: Any, files: Path) -> tuple[Path, Path, str]:
+    """The cluster's configuration, the folder, and the version's hash."""
+    local, folder = launch(), files.with_name("exported")
+    with weightrelay.Publisher(local.config_path) as publisher:
+        version = publisher.publish(model, files=files)
+    asyncio.run(export(local.cluster, None, folder, as_folder=True))
+    local.wait_for_version(version.number)
+    return local.config_path, folder, version.hash
+
+
+def test_transformers_loads_dora_s_magnitudes_from_a_folder(launch: Launch, tmp_path: Path) -> None:
+    model = train(with_lora(base_model(), use_dora=True), 0.05)
+    config, folder, hash_ = exported(launch, model, save(base_model(), tmp_path / "start"))
+    assert_loads_as(folder, model)
+    assert hash_files(folder) == hash_
+    by_peft = peft.PeftModel.from_pretrained(base_model(), folder)
+    torch.testing.assert_close(logprobs_of(by_peft, PROMPT), logprobs_of(model, PROMPT))
+    with weightrelay.attach(config, "us-worker-1").pin() as weights:
+        assert_loads_as(weights.folder, model)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W49: transformers garbles its names")
+def test_transformers_loads_lora_on_laguna_from_a_folder(launch: Launch, tmp_path: Path) -> None:
+    sizes = {"num_experts": 2, "num_experts_per_tok": 1, "moe_intermediate_size": 64}
+    files = save(base := base_model("laguna", **sizes), tmp_path / "start")
+    model = with_lora(base, 0.05, target_modules=r".*shared_experts\.up_proj")
+    assert_loads_as(exported(launch, model, files)[1], model)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K21: BF16 can't hold the sum")
+def test_a_small_update_outlasts_a_merge_into_bf16() -> None:
+    model = with_lora(with_parameters_in(torch.bfloat16, base_model()), 0.0)
+    layer = train(model, 1e-4).get_submodule(Q_PROJ)
+    kind, _, data = published(model, merge_lora=True)[f"{Q_PROJ.removeprefix(PREFIX)}.weight"]
+    merged = torch.frombuffer(bytearray(data), dtype=getattr(torch, kind))
+    assert (merged != layer.weight.flatten()).float().mean() > 0.9

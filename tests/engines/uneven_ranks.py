@@ -45,6 +45,9 @@ def _held_up(config: str, folder: Path) -> object:
     callback = PublishCallback(config, every=2)
 
     class Delays(transformers.TrainerCallback):  # type: ignore[misc]
+        def on_step_end(self, *_: Any, **__: Any) -> None:
+            callback.wait()  # So no version is pending at the end, over which the ranks would meet.
+
         def on_train_end(self, args: Any, *_: Any, **__: Any) -> None:
             time.sleep(0 if args.process_index else _TOO_LONG_S)
 

@@ -3,6 +3,7 @@
 It reads from the stores, or in a region from its relays.
 """
 
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -37,6 +38,7 @@ from weightrelay.weights.adapter import (
     adapter_of,
     base_of,
     has_adapter,
+    name_in_folder,
 )
 from weightrelay.weights.folder import place_for
 from weightrelay.weights.header import encode_header
@@ -122,7 +124,7 @@ def _open_outputs(
         raise BadConfig(f"can't make {path}: {error.strerror}; write elsewhere") from None
     if has_adapter(layout):
         places = _open_tensors(base := base_of(layout), path / WEIGHTS_FILE, outputs)
-        places |= _open_tensors(adapter_of(layout), path / ADAPTER_FILE, outputs)
+        places |= _open_tensors(adapter_of(layout), path / ADAPTER_FILE, outputs, name_in_folder)
         files.pop(FILE_PREFIX + CONFIG_FILE, None)  # The adapter's own is the one that counts.
         files[CONFIG_TENSOR] = path / CONFIG_FILE
         # Without an index, engines take every safetensors file for a part of the base.
@@ -136,9 +138,11 @@ def _open_outputs(
     return places
 
 
-def _open_tensors(layout: Layout, path: Path, outputs: ExitStack) -> dict[str, _Place]:
+def _open_tensors(
+    layout: Layout, path: Path, outputs: ExitStack, rename: Callable[[str], str] = str
+) -> dict[str, _Place]:
     fd = outputs.enter_context(output_file(path))
-    write_at(fd, header := encode_header(layout), 0)
+    write_at(fd, header := encode_header(layout, rename), 0)
     starts = layout.weights.starts_bytes
     return {name: _Place(fd, len(header) + start) for name, start in starts.items()}
 
