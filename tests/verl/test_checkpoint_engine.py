@@ -151,12 +151,31 @@ def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
     manager.close()
 
 
-def test_the_bare_base_of_a_lora_model_is_never_published(
-    launch: Launch, monkeypatch: pytest.MonkeyPatch
-) -> None:
+@pytest.fixture
+def one_actor(monkeypatch: pytest.MonkeyPatch) -> None:
     alone = {"RANK": "0", "WORLD_SIZE": "1", "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": "29500"}
     for name, value in alone.items():
         monkeypatch.setenv(name, value)
+
+
+@pytest.mark.usefixtures("one_actor")
+def test_one_host_s_part_is_not_taken_for_the_update(launch: Launch) -> None:
+    local = launch(hosts_per_replica=2)
+    engine = RelayCheckpointEngine(1, str(local.config_path), worker="us-worker-1")
+    engine.init_process_group("update")
+    state = {f"model.layers.{n}.weight": torch.ones(9, 9) for n in range(8)}
+    trainer = SimpleNamespace(get_per_tensor_param=lambda: (state.items(), None))
+
+    async def update() -> object:
+        await engine.send_weights(trainer, 1)
+        return [it async for it in engine.receive_weights(1)]
+
+    with pytest.raises(BadConfig, match="only 4 of the update's 8"):
+        asyncio.run(update())
+
+
+@pytest.mark.usefixtures("one_actor")
+def test_the_bare_base_of_a_lora_model_is_never_published(launch: Launch) -> None:
     config = launch().config_path
     engine = RelayCheckpointEngine(bucket_size=1, config=str(config))
     engine.init_process_group("update")

@@ -25,6 +25,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.attachment import Attachment, Weights, attach
 
+_COUNT_LABEL = "tensors"  # A pin doesn't say whether its worker has all of them.
 _POLL_S = 0.05
 _RENEW_EVERY_S = 0.5
 
@@ -89,11 +90,12 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
             self._publisher = await asyncio.to_thread(
                 Publisher, self._config, ranks=ranks, after_rollback=self._after_rollback
             )
+        share = _own_share(weights, ranks)
         version = await asyncio.to_thread(
             self._publisher.publish,
-            _own_share(weights, ranks),
+            share,
             step=global_steps,
-            labels={UPDATE_LABEL: self._update},
+            labels={UPDATE_LABEL: self._update, _COUNT_LABEL: str(len(share))},
             dtype=self._dtype,
             files=self._files,
             new_layout=self._new_layout,
@@ -109,6 +111,11 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         )
         with contextlib.ExitStack() as pin:
             weights = await self._await_update(self._update, pin)
+            if len(weights.tensors) < (count := int(weights.labels.get(_COUNT_LABEL, 0))):
+                raise BadConfig(
+                    f"{self._worker} has only {len(weights.tensors)} of the update's {count}"
+                    " tensors: give verl's hosts whole workers, and no parts of a replica"
+                )
             file = pin.enter_context(safe_open(weights.path, "pt"))
             renew_at_s = now_s() + _RENEW_EVERY_S
             for name in list(weights.tensors):
