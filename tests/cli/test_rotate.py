@@ -1,10 +1,14 @@
+import shutil
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock, patch
+
+import pytest
 
 from tests.cluster.kit import cli
 from tests.machine.test_folders import HOSTS, run_init
 from weightrelay.cli import rotate
 from weightrelay.config import load_cluster
+from weightrelay.errors import BadConfig
 from weightrelay.net.authority import Authority
 
 
@@ -47,3 +51,19 @@ def test_a_rotation_keeps_the_authority_of_a_shared_etcd_and_drops_its_own(tmp_p
         stage()
         assert theirs.read_text() in ours.read_text()
     assert old not in ours.read_text()
+
+
+def test_an_old_copy_of_the_authority_brings_no_retired_key_back(tmp_path: Path) -> None:
+    run_init(tmp_path, *HOSTS)
+    secrets, trusted = tmp_path / "keys/authority", tmp_path / "keys/trust/ca.pem"
+    offline, retired = shutil.copytree(secrets, tmp_path / "offline"), trusted.read_text()
+    authority = Authority(load_cluster(tmp_path / "cluster.toml"))
+    for stage in (authority.add_generation, authority.issue, authority.retire):
+        stage()
+    shutil.copytree(offline, secrets, dirs_exist_ok=True)
+    authority.add_generation()
+    assert retired not in trusted.read_text()
+    shutil.rmtree(secrets)
+    shutil.copytree(offline, secrets)
+    with pytest.raises(BadConfig, match="newest copy"):
+        authority.issue()

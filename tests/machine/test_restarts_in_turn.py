@@ -48,3 +48,19 @@ def test_a_worker_that_does_not_come_back_is_reported_however_it_was_stopped(sit
     site.runs[second].wait(60)
     start(second, f'{sound}\n[engine]\nkind = "vLLM"\n')
     assert_is_missed()
+
+
+def test_a_member_of_etcd_that_is_off_the_list_but_still_votes_is_reported(site: Site) -> None:
+    a, b, c, d = site.hosts[:4]
+    hosts = [f"--etcd={a},{b},{c},{d}", f"--store={a},{b}", f"--relay=eu={c}"]
+    site.init("--name=lab", "--trial", *hosts)
+    for host in (a, b, c, d):
+        site.start(host)
+    site.settle()
+    site.kill(d)
+    site.edit(f'"{d}:2379",', "")
+    for host in (a, b, c):
+        site.copy(host)
+    wait_until(lambda: f"are out: {d}:2380" in ask(site, "status").stdout, "a risk")
+    assert "etcdctl member remove" in ask(site, "wait", "--timeout=0").stderr
+    assert "etcdctl member remove" in ask(site, "doctor", "trainer").stdout

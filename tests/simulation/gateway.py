@@ -20,7 +20,7 @@ async def answer(fleet: Fleet, request: Request) -> Reply:
     if request.path == "/metrics":
         started = fleet.starts[fleet.world.current.name]
         return Reply(200, f"process_start_time_seconds {started}\n".encode())
-    if request.path.endswith("status"):  # Its members agree without a leader.
+    if request.path.endswith(("status", "list")):  # Its members agree without a leader.
         return Reply(200, json.dumps({"header": {}}).encode())
     arguments, is_write = json.loads(request.body), request.path.endswith("txn")
     member, agreed = fleet.world.current, asyncio.get_running_loop().create_future()

@@ -73,7 +73,8 @@ class Doctor:
             asyncio.gather(*(network.check_peer(client, peer) for peer in peers)),
             asyncio.gather(*(etcd.check_member(client, member) for member in members)),
         )
-        for finding in itertools.chain(findings, *of_members):
+        of_voters = await etcd.check_voters(client) if members else []
+        for finding in itertools.chain(findings, *of_members, of_voters):
             yield finding
         if cluster.bucket and self._role is Role.STORE:
             yield await network.check_bucket(cluster)

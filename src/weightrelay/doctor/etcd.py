@@ -9,8 +9,9 @@ import msgspec
 from weightrelay.doctor.findings import Finding
 from weightrelay.doctor.network import TIMEOUT_S, unreachable
 from weightrelay.errors import BadLog, WeightRelayError
-from weightrelay.log.etcd import sight
+from weightrelay.log.etcd import sight, unlisted_voters
 from weightrelay.net.client import Client
+from weightrelay.protocol.reports import UNLISTED
 
 # For each series, its first release without the fault. Later series never had it.
 _KEEPS_COMMITS = {(3, 4): 23, (3, 5): 6}
@@ -33,6 +34,11 @@ async def check_member(client: Client, address: str) -> list[Finding]:
         return [Finding("etcd", "fail", f"{address} is not etcd", "list its members' client ports")]
     release = judge_release(address, version)
     return [release, await _check_log(client, address), await _check_compaction(client, address)]
+
+
+async def check_voters(client: Client) -> list[Finding]:
+    unlisted = await unlisted_voters(client, TIMEOUT_S)
+    return [Finding("etcd", "fail", f"{it} is a member too", UNLISTED) for it in unlisted]
 
 
 def judge_release(address: str, version: str) -> Finding:

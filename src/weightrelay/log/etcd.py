@@ -23,6 +23,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Missing, Unavailable, WeightRelayError
 from weightrelay.net.client import Client, Post, PostWithHeaders
 from weightrelay.net.hedging import Sources
+from weightrelay.protocol.address import Address
 from weightrelay.protocol.holder import Holder
 from weightrelay.protocol.log import RESTORE_ADVICE, LogState
 from weightrelay.protocol.manifest import Entry, Natural
@@ -92,6 +93,16 @@ class _Status(_Answer):
     leader: str = ""
 
 
+class _Voter(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "learns": "isLearner"}):
+    id: str
+    peer_urls: list[str] = []
+    learns: bool = False  # It has no vote yet.
+
+
+class _Voters(_Answer):
+    members: list[_Voter] = []
+
+
 T = TypeVar("T", bound=_Answer)
 
 
@@ -159,6 +170,9 @@ class Log:
             return sight(self._name, post, linearizable=True)
 
         return await from_most(map(ask, self._members.addresses))
+
+    async def unlisted_voters(self, timeout_s: float) -> list[str]:
+        return await unlisted_voters(self._members.client, timeout_s)
 
     async def troubles(self, timeout_s: float) -> dict[str, str | None]:
         """For each member, why it can't give a linearizable read, or take a write."""
@@ -320,6 +334,23 @@ async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sightin
 async def leader_by(post: Post) -> str:
     """Whom this member follows. It answers by itself."""
     return (await _call(post, "maintenance/status", {}, _Status)).leader
+
+
+async def unlisted_voters(client: Client, timeout_s: float) -> list[str]:
+    """The peer addresses of members that etcd counts, though the configuration lacks them.
+
+    They are known only while every listed member answers, as those may go by other addresses.
+    """
+    posts = (partial(client.ask, it, "POST", timeout_s=timeout_s) for it in client.cluster.etcd)
+    with contextlib.suppress(Unavailable, msgspec.ValidationError):
+        lists = await asyncio.gather(
+            *(_call(it, "cluster/member/list", {}, _Voters) for it in posts)
+        )
+        listed = {it.header.get("member_id") for it in lists}
+        others = (it for it in lists[0].members if it.id not in listed and not it.learns)
+        urls = (url for it in others for url in it.peer_urls[:1])
+        return msgspec.convert([url.partition("//")[2] for url in urls], list[Address])
+    return []
 
 
 async def hand_over(post: PostWithHeaders, successor: str) -> None:

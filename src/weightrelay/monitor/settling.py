@@ -14,7 +14,7 @@ from weightrelay.monitor.fleet import (
     unsafe_keeps,
 )
 from weightrelay.monitor.history import VersionRecord
-from weightrelay.protocol.reports import RESTARTING
+from weightrelay.protocol.reports import RESTARTING, UNLISTED
 from weightrelay.storage.stores import COPIES
 
 _SILENT = ("unreachable", "unknown")
@@ -30,7 +30,7 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
         yield f"the log can't be read: {fleet_status.log_error}"
     for node in [*fleet_status.etcd, *fleet_status.stores, *fleet_status.relays]:
         if node.state != "up":
-            yield f"{node.name} is {node.state}"
+            yield f"{node.name} is {node.state}" + f": {UNLISTED}" * (node.reason == UNLISTED)
     if trouble := key_trouble(fleet_status):
         yield trouble
     if len({store.machine for store in fleet_status.stores}) < COPIES:

@@ -52,15 +52,16 @@ class Authority:
         """Everyone is to trust it before anyone uses it."""
         number = max((int(folder.name) for folder in self._secrets.glob("[0-9]*")), default=0) + 1
         self._check_present()
+        generations = self._generations() if number > 1 else []
         draft = self._secrets / "draft"
         for name in _AUTHORITIES:
             write_text(draft / name, _Identity.authority(f"{name[:-4]} {secrets.token_hex(8)}").pem)
         for name in (*(f"{signer}.key" for signer in SIGNERS), "api-key"):
             write_text(draft / name, secrets.token_hex(32) + "\n")
-        draft.rename(self._secrets / str(number))
+        generations.append(draft.rename(self._secrets / str(number)))
         trusted = self._folder / "trust" / f"{Role.TRAINER}.pub"
         lines = read_keys(trusted) if trusted.exists() else []
-        self._write_trust(self._generations(), list(filter(is_endorsement, lines)))
+        self._write_trust(generations, list(filter(is_endorsement, lines)))
 
     def issue(self) -> None:
         """Gives every role credentials of the newest generation, for the hosts now configured."""
@@ -98,8 +99,9 @@ class Authority:
     def retire(self, endorsed: Sequence[bytes] = ()) -> None:
         """Forgets every generation but the newest, and all they signed but what is `endorsed`."""
         self.check_switched()
-        self._write_trust(self._generations()[-1:], endorsed)
-        for generation in self._generations()[:-1]:
+        newest = self._generations()[-1]
+        self._write_trust([newest], endorsed)
+        for generation in set(self._folders()) - {newest}:
             shutil.rmtree(generation)
 
     @property
@@ -121,12 +123,27 @@ class Authority:
             )
 
     def _generations(self) -> list[Path]:
+        """Those that are trusted now. A copy of `authority/` may have brought back retired ones."""
+        folders, path = self._folders(), self._folder / "trust" / "ca.pem"
+        if not path.exists():
+            return folders
+        trusted = path.read_text()
+        current = [
+            it for it in folders if _Identity.read(it / path.name).certificate_pem in trusted
+        ]
+        if not current:
+            raise BadConfig(
+                f"{self._secrets} has none of the keys that {path} trusts: get its newest copy"
+            )
+        return current
+
+    def _folders(self) -> list[Path]:
         self._check_present()
         return sorted(self._secrets.glob("[0-9]*"), key=lambda folder: int(folder.name))
 
     def _added_by_the_operator(self, name: str) -> list[str]:
         """An etcd that clusters share has its certificate from another authority than ours."""
-        own = [_Identity.read(each / name).certificate for each in self._generations()]
+        own = [_Identity.read(each / name).certificate for each in self._folders()]
         with contextlib.suppress(FileNotFoundError, ValueError):
             held = x509.load_pem_x509_certificates((self._folder / "trust" / name).read_bytes())
             pem = serialization.Encoding.PEM

@@ -1,6 +1,8 @@
 """A store's answers about the log, for those who can't reach etcd. See
 `protocol/signed_head.py`."""
 
+import asyncio
+
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -13,7 +15,7 @@ from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark
-from weightrelay.protocol.reports import MAX_TEXT, MEMBER_TIMEOUT_S, LogReport
+from weightrelay.protocol.reports import MAX_TEXT, MEMBER_TIMEOUT_S, UNLISTED, LogReport
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     PUBLIC_NONCE,
@@ -105,7 +107,10 @@ class HeadServer:
         return web.Response(body=messages.encode(head))
 
     async def get_report(self, _: web.Request) -> web.Response:
-        troubles = await self._log.troubles(MEMBER_TIMEOUT_S)
+        troubles, unlisted = await asyncio.gather(
+            self._log.troubles(MEMBER_TIMEOUT_S), self._log.unlisted_voters(MEMBER_TIMEOUT_S)
+        )
+        troubles |= dict.fromkeys(unlisted, UNLISTED)
         members = [(member, why and why[:MAX_TEXT]) for member, why in troubles.items()]
         seen, reader = self._high_water.seen, self._reader
         head = seen.version, seen.head.hash if seen.head else None, seen.oldest_kept

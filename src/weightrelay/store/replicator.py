@@ -326,7 +326,7 @@ class Replicator:
             return 0
         attempt = state.compacting.attempt if state.compacting else None
         short_bytes = self._blobs.reservations.shortfall_bytes(
-            state.keyframes[-1].size_bytes, attempt
+            state.keyframes[-1].size_bytes, attempt, headroom=0.0
         )
         return max(short_bytes - older_chain_bytes(state), 0)
 

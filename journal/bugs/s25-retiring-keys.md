@@ -1,0 +1,14 @@
+# S25: retiring a key cost a kept version, and a node whose keys hung went unnoticed
+
+**How it showed.** `rotate retire` refused until every version kept from before the rotation was let go (J39). A node whose read of its keys hung said nothing (K44, J28). Found by reviews of the documents and the journal.
+
+**Cause.** Only its signature vouched for a manifest. And only a read that ended could fail.
+
+**Fix.** `retire` puts the hash and signature of each such manifest in `trust/trainer.pub`, and nodes accept just those. Signing them again would change the hashes that the log and later manifests name. A file of their own could reach a node after the key had gone.
+A read that hangs for 6 s counts as keys that don't load, which stops `rotate`, `status` and `wait`.
+
+A lead said that a kept HTTP connection goes on trusting its server. It doesn't: connections are pooled by their TLS context, and new keys make a new context.
+
+**Tests.** `test_a_kept_version_outlasts_its_key_and_that_key_signs_nothing_more`, `test_a_read_that_hangs_holds_up_nothing_else` and, for the lead, `test_a_kept_connection_is_not_used_once_its_server_s_key_is_retired`.
+
+**Cost.** 0.2.0 can't load a `trainer.pub` that has such lines.
