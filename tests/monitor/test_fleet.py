@@ -227,3 +227,13 @@ def test_empty_stores_are_no_copies_though_no_store_has_read_the_log() -> None:
     for store in found.stores[1:]:
         store.oldest = store.version = 0
     assert fleet.conclude(found, {}).copies == 1
+
+
+def test_stores_on_one_machine_cannot_publish_with_a_bucket_either() -> None:
+    found = healthy()
+    found.bucket = fleet.BucketReport("s3://b")
+    for store in found.stores:
+        store.machine, store.bucket_oldest, store.bucket_version = "m", 3, 9
+    assert at_risk(found, 10) == {"publishable"}
+    [able] = (it for it in gauges(found, []) if it.name == "weightrelay_fleet_able_stores")
+    assert able.samples[0].value == 1

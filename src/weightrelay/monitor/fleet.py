@@ -301,6 +301,8 @@ def _risks_to_versions(fleet_status: FleetStatus) -> Iterator[Risk]:
             yield Risk("safe", f"no store finds the head whole in {bucket.url}")
         elif fleet_status.copies < COPIES and _bucket_lacks_older(fleet_status):
             yield Risk("safe", f"an older version is neither in {bucket.url} nor on two machines")
+        if len({store.machine for store in fleet_status.stores}) < COPIES:
+            yield Risk("publishable", "the stores all run on one machine, and so are one copy")
         if bucket.reason:
             yield Risk("publishable", bucket.reason)
     elif fleet_status.copies < COPIES:

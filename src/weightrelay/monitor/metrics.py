@@ -96,7 +96,8 @@ def _time_to_fleet_s(fleet_status: FleetStatus, history: Sequence[VersionRecord]
 def _able_stores(fleet_status: FleetStatus) -> int:
     if any(member.reason == ALARMED for member in fleet_status.etcd):
         return 0
-    return sum(store.state == "up" and not store.bucket_trouble for store in fleet_status.stores)
+    able = (it for it in fleet_status.stores if it.state == "up" and not it.bucket_trouble)
+    return len({store.machine for store in able})
 
 
 def _census(fleet_status: FleetStatus) -> Counter[tuple[str, ...]]:
