@@ -21,6 +21,7 @@ from weightrelay.integrations.vllm.description import CPU_WORKER, RANK, _unusabl
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.integrations.vllm.server import Options, model_arguments
 from weightrelay.integrations.vllm.settings import unsound_setting
+from weightrelay.publisher.files import read_files
 from weightrelay.worker.engine import Json, Load, Setup
 
 END = 7  # Only generation_config.json says that it ends a rollout.
@@ -98,6 +99,15 @@ def test_a_model_whose_reload_is_wrong_is_refused(tmp_path: Path) -> None:
                 driver.run(driver.engine.load(load))
         driver.assert_refuses(load)
         assert starts(driver) == 2
+
+
+def test_a_model_that_ignores_a_setting_on_no_list_is_refused(tmp_path: Path) -> None:
+    version = models.save(models.tiny_model(1, rms_norm_eps=0.01), tmp_path / "version")
+    other = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Otherwise"})
+    with serving(version, "--model-class-overrides", other) as driver:
+        with pytest.raises(BadConfig, match="otherwise than transformers"):
+            driver.run(driver.engine.load(load := driver.offer(version)))
+        driver.assert_refuses(load)
 
 
 class TestAFaultInTheValues:
@@ -211,3 +221,28 @@ def test_a_server_that_lacks_a_flag_is_told_which(tmp_path: Path, lacking: str) 
         patch.setattr(os, "environ", dict(os.environ))
         why = _unusable(AsyncEngineArgs.from_cli_args(given).create_engine_config(), given)
     assert lacking in str(why) if lacking else why is None
+
+
+@pytest.mark.parametrize("arguments", [[], ["--max-model-len", "4096"]])
+@pytest.mark.parametrize("kind", ["longrope", "dynamic"])
+def test_its_context_ends_where_the_trainers_rotary_frequencies_change(
+    tmp_path: Path, kind: str, arguments: list[str]
+) -> None:
+    from vllm.engine.arg_utils import EngineArgs
+    from vllm.utils.argparse_utils import FlexibleArgumentParser
+
+    files = read_files(models.save(models.tiny_model(1, "llama"), tmp_path / "saved"))
+    config, rope = json.loads(files["config.json"]), {"rope_type": kind, "factor": 4.0}
+    config["rope_parameters"] |= rope
+    if kind == "longrope":
+        config["rope_parameters"] |= {"short_factor": [1.0] * 32, "long_factor": [2.0] * 32}
+        config |= {"original_max_position_embeddings": 2048, "max_position_embeddings": 8192}
+    files["config.json"] = json.dumps(config).encode()
+    parser = EngineArgs.add_cli_args(FlexibleArgumentParser())
+    given = parser.parse_args(
+        model_arguments(Options(arguments), files, "bfloat16", tmp_path / "m")
+    )
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "environ", dict(os.environ))
+        why = unsound_setting(EngineArgs.from_cli_args(given).create_engine_config())
+    assert "--max-model-len 2048" in str(why) if arguments else why is None

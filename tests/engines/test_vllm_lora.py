@@ -192,3 +192,14 @@ def test_a_users_server_keeps_nothing_of_an_adapter_that_has_gone(tmp_path: Path
                 assert error_of(driver, driver.load(version), truth) < 1e-3
         finally:
             driver.run(driver.engine.close())
+
+
+def test_a_gated_delta_net_takes_factors_for_only_some_of_its_projections(tmp_path: Path) -> None:
+    sizes = {"linear_num_key_heads": 2, "linear_num_value_heads": 4}
+    base = base_model("qwen3_5_text", layer_types=["linear_attention", "full_attention"], **sizes)
+    bare = copy.deepcopy(base)
+    model = with_lora(base, 0.1, target_modules=["in_proj_z", "in_proj_a"])
+    with serving(tmp_path) as driver:
+        tokens, served = rollout(driver, driver.load(version_of(model, tmp_path / "m", "bfloat16")))
+    right = logprobs_of(model, tokens)
+    assert (served - right).norm() < 0.1 * (logprobs_of(bare, tokens) - right).norm()

@@ -44,6 +44,14 @@ class Stale(Qwen2ForCausalLM):  # type: ignore[misc]
         return super().compute_logits(hidden_states * self.gain)
 
 
+class Otherwise(Qwen2ForCausalLM):  # type: ignore[misc]
+    """It has a constant where the configuration has a setting."""
+
+    def __init__(self, *, vllm_config: Any, prefix: str = "") -> None:
+        vllm_config.model_config.hf_config.rms_norm_eps = 1e-6
+        super().__init__(vllm_config=vllm_config, prefix=prefix)
+
+
 def _findings(root: Path) -> dict[str, str]:
     def begin(folder: Path, **options: object) -> tuple[Any, Path, dict[str, Any]]:
         return start_on_dummies(folder, **options), folder, load_file(folder / "model.safetensors")

@@ -36,3 +36,15 @@ def test_a_window_that_sglang_ignores_must_hold_the_whole_context(config: Json) 
 )
 def test_a_window_that_is_off_or_applied_is_no_fault(config: Json) -> None:
     check_computes_as_configured(config, 32768)
+
+
+@pytest.mark.parametrize("name", ["rope_scaling", "rope_parameters"])
+def test_rotary_frequencies_must_be_the_trainers_at_every_length(name: str) -> None:
+    with pytest.raises(BadConfig, match="dynamic rotary"):
+        check_computes_as_configured({name: {"type": "dynamic", "factor": 4}}, 16)
+    check_computes_as_configured({name: {"type": "dynamic", "alpha": 1000}}, 16)
+    long: Json = {"rope_type": "longrope", "short_factor": [1], "long_factor": [2]}
+    check_computes_as_configured(phi := {name: long, "original_max_position_embeddings": 16}, 16)
+    check_computes_as_configured(phi | {name: long | {"short_factor": [2]}}, 17)
+    with pytest.raises(BadConfig, match="--context-length 16"):
+        check_computes_as_configured(phi, 17)

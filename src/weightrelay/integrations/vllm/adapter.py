@@ -15,6 +15,7 @@ from weightrelay.integrations.factors import in_dtype, is_experts, target_of, te
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.weights.adapter import Adapter
 from weightrelay.weights.arrays import as_array
+from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json
 
 TARGETS = "weightrelay_targets"  # in the configuration: the weight that each layer's factors adapt
@@ -57,7 +58,8 @@ def lacks_a_place(adapter: Adapter, error: Exception) -> bool:
 def write(adapter: Adapter, model: Model, folder: Path) -> None:
     """As a PEFT folder. It blocks."""
     if model.arguments:  # A sum goes through the model's loader, as any weight does.
-        adapter = _in_vllms_order(adapter, model.config.get("text_config") or model.config)
+        text = model.config.get("text_config") or model.config
+        adapter = _with_leading_factors(_in_vllms_order(adapter, text), text)
     targets = {layer: target_of(adapter, layer) for layer in adapter.layers}
     # vLLM takes only the scale from this, and each rank from the factors' shapes.
     config = {"peft_type": "LORA", "r": 1, "lora_alpha": 1, "target_modules": [], TARGETS: targets}
@@ -77,3 +79,17 @@ def _in_vllms_order(adapter: Adapter, config: Json) -> Adapter:
         heads = as_array(b, data[b.name]).reshape(-1, pairs, 2, b.shape[1])
         data[b.name] = memoryview(heads.swapaxes(1, 2).tobytes())
     return replace(adapter, data=data)
+
+
+def _with_leading_factors(adapter: Adapter, config: Json) -> Adapter:
+    """vLLM joins a gated delta net's `in_proj_qkv` and `in_proj_z`, and can place factors for the
+    second only behind some for the first. Zeros will do."""
+    zeros = []
+    for layer in (layers := adapter.layers):
+        if layer.endswith(".in_proj_z") and (first := f"{layer[:-1]}qkv") not in layers:
+            (a, b), (rank, _) = adapter.factors(layer), adapter.rank_and_scale(first)
+            rows = 2 * config["linear_num_key_heads"] * config["linear_key_head_dim"] + b.shape[0]
+            for like, shape in (a, (rank, a.shape[1])), (b, (rows, rank)):
+                zeros.append(Tensor(like.name.replace(layer, first), like.dtype, shape))
+    data = adapter.data | {it.name: memoryview(bytes(it.size_bytes)) for it in zeros}
+    return replace(adapter, layout=Layout([*adapter.layout.tensors, *zeros]), data=data)

@@ -17,6 +17,7 @@ import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable, WeightRelayError
 from weightrelay.integrations.fit import Fit
+from weightrelay.integrations.reference import Reference
 from weightrelay.integrations.small_files import Comparer
 from weightrelay.integrations.streams import broken_as_unavailable, complaint, getting
 from weightrelay.integrations.vllm.adapter import lacks_a_place, model_for, write
@@ -42,7 +43,7 @@ from weightrelay.integrations.vllm.self_check import (
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.integrations.vllm.share import write_share
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.tasks import cancel, first_of
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data, has_adapter
 from weightrelay.weights.layout import Layout
@@ -319,10 +320,17 @@ class VllmEngine(Vllm[Server]):
         if self._setup.part.count > 1:
             await in_thread(None, write_share, load, self._setup.data_dir)
         if await self._self_check.is_due(model, load):
-            await self._compare_with_fresh(model, aside(load, load.path))  # of the base alone
+            base = aside(load, load.path)  # without any adapter
+            reference = asyncio.create_task(self._self_check.reference(model, base))
+            try:
+                await self._compare_with_fresh(model, base, reference)
+            finally:
+                await cancel([reference])
         return await self._server_for(model, load)
 
-    async def _compare_with_fresh(self, model: Model, load: Load) -> None:
+    async def _compare_with_fresh(
+        self, model: Model, load: Load, reference: Awaitable[Reference]
+    ) -> None:
         """A device has room for one server. The fresh one goes first where that saves a start, but
         the other says better why a version doesn't fit, and its start may outlast this call."""
         fresh, server = None, self._server
@@ -335,7 +343,7 @@ class VllmEngine(Vllm[Server]):
         try:
             reloaded = await probe(server, load.token)
             fresh = fresh or await self._ask_fresh(model, load)
-            self._self_check.judge(load, reloaded, fresh)
+            self._self_check.judge(load, reloaded, fresh, await reference)
         except BaseException:
             server.kill()
             raise

@@ -1,4 +1,5 @@
-"""Compares a server that has reloaded a version with one that was started on it.
+"""Compares a server that has reloaded a version with one that was started on it, and with
+transformers.
 
 vLLM's reload must make again whatever a start derives from the weights, and for some layers it
 silently doesn't. No list can cover every model, kernel and kind of parallelism. So each
@@ -13,15 +14,19 @@ from statistics import fmean
 
 from weightrelay.errors import BadConfig, Rejected
 from weightrelay.integrations.fit import ask_python
+from weightrelay.integrations.reference import Reference, reference_in
 from weightrelay.integrations.streams import posting
 from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.gate import TOKEN_HEADER
 from weightrelay.integrations.vllm.server import HALVED, Options
+from weightrelay.runtime.logging import logger
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Load
 
 USUAL_PROMPT = list(range(10, 42))
+_LATER_TOKENS = 16
+_OWN_ARITHMETIC = ("--kv-cache-dtype", "--hf-overrides")
 # In mean logprob. On a CPU the two are equal, but on a GPU each start may tune other kernels.
 _TOLERANCE = 0.03
 _PACKAGES = (
@@ -62,8 +67,21 @@ class SelfCheck:
         setup = json.dumps([model.config, model.dtype, arguments, options.environment, self._hosts])
         return self._folder / hash_chunk(self._software + setup.encode()).hex()
 
-    def judge(self, load: Load, reloaded: Answer, fresh: Answer) -> None:
-        if why := mismatch(reloaded, fresh):
+    async def reference(self, model: Model, load: Load) -> Reference:
+        """For the tokens of `probe`."""
+        options = self._options
+        if self._hosts > 1:
+            return Reference(unknown="no host has the whole model")
+        if any(it.replace("_", "-").startswith(_OWN_ARITHMETIC) for it in options.arguments):
+            return Reference(unknown="vLLM's arguments ask for other arithmetic")
+        tokens = USUAL_PROMPT + USUAL_PROMPT[:1] * _LATER_TOKENS
+        given = model.config, load.path, tokens
+        return await reference_in(options.python, options.environment, *given)
+
+    def judge(self, load: Load, reloaded: Answer, fresh: Answer, reference: Reference) -> None:
+        if reference.unknown:
+            logger.warning("vLLM can't be compared with transformers: %s", reference.unknown)
+        if why := mismatch(reloaded, fresh) or _departure(reloaded, reference):
             self._failure = (self._mark, load.hash), why
             raise BadConfig(why)
         self._folder.mkdir(exist_ok=True)
@@ -84,6 +102,15 @@ def mismatch(reloaded: Answer, fresh: Answer) -> str | None:
     )
 
 
+def _departure(answer: Answer, reference: Reference) -> str | None:
+    how = reference.departure([*answer[0], *answer[1]])
+    return how and (
+        f"vLLM computes this model otherwise than transformers: {how}. Give it --model-impl"
+        " transformers, or use another engine. If your trainer agrees with vLLM, set self_check ="
+        " false"
+    )
+
+
 def aside(load: Load, path: Path | str) -> Load:
     """A load of the check's own. No request has its token, or goes on with it."""
     return replace(load, token=secrets.token_hex(16), path=Path(path), follows=None)
@@ -99,9 +126,9 @@ async def probe(server: Connection, token: str) -> Answer:
     """Other kernels read a prompt than go on from it. Only one token is allowed, so that two
     servers go the same way."""
     body = {
-        **{"prompt": USUAL_PROMPT, "max_tokens": 16, "allowed_token_ids": USUAL_PROMPT[:1]},
+        **{"prompt": USUAL_PROMPT, "max_tokens": _LATER_TOKENS},
         **{"prompt_logprobs": 0, "logprobs": 0, "return_tokens_as_token_ids": True},
-        **{"temperature": 0, "ignore_eos": True},
+        **{"temperature": 0, "ignore_eos": True, "allowed_token_ids": USUAL_PROMPT[:1]},
     }
     headers = {TOKEN_HEADER: token}
     try:

@@ -10,6 +10,7 @@ first has the API, and the stages reach each other on ports of vLLM's own.
 import asyncio
 import contextlib
 import fcntl
+import json
 import os
 import re
 import secrets
@@ -28,6 +29,7 @@ import msgspec
 
 from weightrelay.config import Seconds
 from weightrelay.errors import Unavailable
+from weightrelay.integrations.rotary_lengths import steady_length
 from weightrelay.integrations.vllm import heartbeat
 from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.description import FLAGS
@@ -268,7 +270,9 @@ def model_arguments(
         model_dir = str(folder.absolute())
     else:
         model_dir = options.model_dir
+    length = steady_length(json.loads(files.get("config.json", b"{}")))
     return [
+        *(("--max-model-len", str(length)) if length else ()),
         # The model's file then gives only the end tokens, and no `top_k` that logprobs would hide.
         *("--generation-config", "vllm"),
         *options.arguments,

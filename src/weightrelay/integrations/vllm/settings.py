@@ -5,6 +5,8 @@ It looks at what vLLM has made of its arguments, since each can be given in seve
 
 from typing import Any
 
+from weightrelay.integrations.rotary_lengths import unsteady_context
+
 # A request's `max_tokens` only ends it, and with these values the others change nothing.
 _NEUTRAL = {"temperature": [1], "top_p": [1], "top_k": [0, -1], "repetition_penalty": [1]}
 
@@ -20,7 +22,7 @@ def unsound_setting(config: Any) -> str | None:
         return "replies would have logits for logprobs: leave out --logprobs-mode"
     if (bias := _hidden_bias(config)) is not None:
         return f"samples would not follow their logprobs: {bias}"
-    return None
+    return unsteady_context(model.hf_text_config.to_dict(), model.max_model_len, "--max-model-len")
 
 
 def _hidden_bias(config: Any) -> str | None:

@@ -1,0 +1,49 @@
+"""Rotary frequencies that depend on a sequence's length.
+
+With LongRoPE or dynamic scaling, a trainer rotates all of a sequence otherwise once it has passed
+some length. An engine can't know at the first token how long a rollout will get, so the two agree
+only in a context within that length.
+"""
+
+from weightrelay.worker.engine import Json
+
+
+def is_dynamic(config: Json) -> bool:
+    return any(_is_dynamic(it) for it in _scalings(_text(config)))
+
+
+def steady_length(config: Json) -> int | None:
+    """None if the frequencies are the same at every length."""
+    text, name = _text(config), "original_max_position_embeddings"
+    for scaling in _scalings(text):
+        if _is_dynamic(scaling):
+            return text.get("max_position_embeddings")
+        if scaling.get("short_factor") != scaling.get("long_factor"):
+            return text.get(name) or scaling.get(name) or text.get("max_position_embeddings")
+    return None
+
+
+def unsteady_context(config: Json, context_length: int, flag: str) -> str | None:
+    """Says what to change, if anything. `flag` sets the engine's context."""
+    if (length := steady_length(config)) is None or context_length <= length:
+        return None
+    return (
+        f"the trainer's rotary frequencies change after {length} tokens, and an engine's can't:"
+        f" give it {flag} {length}, or train with a scaling that is the same at every length"
+    )
+
+
+def _text(config: Json) -> Json:
+    return config.get("text_config") or config
+
+
+def _scalings(text: Json) -> list[Json]:
+    """Each kind of layer may have its own."""
+    given = text.get("rope_scaling") or text.get("rope_parameters")
+    every = [given, *given.values()] if isinstance(given, dict) else []
+    return [it for it in every if isinstance(it, dict)]
+
+
+def _is_dynamic(scaling: Json) -> bool:
+    """With `alpha`, as in Hunyuan, it is so only in name."""
+    return scaling.get("rope_type", scaling.get("type")) == "dynamic" and not scaling.get("alpha")
