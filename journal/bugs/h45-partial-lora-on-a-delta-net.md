@@ -6,7 +6,7 @@
 
 **Fix.** The worker adds factors of zeros for the first part, so vLLM takes the adapter as it is.
 
-**Test.** `test_a_gated_delta_net_takes_factors_for_only_some_of_its_projections`.
+**Test.** `test_a_gated_delta_net_takes_factors_for_only_some_of_its_projections`, against the layer that places vLLM's factors. One run of a whole server, with torchvision added, was within 1% of the adapter's effect.
 
 **Cost.** None: vLLM has room for those factors anyway.
 

@@ -1,11 +1,11 @@
 # W45: an engine computed otherwise than the trainer, in a way that no list named
 
-**How it showed.** A review of the documents found that only lists of settings stood between a version and such an engine. An independent test of the clients then found two that were on none.
-vLLM with a context beyond LongRoPE's original length was off by 1.7 on average, and SGLang with dynamic rotary scaling by 1.5.
+**How it showed.** A review of the documents found that only lists of settings stood between a version and such an engine. An independent test of the clients then found several that were on none.
+vLLM with a context beyond LongRoPE's original length was off by 1.7 on average, and SGLang with dynamic rotary scaling by 1.5. SGLang also ignored StableLM's `use_parallel_residual` and OLMo 3's rotary base, and let one long request change a whole batch's LongRoPE.
 
 **Cause.** The self-check compared vLLM only with itself.
 
-**Fix.** For a worker's own vLLM, the self-check now also has transformers score its 48 tokens, from the same buffer, while the servers start (`integrations/reference.py`).
+**Fix.** For a worker's own vLLM, the self-check now also has transformers score its 48 tokens, from the same buffer, while the servers start (`integrations/reference.py`). SGLang's first load does the same.
 No fixed tolerance fits: rounding alone gives 0.0004 on one model and 0.07 on another. So transformers computes in FP32, one layer at a time, and in the weights' dtype.
 vLLM's median token may be five times as far from the first as the second is, and at least 0.02. Tiny random models in BF16, and one real one, on a CPU:
 
@@ -18,7 +18,7 @@ vLLM's median token may be five times as far from the first as the second is, an
 | Llama with a `sliding_window` of 8, or a `logit_scale` | 0.67, 0.64 | 0.011 | refused |
 | Tiny GPT-2 without `scale_attn_weights` | 0.0006 | 0.0005 | missed: it hardly changes those weights' answers |
 
-The lists stay, since 48 tokens don't show what begins at a greater length. Both new finds are about lengths, and have one rule (`integrations/rotary_lengths.py`).
+The lists stay, since 48 tokens don't show what begins at a greater length. The finds about lengths have one rule (`integrations/rotary_lengths.py`).
 A trainer rotates all of a sequence otherwise once it is long, which no engine can know at the first token. So the context must end there, and a worker's vLLM gets that limit by default.
 SGLang scales dynamically at any context, so there the setting is refused.
 
@@ -28,4 +28,4 @@ SGLang scales dynamically at any context, so there the setting is refused.
 
 **Not taken.** A tiny model of the same configuration needs one more start of vLLM, and a rule for shrinking each architecture, which is a list again.
 
-**Still open.** Nothing compares SGLang, a vLLM that you start, a pipeline, an adapter, quantized weights, or a model with over 8 GiB of experts, which transformers would copy.
+**Still open.** Nothing compares a vLLM that you start, a pipeline, an adapter, quantized weights, or a model with over 8 GiB of experts, which transformers would copy.

@@ -67,14 +67,16 @@ def options_for(server: Server, folder: Path) -> Json:
     return {"url": server.url, "model_dir": str(folder), "api_key_file": str(key)}
 
 
-def engine_for(server: Server, folder: Path) -> SglangEngine:
-    return SglangEngine(Setup("worker", MODEL, options_for(server, folder), folder.parent))
+def engine_for(server: Server, folder: Path, **more: object) -> SglangEngine:
+    return SglangEngine(Setup("worker", MODEL, options_for(server, folder) | more, folder.parent))
 
 
 @contextlib.contextmanager
 def driving(folder: Path, *arguments: str, **environment: str) -> Iterator[Driver]:
     with started(folder, *arguments, **environment) as server, asyncio.Runner() as runner:
-        subject = Subject(partial(engine_for, server, folder), (folder, folder), greedy)
+        makes_tokens = NO_TOKEN.keys().isdisjoint(environment)
+        make = partial(engine_for, server, folder, self_check=makes_tokens)
+        subject = Subject(make, (folder, folder), greedy)
         driver = Driver(subject, runner, folder.parent)
         try:
             yield driver
@@ -676,6 +678,14 @@ def test_a_context_beyond_a_window_that_sglang_ignores_is_refused(tmp_path: Path
     folder = save(tiny_model(1, "mistral", sliding_window=16), tmp_path / "model")
     with driving(folder, "--dtype=bfloat16", "--skip-server-warmup", **NO_TOKEN) as driver:
         with pytest.raises(BadConfig, match="--context-length 16,"):
+            driver.run(driver.engine.load(load := driver.offer(folder)))
+        driver.assert_refuses(load)
+
+
+def test_a_model_that_ignores_a_setting_on_no_list_is_refused(tmp_path: Path) -> None:
+    folder = save(tiny_model(1, "stablelm", use_parallel_residual=True), tmp_path / "model")
+    with driving(folder, "--dtype=bfloat16") as driver:
+        with pytest.raises(BadConfig, match="otherwise than transformers"):
             driver.run(driver.engine.load(load := driver.offer(folder)))
         driver.assert_refuses(load)
 

@@ -25,6 +25,7 @@ from safetensors.torch import load_file
 import weightrelay
 from tests.cluster.kit import openai_options
 from tests.conftest import Launch
+from tests.engines.adapters import error_of
 from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids, prompt_ids
 from tests.engines.models import (
     EOS,
@@ -757,3 +758,10 @@ def test_nothing_stands_in_for_a_file_that_is_deleted_from_the_buffer(
     with pytest.raises(Unavailable, match=f"{name} has been deleted"):
         driver.run(driver.engine.load(load))
     assert "Traceback" not in caplog.text
+
+
+def test_a_cap_on_attention_scores_is_applied(start: Start, tmp_path: Path) -> None:
+    model = tiny_model(1, "gemma2", attn_logit_softcapping=1.0).float()
+    model.set_attn_implementation("eager")
+    driver = start()
+    assert error_of(driver, driver.load(save(model, tmp_path / "capped")), model) < 1e-3

@@ -24,7 +24,7 @@ from safetensors.torch import load_file, save_file
 
 from tests.engines import models
 from tests.engines import vllm_kit as kit
-from tests.engines.adapters import PROMPT, error_across
+from tests.engines.adapters import PROMPT, error_across, logprobs_of
 from tests.engines.contract import HI, MODEL, Contract, Driver, Subject, choices, ids
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
@@ -184,6 +184,16 @@ class TestContract(Contract):
         said = derender(generate_responses=replies, prompt_tokens=[3, 4])
         assert [(it["index"], it["text"]) for it in said["choices"]] == [(0, "a"), (1, "b")]
         assert (said["usage"]["prompt_tokens"], said["usage"]["total_tokens"]) == (7, 9)
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W36: vLLM masks logits first")
+    def test_logprobs_under_a_grammar_are_the_models_own(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[0])
+        grammar = {"regex": "[ab]{20}"}
+        made, told = answer_of(
+            driver.ask(load, prompt=PROMPT, logprobs=0, structured_outputs=grammar)
+        )
+        right = logprobs_of(models.tiny_model(1).float(), made)
+        assert told == pytest.approx(right.tolist(), abs=1e-3)
 
     def test_a_grammars_dead_end_does_not_pass_for_a_cut(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])

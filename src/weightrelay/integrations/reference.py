@@ -72,7 +72,12 @@ def reference_of(config: Json, path: str, tokens: list[int]) -> Reference:
         return Reference(unknown="a copy of its experts would take too much memory")
     blank, dtype = blank_model(config), max(tensors.values(), key=torch.numel).dtype
     model, report = type(blank).from_pretrained(
-        None, config=blank.config, state_dict=tensors, dtype=dtype, output_loading_info=True
+        None,
+        config=blank.config,
+        state_dict=tensors,
+        dtype=dtype,
+        output_loading_info=True,
+        attn_implementation="eager",  # The default leaves out a cap on the scores.
     )
     if report["missing_keys"]:
         return Reference(unknown=f"its model also has {min(report['missing_keys'])}")

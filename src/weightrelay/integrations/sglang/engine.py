@@ -31,6 +31,7 @@ from weightrelay.integrations.sglang.native import OTHER_ROUTES, Generate, choic
 from weightrelay.integrations.sglang.probe import Findings, Probe
 from weightrelay.integrations.sglang.requests import changes_logits, check_request, has_media
 from weightrelay.integrations.sglang.scratch import scratch_in, write_part
+from weightrelay.integrations.sglang.self_check import SelfCheck
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import SANITIZE, Settings
 from weightrelay.integrations.small_files import Comparer
@@ -57,6 +58,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # By default the version's own folder, which SGLang must reach anyway, and which goes with it.
     scratch_dir: str | None = None
     step_timeout_s: Seconds = 60.0  # After this a step is taken to hang, and its requests fail.
+    self_check: bool = True  # Compare its logprobs with transformers', once for each configuration.
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,6 +88,10 @@ class _Held:
     sees: bool
     has_template_stops: bool
 
+    @property
+    def longest_prompt(self) -> int:
+        return int(self.settings.get("max_req_input_len")) - 1
+
 
 class SglangEngine:
     maps_buffer = False
@@ -98,6 +104,7 @@ class SglangEngine:
         self._comparer = Comparer(self._options.python, heeds_all=True)
         self._held: _Held | None = None
         self._silence_s = 0.0
+        self._self_check = SelfCheck(self._options.python, setup.data_dir / "sglang" / "checked")
         self._update: asyncio.Task[_Held] | None = None
         self._abort: asyncio.Task[None] | None = None
         self._fits: dict[tuple[bytes, Layout], Fit] = {}
@@ -113,14 +120,13 @@ class SglangEngine:
         # A late abort would end the next version's requests.
         for task in filter(None, (self._update, self._abort)):
             await asyncio.wait([task])
-        self._update = asyncio.create_task(self._replace_weights(await self._plan(load), last))
+        plan = await self._plan(load)
+        self._update = asyncio.create_task(self._replace_weights(plan, last))
         try:
             held = await asyncio.shield(self._update)
         except Rejected as error:
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
-        # Another server dies of logits that are NaN, or fails the request.
-        if held.settings.is_on(SANITIZE):
-            await self._try_one_token(held)
+        await self._try(held, plan)
         self._held = held
 
     async def holds(self, token: str) -> bool:
@@ -297,11 +303,19 @@ class SglangEngine:
             return label, await in_thread(None, base_hash_of_data, load.layout, load.data)
         return label, None
 
-    async def _try_one_token(self, held: _Held) -> None:
+    async def _try(self, held: _Held, plan: _Plan) -> None:
         try:
-            await self._ask(held, Request(held.token, "completions", _TRIAL))
-            # Its sampler hides a NaN or an infinity in one logit, and its scoring doesn't.
-            await scoring.Scorer(partial(self._score, held), 0).scores([[0]], [[1]])
+            # Another server dies of logits that are NaN, or fails the request.
+            if held.settings.is_on(SANITIZE):
+                await self._ask(held, Request(held.token, "completions", _TRIAL))
+                # Its sampler hides a NaN or an infinity in one logit, and its scoring doesn't.
+                await scoring.Scorer(partial(self._score, held), 0).scores([[0]], [[1]])
+            if self._options.self_check:
+                base = scoring.Scorer(partial(self._score, replace(held, adapter=None)), 0)
+                setup, fitness = (*plan.settings.launch, plan.folder_hash), plan.fitness
+                await self._self_check.run(
+                    setup, fitness.folder.config, fitness.load, base, held.longest_prompt
+                )
         except logprobs.NoTokenToPick:
             raise BadWeights(
                 "its logits are NaN, and SGLang would sample at random: roll it back"
@@ -375,8 +389,7 @@ def _scorable_limit(request: Request, prompts: list[list[int]], held: _Held) -> 
     is_newer = request.is_chat and body.get("max_completion_tokens")
     name = "max_completion_tokens" if is_newer else "max_tokens"
     limit = body.get(name, None if request.is_chat else _COMPLETION_TOKENS)
-    longest = held.settings.get("max_req_input_len") - 1
-    return {name: scoring.scorable(limit, max(map(len, prompts)), longest)}
+    return {name: scoring.scorable(limit, max(map(len, prompts)), held.longest_prompt)}
 
 
 def _with_ids_as_asked(reply: Json, request: Request) -> Json:

@@ -228,11 +228,13 @@ def _cast(tensors: dict[str, torch.Tensor], dtype: str) -> dict[str, torch.Tenso
 def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str) -> Any:
     config = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False)
     config.get_text_config().output_router_logits = False  # Its loss fails on a batch with a cache.
+    is_capped = getattr(config.get_text_config(), "attn_logit_softcapping", None)
     model, report = transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(config)].from_pretrained(
         None,
         config=config,
         state_dict=_in_equal_blocks(tensors, config),
         dtype=dtype,
+        attn_implementation="eager" if is_capped else None,  # The default leaves the cap out.
         output_loading_info=True,
         ignore_mismatched_sizes=True,  # They are in the report, with their names.
     )
