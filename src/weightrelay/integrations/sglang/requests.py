@@ -17,10 +17,7 @@ _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bo
 # A pattern may backtrack for ever, and it aborts every request that a `rid` is a prefix of.
 _HARMFUL = ("stop_regex", "rid")
 _GRAMMARS = ("regex", "ebnf", "json_schema")
-_ADJUSTMENTS = (
-    *("presence_penalty", "frequency_penalty", "logit_bias", "min_tokens"),
-    "custom_logit_processor",
-)
+_ADJUSTMENTS = ("presence_penalty", "frequency_penalty", "logit_bias", "min_tokens")
 # These only parse text. Others also go by ids or by the request, or bring a grammar of their own.
 PLAIN_CALL_PARSERS = (
     *("deepseekv3", "deepseekv31", "glm", "glm45", "hermes", "llama3", "mistral", "pythonic"),
@@ -60,6 +57,8 @@ def check_request(body: Json, settings: Settings, vocabulary_size: float, sees: 
         raise Rejected(f"with {used[0]} a reply could not be tagged: leave it out")
     if used := [option for option in _HARMFUL if body.get(option) is not None]:
         raise Rejected(f"with {used[0]} a request could stop everyone's: leave it out")
+    if body.get("custom_logit_processor") is not None:
+        raise Rejected("SGLang would run custom_logit_processor as code: leave it out")
     if body.get("prompt_embeds") is not None:
         raise Rejected("SGLang would ignore prompt_embeds: give text or token ids")
     if has_media(body) and not sees:

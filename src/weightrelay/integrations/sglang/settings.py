@@ -28,6 +28,8 @@ _UNWANTED: Json = {
     "enable_watermark": False,
     "speculative_accept_threshold_single": 1.0,
     "speculative_accept_threshold_acc": 1.0,
+    # The model would not be the version's.
+    "json_model_override_args": "{}",
     # These round the weights.
     "modelopt_quant": None,
     "torchao_config": None,

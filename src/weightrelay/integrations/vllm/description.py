@@ -133,6 +133,8 @@ def _unusable(config: Any, arguments: Any) -> str | None:
         return "it would add an adapter of its own: leave out --default-mm-loras"
     if config.model_config.hf_config_path:
         return "another folder gives its configuration: leave out --hf-config-path"
+    if arguments.hf_overrides:
+        return "its model would not be the version's: put --hf-overrides into config.json instead"
     return None
 
 

@@ -26,7 +26,6 @@ from weightrelay.worker.engine import Load
 
 USUAL_PROMPT = list(range(10, 42))
 _LATER_TOKENS = 16
-_OWN_ARITHMETIC = ("--kv-cache-dtype", "--hf-overrides")
 # In mean logprob. On a CPU the two are equal, but on a GPU each start may tune other kernels.
 _TOLERANCE = 0.03
 _PACKAGES = (
@@ -72,8 +71,8 @@ class SelfCheck:
         options = self._options
         if self._hosts > 1:
             return Reference(unknown="no host has the whole model")
-        if any(it.replace("_", "-").startswith(_OWN_ARITHMETIC) for it in options.arguments):
-            return Reference(unknown="vLLM's arguments ask for other arithmetic")
+        if any(it.replace("_", "-").startswith("--kv-cache-dtype") for it in options.arguments):
+            return Reference(unknown="its cache may be quantized")
         tokens = USUAL_PROMPT + USUAL_PROMPT[:1] * _LATER_TOKENS
         given = model.config, load.path, tokens
         return await reference_in(options.python, options.environment, *given)
