@@ -11,3 +11,5 @@
 **Cost.** One more pass over the reply's tokens, only for a request that has such an option and wants logprobs. SGLang takes no prompt in the last places of its context, so such a rollout ends up to 5 tokens sooner there, and a batch's longest prompt sets the limit for all of it. With images or sounds it is a 400, since token ids alone don't bring those back.
 
 **Not taken.** Undoing the options by arithmetic works for a bias, but not for a grammar or a repetition penalty. Refusing the options would refuse stock settings of TRL.
+
+**Still open.** Under a grammar, vLLM's logprobs are among the allowed tokens alone (`test_logprobs_under_a_grammar_are_the_models_own`). Its runner masks the logits in place, and offers no hook before that. Scoring again can't serve there, since a rollout across versions has outlived the weights of its earlier spans.

@@ -268,6 +268,17 @@ class TestSglang(Contract):
         finally:
             driver.run(engine.close())
 
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="S26: it tells its label")
+    def test_its_key_cannot_load_other_weights_under_a_tag(
+        self, driver: Driver, server: Server
+    ) -> None:
+        first, second = driver.subject.versions
+        load, label = driver.load(first), server.get("/model_info")["weight_version"]
+        server.post(
+            "/update_weights_from_disk", {"model_path": str(second), "weight_version": label}
+        )
+        assert not driver.run(driver.engine.holds(load.token))
+
     def test_an_empty_prompt_is_rejected_and_harms_nothing(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])
         for prompt in ["hello", ""], [[5], []], "":

@@ -12,7 +12,7 @@ QWEN = {"model_type": "qwen2", "sliding_window": 4096}
 @pytest.mark.parametrize(
     "config",
     [
-        {"model_type": "mistral"},
+        *({"model_type": it} for it in ("mistral", "ministral", "cohere2")),
         {"model_type": "phi3", "sliding_window": 4096},
         {"model_type": "llava", "text_config": {"model_type": "mistral", "sliding_window": 4096}},
         QWEN | {"use_sliding_window": True},

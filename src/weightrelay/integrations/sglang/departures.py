@@ -7,17 +7,18 @@ from weightrelay.errors import BadConfig
 from weightrelay.integrations.rotary_lengths import is_dynamic, unsteady_context
 from weightrelay.worker.engine import Json
 
-# The models that it runs with no sliding window, and the window that transformers has by default.
-_WINDOWLESS = {"mistral": 4096} | dict.fromkeys(
-    ("ministral3", "mixtral", "phi3", "phimoe", "starcoder2")
-)
+# The models that it runs with no sliding window, or one that is a token too wide, and the window
+# that transformers has by default.
+_WINDOWLESS = dict.fromkeys(
+    ("mistral", "ministral", "cohere2", "cohere2_moe"), 4096
+) | dict.fromkeys(("ministral3", "mixtral", "phi3", "phimoe", "starcoder2"))
 
 
 def check_computes_as_configured(config: Json, context_length: int) -> None:
     text = config.get("text_config") or config
     if (window := _ignored_window(text)) and window < context_length:
         raise BadConfig(
-            "SGLang ignores this model's sliding_window, and would give other logits after"
+            "SGLang doesn't keep to this model's sliding_window, and would give other logits after"
             f" {window} tokens: start it with --context-length {window}, or use another engine"
         )
     if is_dynamic(config):
