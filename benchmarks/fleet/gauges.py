@@ -14,7 +14,7 @@ from benchmarks.fleet.usage import Usage
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
-from weightrelay.log.etcd import decode_state
+from weightrelay.log.record import decode_state
 from weightrelay.protocol.log import LogState
 
 

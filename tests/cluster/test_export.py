@@ -12,7 +12,7 @@ from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.storage import export
-from weightrelay.storage.chain import Supply, find_kept
+from weightrelay.storage.chain import Committed, Supply, find_kept
 
 
 def test_an_export_of_the_head_starts_again_if_a_keyframe_releases_its_chain(
@@ -29,8 +29,10 @@ def test_an_export_of_the_head_starts_again_if_a_keyframe_releases_its_chain(
         stores = local.cluster.stores
         wait_until(lambda: not any(files_of(local, store.name, 1, "p*") for store in stores))
 
-    async def overtaken(supply: Supply, state: LogState, version: int) -> tuple[Manifest, Route]:
-        found = await find_kept(supply, state, version)
+    async def overtaken(
+        supply: Supply, state: LogState, version: int, committed: Committed
+    ) -> tuple[Manifest, Route]:
+        found = await find_kept(supply, state, version, committed)
         if version == 2:
             await asyncio.to_thread(release)
         return found

@@ -3,7 +3,7 @@
 import fcntl
 import tarfile
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import pytest
@@ -12,8 +12,18 @@ from safetensors.numpy import save_file
 
 import weightrelay
 from tests.cluster.kit import QUICK, cli, files_of, served_by
-from tests.cluster.stored.make import HEAD, KEYFRAME_EVERY, weights
+from tests.cluster.stored.make import (
+    FIRST_IN_FP8,
+    HEAD,
+    HOLD,
+    KEEPS,
+    KEYFRAME_EVERY,
+    OLDEST_RECENT,
+    matrices,
+    weights,
+)
 from tests.conftest import Launch
+from tests.publisher.fp8_reference import quantized
 from tests.waiting import wait_until
 from tests.weights.files import read_with_safetensors
 from weightrelay.config import load_cluster
@@ -44,7 +54,11 @@ def bits_of(version: int) -> dict[str, bytes]:
     return {name: array.tobytes() for name, array in weights(version).items()}
 
 
-def assert_exports(local: LocalCluster, versions: range) -> None:
+def assert_exports(
+    local: LocalCluster,
+    versions: Iterable[int],
+    bits_of: Callable[[int], dict[str, bytes]] = bits_of,
+) -> None:
     for version in versions:
         path = local.dir / f"{version}.safetensors"
         done = cli("export", "--config", local.config_path, "--version", version, "-o", path)
@@ -92,6 +106,28 @@ def test_an_old_cluster_is_read_repaired_continued_and_compacted(
     assert_serves(local, number)
 
 
+@pytest.mark.parametrize("stored", ["2edaa188"], indirect=True)
+def test_an_old_cluster_has_its_keeps_its_hold_and_its_versions_in_fp8(
+    alone: None, launch: Launch
+) -> None:
+    def published(version: int) -> dict[str, bytes]:
+        version = {HOLD: KEEPS[-1], HOLD + 2: KEEPS[0]}.get(version, version)
+        arrays = matrices(version)
+        names = [name for name, it in arrays.items() if it.ndim == 2 and version >= FIRST_IN_FP8]
+        return {name: array.tobytes() for name, array in quantized(arrays, names).items()}
+
+    local = launch(settings=replace(QUICK, keyframe_every=KEYFRAME_EVERY))
+    local.wait_for_version(HOLD)
+    assert_exports(local, [*KEEPS, *range(OLDEST_RECENT, HOLD + 1)], published)
+    with pytest.raises(weightrelay.Fenced, match=f"after_rollback={HOLD}"):
+        weightrelay.Publisher(local.config_path)
+    with weightrelay.Publisher(local.config_path, after_rollback=HOLD) as publisher:
+        assert not publisher.publish(matrices(HOLD + 1), quantize="fp8_block").keyframe
+    assert cli("rollback", KEEPS[0], "--config", local.config_path).returncode == 0
+    assert_exports(local, [HOLD + 1, HOLD + 2], published)
+
+
+@pytest.mark.parametrize("stored", ["e7a5425", "6cb05e6", "2edaa188"], indirect=True)
 def test_an_old_delta_file_still_patches(stored: Path) -> None:
     for version in (1, 2):
         save_file(weights(version), stored / str(version))

@@ -4,7 +4,10 @@ from msgspec.structs import replace
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Fenced, Missing, Unavailable
 from weightrelay.protocol.catchup import choose_keyframe
+from weightrelay.protocol.keeps import add_keep, remove_keep, room_advice
 from weightrelay.protocol.log import (
+    Chain,
+    Gap,
     Keyframe,
     LogState,
     begin_compaction,
@@ -257,3 +260,57 @@ def test_a_commit_on_a_log_that_has_lost_a_release_does_not_bring_versions_back(
         check_follows(forked, released)
     last = last_seen([released, forked])
     assert (last.oldest_kept, last.version) == (4, 7)
+
+
+def with_an_old_keep() -> LogState:
+    """Of version 2. The recent versions are 3 to 6."""
+    keep = Chain(log_of(1).keyframes, entry(2))
+    return replace(log_of(6, compacted=(3, 5)), keeps=(keep,))
+
+
+@pytest.mark.parametrize("recorded", [2, 0], ids=["now", "in the fourth format"])
+def test_a_keep_that_is_let_go_stays_for_as_long_as_its_rollback(recorded: int) -> None:
+    begun = take_fence(with_an_old_keep(), 8, 15.0, rolling_back_to=2)
+    state = remove_keep(replace(begun, rolling_back_to=recorded), 2)
+    again = take_fence(state, 9, 15.0, rolling_back_to=2)
+    for each in state, again, lift_hold(state), last_seen([begun, state]):
+        assert not each.keeps and not each.has_released(1) and each.find(2)[0].head == entry(2)
+    assert add_keep(state, begun.keeps[0]).lasting == begun.keeps
+    assert commit(state, 8, entry(7, fence=2), entry(6)).has_released(2)
+    assert take_fence(state, 9, 15.0, after_rollback=7).has_released(2)
+    assert take_fence(state, 9, 15.0, rolling_back_to=4).has_released(2)
+
+
+def test_a_rollback_to_an_old_keep_holds_no_recent_version_back() -> None:
+    state = take_fence(with_an_old_keep(), 8, 15.0, rolling_back_to=2)
+    assert release_older_chain(state, state.keyframes[-1]).oldest_kept == 5
+
+
+def test_only_a_rollback_that_is_run_again_has_the_number_of_the_one_before() -> None:
+    failed = take_fence(log_of(5), 8, 15.0, rolling_back_to=2)
+    assert take_fence(failed, 9, 15.0, rolling_back_to=2).hold == failed.hold == 6
+    assert take_fence(failed, 9, 15.0, rolling_back_to=1).hold == 7
+    for lifted in lift_hold(failed), take_fence(failed, 9, 15.0, after_rollback=6):
+        second = take_fence(lifted, 10, 15.0, rolling_back_to=2)
+        with pytest.raises(Fenced, match="after_rollback=7"):
+            take_fence(second, 11, 15.0, after_rollback=6)
+        finished = commit(second, 10, entry(6, second.fence), entry(5))
+        assert take_fence(finished, 11, 15.0, rolling_back_to=2).hold == 8
+
+
+def test_versions_are_counted_without_the_numbers_that_restores_have_skipped() -> None:
+    versions = [1, 2, 3, 10, 20, 21, 100, 101, 102]
+    gaps = Gap(4, 10), Gap(11, 20)
+    state = replace(log_of(1), head=entry(102), restored=100, skipped=78, earlier_gaps=gaps)
+    for first, version in enumerate(versions):
+        assert state.oldest_of_last(len(versions) - first) == version
+        for count, later in enumerate(versions[first:]):
+            assert state.version_after(version, count) == later
+            assert state.count_between(version, later) == count
+
+
+def test_full_stores_advise_only_what_would_free_something() -> None:
+    assert "prune" not in room_advice(log_of(3)) and "keyframe" in room_advice(log_of(3))
+    advice = room_advice(with_an_old_keep())
+    assert "`weightrelay prune` gives up the versions before 5" in advice and "--let-go" in advice
+    assert "prune" not in room_advice(take_fence(with_an_old_keep(), 8, 15.0, rolling_back_to=3))

@@ -63,7 +63,7 @@ ROUTES = [
     *(*READS, GET_PIECES, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
-    *("POST /confirm", "GET /mark", "POST /forget"),
+    *("POST /confirm", "GET /mark", "POST /forget", "GET /committed/1"),
     *(*AMONG_HOSTS, "POST /replica", "POST /restart"),
 ]
 
@@ -81,7 +81,7 @@ GRANTED = {
     "store-1": grant(HEALTH, *ROLES)
     | grant(WATCH, *ROLES - {"worker"})
     | grant([*READS, "POST /head", "GET /notifications/0"], "trainer", "store", "relay", "operator")
-    | grant(REPORTS, "trainer", "store", "relay", "operator")
+    | grant([*REPORTS, "GET /committed/1"], "trainer", "store", "relay", "operator")
     | grant([GET_PIECES], "trainer", "operator")
     | grant([SUBSCRIBE["store"], "GET /mark"], "store")
     | grant([SUBSCRIBE["relay"]], "relay")

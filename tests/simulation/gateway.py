@@ -8,7 +8,7 @@ from typing import Any
 from tests.simulation.fleet import Fleet
 from tests.simulation.loop import settle
 from tests.simulation.wire import Reply, Request
-from weightrelay.log.etcd import decode_state
+from weightrelay.log.record import decode_state
 from weightrelay.protocol.log import LogState
 
 _STATE_KEY = base64.b64encode(b"/weightrelay/sim/state").decode()

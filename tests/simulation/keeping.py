@@ -17,7 +17,6 @@ from weightrelay.net.client import Client
 from weightrelay.protocol.log import Chain
 from weightrelay.publisher.keeping import Keeper
 from weightrelay.runtime.retries import retry
-from weightrelay.storage.chain import find_kept
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
@@ -30,7 +29,7 @@ def export_trouble(fleet: RealFleet, version: int) -> str | None:
     troubles: list[str | None] = []
 
     async def rebuild(stores: Stores) -> bool:
-        target, route = await find_kept(stores.supply, await stores.read_head(), version)
+        target, route = await stores.find_kept(await stores.read_head(), version)
         bits, out = fresh_places(target.layout.chunk_sizes_bytes)
         everything = range(target.layout.chunk_count)
         await Rebuilder(stores.supply, ThreadPoolExecutor(1)).make(route, target, everything, out)

@@ -506,8 +506,8 @@ class Operator(Node):
             *(k for k in oldest if keyframe.compacted and k.version < keyframe.version),
             keyframe,
         )
-        ended = last.chains_before(kept[0].version)
-        await self.change(lambda s: log.finish_restore(s, token, manifest.entry, kept, ended))
+        older = LogState(last.cluster, ended=last.chains_before(kept[0].version))
+        await self.change(lambda s: log.finish_restore(s, token, manifest.entry, kept, older))
         self.fleet.kill(self.name)
         await self.sleep(0)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import json
 from typing import Any
 from unittest.mock import AsyncMock, MagicMock, Mock, patch
@@ -11,7 +12,9 @@ import pytest
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Corrupt, Missing, Unavailable
-from weightrelay.log.etcd import Log, decode_state
+from weightrelay.log.comparison import Copy
+from weightrelay.log.etcd import Log
+from weightrelay.log.record import decode_state, encode_state
 from weightrelay.protocol.log import (
     Keyframe,
     LogState,
@@ -30,7 +33,7 @@ NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this
 
 def written(state: LogState) -> list[Any]:
     log = Log(Mock(cluster="lab"), MagicMock())
-    with patch.object(log, "_call", AsyncMock(return_value=Mock(kvs=[]))) as call:
+    with patch.object(log, "_call", AsyncMock(return_value=Mock(copy=Copy()))) as call:
         asyncio.run(log.change(lambda _: state))
     put = call.call_args.args[1]["success"][0]["request_put"]
     return list(json.loads(base64.b64decode(put["value"])))
@@ -39,7 +42,7 @@ def written(state: LogState) -> list[Any]:
 def test_records_of_the_first_format_and_of_this_one_are_read() -> None:
     first = f'["lab",0,2,1,7,{ENTRY},[[{ENTRY},9,false]],{ENTRY},false,15.0,0.0]'
     assert decode_state(first.encode()) == FIRST
-    assert decode_state(json.dumps(written(STATE)).encode()) == STATE
+    assert decode_state(msgspec.json.encode(written(STATE))) == STATE
 
 
 @pytest.mark.parametrize(("number", "prepared"), [(2, "null"), (3, f"[{ENTRY},false]")])
@@ -87,7 +90,46 @@ def test_an_etcd_that_can_t_be_used_is_not_said_to_be_down(error: Exception, adv
 def test_a_later_format_is_refused() -> None:
     *fields, _ = written(STATE)
     with pytest.raises(BadLog, match="upgrade weightrelay"):
-        decode_state(json.dumps([*fields, {"format": 5, "state": "anything"}]).encode())
+        decode_state(json.dumps([*fields, {"format": 6, "state": "anything"}]).encode())
+
+
+def test_no_flipped_bit_makes_a_record_say_something_else() -> None:
+    record = encode_state(STATE)
+    for bit in range(8 * len(record)):
+        rotten = bytearray(record)
+        rotten[bit // 8] ^= 1 << bit % 8
+        with contextlib.suppress(BadLog):
+            assert decode_state(bytes(rotten)) == STATE
+
+
+def log_over(*values: bytes | None) -> Log:
+    """Each member has one of these under every key, or for None is down."""
+
+    async def ask(address: str, *_: object, **__: object) -> bytes:
+        if (value := values[int(address)]) is None:
+            raise Unavailable("it is down")
+        pair = {"value": value, "mod_revision": "9"}
+        return msgspec.json.encode({"header": {"member_id": address}, "kvs": [pair]})
+
+    return Log(Mock(cluster="lab"), Mock(cluster=Mock(etcd=["0", "1", "2"]), ask=ask))
+
+
+def test_what_has_no_checksum_is_believed_only_of_two_members() -> None:
+    sound = msgspec.json.encode(FIRST)
+    rotten = sound.replace(b"[[[[1,", b"[[[[3,")
+    assert asyncio.run(log_over(rotten, sound, sound).read()) == FIRST != decode_state(rotten)
+    with pytest.raises(Unavailable):
+        asyncio.run(log_over(rotten, sound, None).read())
+    entries = ENTRY.replace("5", "7").encode(), ENTRY.encode(), ENTRY.encode()
+    assert asyncio.run(log_over(*entries).committed(1)) == HEAD
+
+
+def test_one_sound_record_is_enough_and_none_is_the_log_s_own_fault() -> None:
+    sound = encode_state(STATE)
+    rotten = sound.replace(b"[[[[1,", b"[[[[3,")
+    assert asyncio.run(log_over(rotten, None, sound).read()) == STATE
+    with pytest.raises(BadLog, match="restore"):
+        asyncio.run(log_over(rotten, rotten, rotten).read())
 
 
 def test_lone_members_that_ran_with_the_same_defaults_are_no_cluster() -> None:

@@ -4,7 +4,11 @@ import errno
 from pathlib import Path
 from unittest.mock import patch
 
+import pytest
+
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
+from weightrelay.errors import NoSpace
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.storage.disk import DiskBlobStore
 
 
@@ -16,3 +20,22 @@ def test_a_file_is_replaced_though_another_program_takes_all_free_room(tmp_path:
         blobs.put(name, data)
     assert blobs.read(name) == data and not blobs.set_aside(name.attempt)
     assert blobs.files.used_bytes == len(data)
+
+
+def test_a_file_that_can_be_neither_read_nor_rewritten_stays(tmp_path: Path) -> None:
+    """A full file system that copies on write refuses even to write over a file."""
+    blobs, name = DiskBlobStore(tmp_path, 1 << 20, durable=True), PieceName(Attempt(1, 1, 1), 0)
+    blobs.put(name, data := encode_piece(name, 0, [bytes(500)]))
+    blobs.discard(name)
+    with (
+        patch("os.fsync", side_effect=OSError(errno.ENOSPC, "")),
+        patch("weightrelay.storage.damage.open", side_effect=OSError(errno.EIO, ""), create=True),
+        pytest.raises(NoSpace),
+    ):
+        blobs.put(name, data)
+    assert blobs.recover(name) and blobs.read(name) == data
+
+
+def test_a_mark_that_can_t_be_read_is_taken_for_lost(tmp_path: Path) -> None:
+    with patch.object(Path, "read_bytes", side_effect=OSError(errno.EIO, "")):
+        assert not HighWaterMark("test", tmp_path, of_store=True).caught_up

@@ -7,6 +7,7 @@ import pytest
 
 from weightrelay.config import Cluster, StoreNode
 from weightrelay.errors import NoSpace, Unavailable
+from weightrelay.protocol.log import LogState
 from weightrelay.storage.stores import Answerer, Stores, count_machines
 
 
@@ -20,7 +21,7 @@ def test_a_dead_store_is_not_waited_for_again_after_room_has_been_made(
     client = Mock(cluster=cluster, transfer=AsyncMock(return_value=b""))
     client.is_suspect = lambda address: address == "dead:1" and not is_back
     stores = Stores(cluster, client)
-    vars(stores)["read_head"] = AsyncMock(return_value=Mock(keeps=()))  # for the error's advice
+    vars(stores)["read_head"] = AsyncMock(return_value=LogState("test"))  # for the error's advice
 
     async def write(address: str) -> Answerer:
         asked.append(address)

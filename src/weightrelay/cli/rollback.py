@@ -22,9 +22,9 @@ def run(
     """Publish an earlier version's weights and files again. This stops all other publishing."""
     threads = threads or core_count()
     with showing_progress():
-        manifest = asyncio.run(roll_back(load_cluster(config), version, threads))
+        manifest, hold = asyncio.run(roll_back(load_cluster(config), version, threads))
     print(
         f"published version {version} again as version {manifest.version} {manifest.hash}:"
         f" a delta of {manifest.size_bytes:,} bytes"
     )
-    print(f"no trainer can publish now, nor after a restart: {hold_advice(manifest.version)}")
+    print(f"no trainer can publish now, nor after a restart: {hold_advice(hold)}")

@@ -21,11 +21,13 @@ import msgspec
 
 from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Missing, Unavailable, WeightRelayError
+from weightrelay.log.comparison import DAMAGED, Comparison, Copy
+from weightrelay.log.record import decode_state, decode_value, encode_state, has_checksum
 from weightrelay.net.client import Client, Post, PostWithHeaders
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.holder import Holder
-from weightrelay.protocol.log import RESTORE_ADVICE, LogState
+from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.manifest import Entry, Natural
 from weightrelay.protocol.reports import ALARMED, NO_MAJORITY
 from weightrelay.runtime.tasks import cancel
@@ -37,12 +39,6 @@ _TIMEOUT_S = 2.0
 _HISTORY_VERSIONS = 10_000
 _HISTORY_FENCES = 1000
 _STRAY = "it may be of another cluster, as too few members name the same: empty it, and add it"
-_FORMAT = 4
-# The record opens with this, which tells it from the first format: that was the bare state.
-_NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"
-# A node of the first format reads these as the state, and refuses it by its name. A record that it
-# can't parse, it would advise deleting.
-_STAND_IN = [_NOTICE, 0, 0, 0, 0, None, [], None, True, 0, 0, None, 0]
 _NO_MAJORITY = "etcd has no majority in reach, or is full; start its members"
 _NO_GATEWAY = (
     "it doesn't serve etcd's JSON gateway at this address: set enable-grpc-gateway, and list the"
@@ -78,10 +74,9 @@ class _Answer(msgspec.Struct):
 class _Range(_Answer):
     kvs: list[_Pair] = []
 
-
-class _Record(msgspec.Struct):
-    format: Natural
-    state: msgspec.Raw
+    @property
+    def copy(self) -> Copy:
+        return Copy(self.kvs[0].value, self.kvs[0].mod_revision) if self.kvs else Copy()
 
 
 class _Transaction(_Answer):
@@ -131,10 +126,11 @@ class Log:
         self._name = cluster.cluster
         self._members = Sources(client, lambda now: now.etcd, first)
         self._headers: dict[str, dict[str, str]] = {}  # by address, of its last answer
+        self._known: Copy | None = None  # the record that was last believed
 
     async def read(self) -> LogState:
         """Linearizable."""
-        return (await self._read())[0]
+        return self._state_in(await self._read())
 
     async def change(
         self, change: Callable[[LogState], LogState], holder: Holder | None = None
@@ -144,46 +140,73 @@ class Log:
         A `holder` is noted for the resulting fence, in the same transaction.
         """
         while True:
-            old, revision = await self._read()
-            new = change(old)
-            if new == old or await self._swap(revision, old, new, holder):
+            copy = await self._read()
+            new = change(old := self._state_in(copy))
+            if new == old or await self._swap(copy.mod_revision, old, new, holder):
                 return new
 
     async def committed(self, version: int) -> Entry | None:
         """What was committed under this number, if it is recent."""
-        pairs = await self._get(_history_key(version))
-        return _decode(pairs[0].value, Entry) if pairs else None
+        return await self._look_up(_history_key(version), Entry)
 
     async def holder_of(self, fence: int) -> Holder | None:
         """If it is recent, and was a publisher or a rollback."""
-        pairs = await self._get(_holder_key(fence))
-        return _decode(pairs[0].value, Holder) if pairs else None
+        return await self._look_up(_holder_key(fence), Holder)
 
     async def note_holder(self, fence: int, holder: Holder) -> None:
-        await self._call("kv/txn", {"success": [self._put(_holder_key(fence), holder)]}, _Answer)
+        put = self._put(_holder_key(fence), msgspec.json.encode(holder))
+        await self._call("kv/txn", {"success": [put]}, _Answer)
 
-    async def read_from_most(self) -> list[LogState]:
-        """Linearizable, and each from a member that has applied what it gives."""
+    async def read_from_most(self, seen: LogState | None = None) -> list[LogState]:
+        """Linearizable, and each from a member that has applied what it gives. One that doesn't
+        follow from `seen` is that member's failure, unless most are so."""
+        refusals: list[BadLog] = []
 
-        def ask(address: str) -> Awaitable[Sighting]:
+        async def ask(address: str) -> Sighting:
             post = partial(self._members.client.ask, address, "POST", timeout_s=_TIMEOUT_S)
-            return sight(self._name, post, linearizable=True)
+            sighting = await sight(self._name, post, linearizable=True)
+            try:
+                check_follows(sighting.state, seen or LogState(self._name))
+            except BadLog as error:
+                refusals.append(error)
+                raise Unavailable(f"{address}: {DAMAGED}") from None
+            return sighting
 
-        return await from_most(map(ask, self._members.addresses))
+        try:
+            return await from_most(map(ask, self._members.addresses))
+        except Unavailable:
+            if len(refusals) > len(self._members.addresses) // 2:
+                raise refusals[0] from None
+            raise
 
     async def unlisted_voters(self, timeout_s: float) -> list[str]:
         return await unlisted_voters(self._members.client, timeout_s)
 
     async def troubles(self, timeout_s: float) -> dict[str, str | None]:
-        """For each member, why it can't give a linearizable read, or take a write."""
+        """For each member, why it can't give a sound, linearizable read, or take a write."""
+        known, copies = self._known, dict[str, Copy]()
 
         async def trouble(address: str, *, serializable: bool) -> str | None:
             query = {"key": self._key("state"), "serializable": serializable}
             try:
-                await self._ask(address, "kv/range", query, _Range, timeout_s)
+                answer = await self._ask(address, "kv/range", query, _Range, timeout_s)
             except Unavailable as error:
                 return str(error)
+            if not serializable:
+                copies[address] = answer.copy
             return None
+
+        def damage(own: Copy) -> str | None:
+            """What most members have is the log itself, and a later state may just have come."""
+            count_of, half = list(copies.values()).count, len(self._members.addresses) // 2
+            if count_of(own) > half:
+                return None
+            try:
+                state = self._state_in(own)
+            except BadLog:
+                return DAMAGED
+            is_odd = known and count_of(known) > half and not state.is_after(self._state_in(known))
+            return DAMAGED if is_odd else None
 
         async def alarm(address: str) -> str | None:
             with contextlib.suppress(Unavailable):
@@ -202,23 +225,58 @@ class Log:
 
         troubles = dict(await asyncio.gather(*map(ask, self._members.addresses)))
         return {
-            address: why or (None if self._is_among_most(address) else _STRAY)
+            address: why or (damage(copies[address]) if self._is_among_most(address) else _STRAY)
             for address, why in troubles.items()
         }
 
-    async def _read(self) -> tuple[LogState, str]:
-        pairs = await self._get("state")
-        if not pairs:
-            return LogState(self._name), "0"
-        return decode_state(pairs[0].value), pairs[0].mod_revision
+    async def _read(self) -> Copy:
+        self._known = copy = await self._get("state", decode_state, self._known, has_checksum)
+        return copy
 
-    async def _get(self, key: str) -> list[_Pair]:
-        return (await self._call("kv/range", {"key": self._key(key)}, _Range)).kvs
+    def _state_in(self, copy: Copy) -> LogState:
+        return LogState(self._name) if copy.value is None else decode_state(copy.value)
+
+    async def _look_up(self, key: str, kind: type[V]) -> V | None:
+        value, _ = await self._get(key, partial(decode_value, kind=kind))
+        return None if value is None else decode_value(value, kind)
+
+    async def _get(
+        self,
+        key: str,
+        decode: Callable[[bytes], object],
+        known: Copy | None = None,
+        is_checked: Callable[[bytes], bool] = lambda _: False,
+    ) -> Copy:
+        """A value that `is_checked` is believed of one member too, if no other contradicts it."""
+        query, earlier = {"key": self._key(key)}, set[Copy]()
+
+        def compare(address: str, answer: _Range) -> None:
+            comparison.add(address, answer.copy)
+
+        while True:
+            order = self._members.addresses
+            comparison = Comparison(len(order), decode, known)
+            try:
+                answer = await self._call("kv/range", query, _Range, compare)
+            except Unavailable:
+                comparison.check_is_readable()
+                match list(comparison.copies):
+                    case [only] if only.value and is_checked(only.value):
+                        return only
+                    case [_, _, *_] if comparison.copies != earlier:  # It may just have changed.
+                        earlier, known = comparison.copies, None
+                    case _:
+                        raise
+            else:
+                if comparison.agree(order[:2]):  # Or a silent third would be the next one's second.
+                    self._members.prefer(order[0])
+                return answer.copy
 
     async def _swap(
         self, revision: str, old: LogState, new: LogState, holder: Holder | None
     ) -> bool:
-        writes = [self._put("state", [*_STAND_IN, {"format": _FORMAT, "state": new}])]
+        self._known = None
+        writes = [self._put("state", encode_state(new))]
         if new.head != old.head:
             writes += self._append(_history_key, new.version, new.head, _HISTORY_VERSIONS)
         if holder:
@@ -227,7 +285,13 @@ class Log:
         transaction = {"compare": [unchanged], "success": writes}
         return (await self._call("kv/txn", transaction, _Transaction)).succeeded
 
-    async def _call(self, verb: str, arguments: object, kind: type[T]) -> T:
+    async def _call(
+        self,
+        verb: str,
+        arguments: object,
+        kind: type[T],
+        check: Callable[[str, T], None] = lambda _address, _answer: None,
+    ) -> T:
         unfit: list[str] = []
 
         async def ask(address: str) -> T:
@@ -240,6 +304,7 @@ class Log:
                 raise
             if not self._is_among_most(address):
                 await self._compare_with_the_others(address)
+            check(address, answer)
             return answer
 
         try:
@@ -289,10 +354,10 @@ class Log:
     ) -> list[dict[str, dict[str, str]]]:
         first, end = (self._key(key_of(it)) for it in (0, max(1, number - kept)))
         expire = {"request_delete_range": {"key": first, "range_end": end}}
-        return [self._put(key_of(number), value), expire]
+        return [self._put(key_of(number), msgspec.json.encode(value)), expire]
 
-    def _put(self, key: str, value: object) -> dict[str, dict[str, str]]:
-        encoded = base64.b64encode(msgspec.json.encode(value)).decode()
+    def _put(self, key: str, value: bytes) -> dict[str, dict[str, str]]:
+        encoded = base64.b64encode(value).decode()
         return {"request_put": {"key": self._key(key), "value": encoded}}
 
     def _key(self, key: str) -> str:
@@ -323,7 +388,10 @@ async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sightin
     query = {"key": _key(cluster_name, "state"), "serializable": not linearizable}
     match await _call(post, "kv/range", query, _Range):
         case _Range({"cluster_id": cluster, "member_id": member}, [pair]):
-            state = decode_state(pair.value)
+            try:
+                state = decode_state(pair.value)
+            except BadLog:
+                raise Unavailable(DAMAGED) from None
             extra_writes = pair.version - state.revision
             return Sighting(cluster, member, state, pair.create_revision, extra_writes)
         case _Range({"cluster_id": cluster, "member_id": member}, []):
@@ -392,22 +460,3 @@ def _history_key(version: int) -> str:
 
 def _holder_key(fence: int) -> str:
     return f"holders/{fence:019d}"
-
-
-def decode_state(value: bytes) -> LogState:
-    """In any format so far. Later ones only add fields to the state, at its end."""
-    if (fields := _decode(value, list[msgspec.Raw])) and _decode(fields[0], str) == _NOTICE:
-        record = _decode(fields[-1], _Record)
-        if record.format > _FORMAT:
-            raise BadLog("the log is in a newer format: upgrade weightrelay on this machine")
-        return _decode(record.state, LogState)
-    return _decode(value, LogState)
-
-
-def _decode(value: bytes | msgspec.Raw, kind: type[V]) -> V:
-    try:
-        return msgspec.json.decode(value, type=kind)
-    except (msgspec.DecodeError, UnicodeError, RecursionError, WeightRelayError) as error:
-        raise BadLog(
-            f"the log in etcd is malformed ({error}): delete it and {RESTORE_ADVICE}"
-        ) from None

@@ -153,8 +153,8 @@ class HighWaterMark:
             return self._read()
         except FileNotFoundError:
             return None
-        except Corrupt as error:
-            logger.warning("starting as if with an empty disk: %s", error)
+        except (Corrupt, OSError) as error:
+            logger.warning("starting as if with an empty disk, without %s: %s", self._path, error)
             return None
 
     def _read(self) -> LogState:

@@ -61,8 +61,9 @@ class Tethers:
             await asyncio.sleep(_ASK_EVERY_S)
 
     def are_tied_since(self, since_s: float) -> bool:
-        """Whether `read` can succeed."""
-        return sum(it.tied_at_s < since_s for it in self._tethers) > len(self._tethers) // 2
+        """Whether `read` can succeed. A connection that was lost silently just stops answering."""
+        tied = (it.is_prompt and it.tied_at_s < since_s for it in self._tethers)
+        return sum(tied) > len(self._tethers) // 2
 
     async def read(self, since_s: float, timeout_s: float) -> list[LogState]:
         """Linearizable. One of them includes each commit that was confirmed after `since_s`."""

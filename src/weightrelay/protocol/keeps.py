@@ -6,9 +6,10 @@ its files as garbage, or it finds the version gone.
 """
 
 from msgspec.structs import replace
+from rich.filesize import decimal
 
 from weightrelay.errors import NoSpace
-from weightrelay.protocol.log import Chain, LogState, in_order
+from weightrelay.protocol.log import Chain, LogState, in_order, with_keeps
 
 # Every worker gets the whole state with each read of the head, and a keep adds about 270 bytes.
 MAX_KEEPS = 64
@@ -20,7 +21,7 @@ def add_keep(state: LogState, keep: Chain) -> LogState:
     """It changes nothing if the log has released the keep's keyframe."""
     if keep.head.version in state.keep_versions:
         return _with_keeps(state, state.keeps)
-    if keep.keyframes[0] not in state.kept_keyframes:
+    if keep.keyframes[0] not in state.kept_keyframes and keep not in state.spared:
         return state
     if len(state.keeps) >= MAX_KEEPS:
         raise NoSpace(f"at most {MAX_KEEPS} versions can be kept: {keeps_advice(state)}")
@@ -34,9 +35,8 @@ def remove_keep(state: LogState, version: int) -> LogState:
 def _with_keeps(state: LogState, keeps: tuple[Chain, ...]) -> LogState:
     """Even the same keeps make a new revision. Otherwise the opposite change could still land,
     if it had timed out."""
-    return replace(
-        state, revision=state.revision + 1, keeps=keeps, keeps_revision=state.keeps_revision + 1
-    )
+    state = with_keeps(state, keeps)
+    return replace(state, revision=state.revision + 1, keeps_revision=state.keeps_revision + 1)
 
 
 def keeps_bytes(*keeps: Chain) -> int:
@@ -47,14 +47,30 @@ def keeps_bytes(*keeps: Chain) -> int:
 
 def publishing_bytes(state: LogState, every: int) -> int:
     """What a store needs beside the keeps, if deltas stay as large as the recent ones."""
-    count = sum(chain.head.version - chain.floor for chain in state.chains)
-    count -= state.skipped if state.oldest_kept < state.restored else 0
+    count = sum(state.count_between(chain.floor, chain.head.version) for chain in state.chains)
     delta_bytes = sum(map(_deltas_bytes, state.chains)) // max(count, 1)
     return _WORKING_KEYFRAMES * state.keyframes[-1].size_bytes + 2 * every * delta_bytes
 
 
 def _deltas_bytes(chain: Chain) -> int:
     return chain.head.total_bytes - chain.keyframes[0].entry.total_bytes
+
+
+def room_advice(state: LogState) -> str:
+    """For stores that are full. It names only the remedies that would free something."""
+    if state.head is None:
+        return ""
+    needed = state.oldest_needed(1)
+    if needed.version > state.oldest_kept:
+        advice = f"`weightrelay prune` gives up the versions before {needed.version}"
+    else:
+        users = (
+            "the head and the rollback need" if state.is_older_chain_pinned else "the head needs"
+        )
+        size = decimal(state.keyframes[-1].size_bytes)
+        advice = f"{users} every recent version, and the next keyframe takes {size} more"
+    frees_some = any(keep.floor < needed.version for keep in state.keeps)
+    return f"{advice}; {keeps_advice(state)}" if frees_some else advice
 
 
 def keeps_advice(state: LogState) -> str:

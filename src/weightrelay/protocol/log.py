@@ -49,6 +49,13 @@ class Prepared(msgspec.Struct, frozen=True, array_like=True):
     is_keyframe: bool
 
 
+class Gap(msgspec.Struct, frozen=True, array_like=True):
+    """Numbers that a restore has skipped. They are no versions."""
+
+    start: Natural
+    stop: Natural  # the version after them
+
+
 class LogState(msgspec.Struct, frozen=True, array_like=True):
     cluster: str
     epoch: Natural = 0  # raised by each restore
@@ -70,16 +77,21 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     given_up: Natural = 0
     restored: Natural = 0  # the version that the last restore made. Numbers before it have gaps.
     prepared: Prepared | None = None
-    # The version that a rollback makes. Until this hold is lifted, no publisher gets the fence.
+    # A rollback's number. Until this hold is lifted, no publisher gets the fence.
     hold: Natural = 0
     # The chains that the trainer's keyframes have ended, oldest first. They are kept only for
     # rollbacks and exports, and for nodes that are still on their way to the last deltas.
     ended: tuple[Chain, ...] = ()
-    skipped: Natural = 0  # at most so many of the kept numbers before `restored` are no versions
+    skipped: Natural = 0  # So many of the numbers just before `restored` are no versions.
     # Each version that stays until it is let go, with only the keyframe and deltas that make it.
     # They are in order, and take no part in `chains` or `oldest_kept`. See `protocol/keeps.py`.
     keeps: tuple[Chain, ...] = ()
     keeps_revision: Natural = 0  # raised by each change of those, which no commit can make up
+    earlier_gaps: tuple[Gap, ...] = ()  # those of the restores before the last, in order
+    last_hold: Natural = 0  # the highest that has been lifted or replaced
+    rolling_back_to: Natural = 0  # the version that `pinned` is for, if that is known
+    # A keep that was let go while a rollback had it pinned. It stays for as long as the pin.
+    spared: tuple[Chain, ...] = ()
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -125,8 +137,42 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     def keep_versions(self) -> list[int]:
         return [keep.head.version for keep in self.keeps]
 
+    @property
+    def lasting(self) -> tuple[Chain, ...]:
+        """The chains that stay however old they are: the keeps, and a rollback's."""
+        return (*self.keeps, *self.spared)
+
+    @property
+    def gaps(self) -> tuple[Gap, ...]:
+        last = [Gap(max(self.restored - self.skipped, 0), self.restored)] if self.skipped else []
+        return (*self.earlier_gaps, *last)
+
+    def count_between(self, after: int, last: int) -> int:
+        """How many versions follow the one, up to and with the other."""
+        overlaps = (min(gap.stop, last + 1) - max(gap.start, after + 1) for gap in self.gaps)
+        return last - after - sum(max(overlap, 0) for overlap in overlaps)
+
+    def version_after(self, version: int, count: int) -> int:
+        """The one that comes so many versions later."""
+        later = version + count
+        for gap in self.gaps:
+            if version < gap.stop and gap.start <= later:
+                later += gap.stop - max(gap.start, version + 1)
+        return later
+
+    def oldest_of_last(self, count: int) -> int:
+        oldest = self.version - count + 1
+        for gap in reversed(self.gaps):
+            if oldest < gap.stop:
+                oldest -= gap.stop - gap.start
+        return oldest
+
     def is_in_a_keep(self, version: int) -> bool:
-        return any(keep.floor <= version <= keep.head.version for keep in self.keeps)
+        return any(keep.floor <= version <= keep.head.version for keep in self.lasting)
+
+    def must_stay(self, version: int, recent: int) -> bool:
+        """Whether so many `recent` versions, a keep or a rollback need this one's files."""
+        return version >= self.oldest_needed(recent).version or self.is_in_a_keep(version)
 
     def has_released(self, version: int) -> bool:
         """Whether this version's files may be deleted. That is never taken back."""
@@ -141,7 +187,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
             for keyframe in reversed(chain.keyframes):
                 if keyframe.version <= version <= chain.head.version:
                     return chain, keyframe
-        for keep in self.keeps:
+        for keep in self.lasting:
             if keep.head.version == version:
                 return keep, keep.keyframes[0]
         older = "".join(f"{it}, " for it in self.keep_versions if it < self.oldest_kept)
@@ -150,11 +196,9 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     def oldest_needed(self, versions: int) -> Keyframe:
         """The keyframe from which this many of the last versions, and a rollback's, are built."""
-        oldest = self.version - versions + 1
-        if oldest < self.restored:
-            oldest -= self.skipped
-        oldest = min(oldest, self.pinned or self.version)
-        kept = self.kept_keyframes
+        oldest, kept = self.oldest_of_last(versions), self.kept_keyframes
+        if self.pinned and self.pinned >= self.oldest_kept:  # An older one is among `lasting`.
+            oldest = min(oldest, self.pinned)
         return next((it for it in reversed(kept) if it.version <= oldest), kept[0])
 
     def is_after(self, other: "LogState") -> bool:
@@ -178,8 +222,7 @@ def take_fence(
     """Ends every attempt made so far. With `replacing`, only if that token still holds it.
 
     A rollback's hold begins here and not at its commit, since this is what ends the trainer, whose
-    restart would take the fence back. It has a new number each time, so that an `after_rollback`
-    that is left in a trainer's script can't lift a later one.
+    restart would take the fence back.
     """
     if state.fence_holder == token:
         return state
@@ -202,12 +245,26 @@ def take_fence(
         lease_s=lease_s,
         former_lease_s=former_s,
         pinned=None if rolling_back_to is None else state.find(rolling_back_to)[1].version,
-        hold=0 if rolling_back_to is None else state.version + 1,
+        rolling_back_to=rolling_back_to or 0,
+        spared=tuple(it for it in state.spared if it.head.version == rolling_back_to),
+        hold=0 if rolling_back_to is None else next_hold(state, rolling_back_to),
+        last_hold=max(state.hold, state.last_hold),
     )
 
 
+def next_hold(state: LogState, rolling_back_to: int) -> int:
+    """The number of the version that the rollback makes, unless another rollback has had that.
+
+    So an `after_rollback` that is left in a trainer's script can't lift a later hold. A rollback
+    that is only run again keeps its number.
+    """
+    is_repeated = state.is_rolling_back and state.rolling_back_to == rolling_back_to
+    unused = state.hold if is_repeated else max(state.hold, state.last_hold) + 1
+    return max(state.version + 1, unused)
+
+
 def lift_hold(state: LogState) -> LogState:
-    return _changed(state, hold=0) if state.hold else state
+    return _changed(state, hold=0, last_hold=state.hold) if state.hold else state
 
 
 def check_not_held(state: LogState, after_rollback: int | None = None) -> None:
@@ -273,7 +330,11 @@ def _committed(state: LogState, entry: Entry, *, is_keyframe: bool) -> LogState:
         state = msgspec.structs.replace(
             state, ended=state.chains, keyframes=(keyframe,), compacting=None
         )
-    return _changed(state, head=entry, former_lease_s=0.0, pinned=None, prepared=None)
+    return _changed(unpinned(state), head=entry, former_lease_s=0.0, prepared=None)
+
+
+def unpinned(state: LogState) -> LogState:
+    return msgspec.structs.replace(state, pinned=None, rolling_back_to=0, spared=())
 
 
 def version_to_compact(state: LogState, every: int) -> int | None:
@@ -286,9 +347,10 @@ def version_to_compact(state: LogState, every: int) -> int | None:
         return None
     newest = state.keyframes[-1]
     chain_bytes = state.head.total_bytes - newest.entry.total_bytes
-    if state.version - newest.version < every and chain_bytes < max(newest.size_bytes, 1):
+    regular = state.version_after(newest.version, every)
+    if state.version < regular and chain_bytes < max(newest.size_bytes, 1):
         return None
-    due = max(newest.version + every, state.version - every + 1, state.given_up + 1)
+    due = max(regular, state.oldest_of_last(every), state.given_up + 1)
     return min(due, state.version)
 
 
@@ -388,9 +450,16 @@ def last_seen(seen: Sequence[LogState]) -> LogState:
     revision = max(it.keeps_revision for it in seen if it.epoch == last.epoch)
     rivals = [it for it in seen if (it.epoch, it.keeps_revision) == (last.epoch, revision)]
     keeps = in_order(keep for it in rivals for keep in it.keeps)
-    last = msgspec.structs.replace(last, keeps=keeps, keeps_revision=revision)
+    last = msgspec.structs.replace(with_keeps(last, keeps), keeps_revision=revision)
     released = [it for it in last.kept_keyframes if it.version <= floor]
     return _from(last, released[-1]) if released else last
+
+
+def with_keeps(state: LogState, keeps: tuple[Chain, ...]) -> LogState:
+    """Any other keep goes, unless a rollback has pinned it."""
+    pinned = (it for it in state.lasting if it.floor == state.pinned and it not in keeps)
+    spared = tuple(it for it in pinned if state.rolling_back_to in (0, it.head.version))
+    return msgspec.structs.replace(state, keeps=keeps, spared=spared)
 
 
 def in_order(keeps: Iterable[Chain]) -> tuple[Chain, ...]:
@@ -413,21 +482,32 @@ def finish_restore(
     token: int,
     entry: Entry,
     keyframes: tuple[Keyframe, ...],
-    ended: tuple[Chain, ...] = (),
-    hold: int = 0,
-    pinned: int | None = None,
-    skipped: int = 0,
-    keeps: tuple[Chain, ...] = (),
+    carried: LogState | None = None,
 ) -> LogState:
+    """The older chains, the gaps, the keeps and any rollback are those of `carried`."""
     if state.head == entry:
         return state
     if state.fence_holder != token:
         raise Fenced("another restore has taken over: let it finish")
-    state = msgspec.structs.replace(
-        state, restoring=False, restored=entry.version, pinned=pinned, skipped=skipped
+    carried = carried or LogState(state.cluster)
+    return _changed(
+        state,
+        restoring=False,
+        restored=entry.version,
+        head=entry,
+        keyframes=keyframes,
+        compacting=None,
+        ended=carried.ended,
+        skipped=carried.skipped,
+        earlier_gaps=carried.earlier_gaps,
+        keeps=carried.keeps,
+        keeps_revision=state.keeps_revision + 1,
+        hold=carried.hold,
+        last_hold=carried.last_hold,
+        pinned=carried.pinned,
+        rolling_back_to=carried.rolling_back_to,
+        spared=carried.spared,
     )
-    state = msgspec.structs.replace(state, keeps=keeps, keeps_revision=state.keeps_revision + 1)
-    return _changed(state, head=entry, keyframes=keyframes, compacting=None, ended=ended, hold=hold)
 
 
 def check_cluster(state: LogState, cluster: str) -> None:

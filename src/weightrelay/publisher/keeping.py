@@ -28,7 +28,6 @@ from weightrelay.protocol.keeps import (
 from weightrelay.protocol.log import Chain, LogState, check_follows
 from weightrelay.protocol.messages import Replicate
 from weightrelay.runtime.retries import retry
-from weightrelay.storage.chain import find_kept
 from weightrelay.storage.stores import Stores
 
 
@@ -67,7 +66,7 @@ class Keeper:
         _, keyframe = state.find(version)
         try:
             manifest, _ = await retry(
-                lambda: find_kept(self._stores.supply, state, version), self._timeout_s
+                lambda: self._stores.find_kept(state, version), self._timeout_s
             )
             keep = Chain((keyframe,), manifest.entry)
             await self._check_room(state, keep)

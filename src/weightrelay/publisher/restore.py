@@ -16,6 +16,8 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import NamedTuple
 
+import msgspec
+
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
@@ -29,6 +31,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import (
     Chain,
+    Gap,
     Keyframe,
     LogState,
     begin_restore,
@@ -37,15 +40,17 @@ from weightrelay.protocol.log import (
     commit_prepared,
     finish_restore,
     last_seen,
+    next_hold,
+    unpinned,
 )
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.messages import Inventory, Replicate
 from weightrelay.protocol.retention import is_garbage, is_superseded
-from weightrelay.publisher.rollback import ROLLED_BACK_TO
+from weightrelay.publisher.rollback import RESTORED_FROM, ROLLED_BACK_TO
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel
-from weightrelay.storage.chain import Supply, named_manifest
+from weightrelay.storage.chain import Supply, manifests_after, named_manifest
 from weightrelay.storage.remote import Remote
 from weightrelay.storage.stores import COPIES, Stores
 
@@ -104,6 +109,9 @@ class _Survey:
     @property
     def last(self) -> LogState:
         return last_seen([*self.seen, *self.decided])
+
+    def supply(self, client: Client) -> Remote:
+        return Remote(Sources(client, lambda _: addresses_of(list(self.inventories))))
 
     def is_reached_by(self, choice: _Choice | None) -> bool:
         return (choice.manifest.version if choice else 0) >= self.last.version
@@ -213,25 +221,20 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         progress.begin(f"waiting {lease_s:g} s for reads of the old log to expire")
         await asyncio.sleep(lease_s * DRIFT_MARGIN)
 
-        survey, (newest, keyframes) = await _plan(client, stores, survey.seen, accept_loss)
+        survey, choice = await _plan(client, stores, survey.seen, accept_loss)
+        newest, keyframes = choice
+        gaps = await _gaps_before(survey.supply(client), choice, survey.last)
         version = max(state.version, _highest(survey, newest).version)
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
         source = _source_of(newest, survey.last)
         manifest = await _upload_again(stores, newest, source, attempt, client.keys.sign)
         await stores.replicate(Replicate(attempt, keyframes[-1], epoch=state.epoch))
         entry = manifest.entry
-        last = survey.last
-        earlier_gaps = last.skipped if last.oldest_kept < last.restored else 0
+        carried = msgspec.structs.replace(
+            _carried_over(choice, survey.last), skipped=version - newest.version, earlier_gaps=gaps
+        )
         finish = partial(
-            finish_restore,
-            token=token,
-            entry=entry,
-            keyframes=keyframes,
-            ended=last.chains_before(keyframes[0].version),
-            hold=_hold_after(newest, last),
-            pinned=last.pinned if newest.version <= last.version else None,
-            skipped=version - newest.version + earlier_gaps,
-            keeps=_keeps_after(_Choice(newest, keyframes), last),
+            finish_restore, token=token, entry=entry, keyframes=keyframes, carried=carried
         )
         await retry(lambda: log.change(finish), timeout_s)
         await stores.confirm(entry, timeout_s)
@@ -338,7 +341,7 @@ def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
 
 async def _newest_whole(client: Client, survey: _Survey, but_version: int = 0) -> _Choice | None:
     inventories, last = survey.inventories.values(), survey.last
-    supply = Remote(Sources(client, lambda _: addresses_of(list(survey.inventories))))
+    supply = survey.supply(client)
     whole = {it for each in inventories for it in each.whole if not is_garbage(it, last, None)}
     keyframes = {
         attempt: keyframe
@@ -386,7 +389,27 @@ async def _keyframes_to_keep(
         manifest = await named_manifest(supply, base)
 
 
-def _keeps_after(choice: _Choice, last: LogState) -> tuple[Chain, ...]:
+async def _gaps_before(supply: Supply, choice: _Choice, last: LogState) -> tuple[Gap, ...]:
+    """Only the manifests tell of those that a restore has left which no store saw finish."""
+    newest, keyframes = choice
+    unseen = await manifests_after(supply, max(last.version, keyframes[-1].version), newest)
+    gaps = [*last.gaps, *(Gap(it.base.version + 1, it.version) for it in unseen if it.base)]
+    return tuple(it for it in gaps if max(it.start, last.oldest_kept) < it.stop <= newest.version)
+
+
+def _carried_over(choice: _Choice, last: LogState) -> LogState:
+    ended = last.chains_before(choice.keyframes[0].version)
+    if (source := _source_of(choice.manifest, last)) > last.version:
+        # No state tells of its commit. A rollback's has a hold, and a trainer had lifted any.
+        target = _number_in(choice.manifest, ROLLED_BACK_TO)
+        hold = max(source, next_hold(last, target)) if target else 0
+        last_hold = max(last.hold, last.last_hold)
+        last = msgspec.structs.replace(unpinned(last), hold=hold, last_hold=last_hold)
+    keeps, spared = _keeps_after(choice, last.keeps), _keeps_after(choice, last.spared)
+    return msgspec.structs.replace(last, ended=ended, keeps=keeps, spared=spared)
+
+
+def _keeps_after(choice: _Choice, keeps: tuple[Chain, ...]) -> tuple[Chain, ...]:
     """A later version than the restored one is not whole, and is given up with the rest. A keep
     whose compacted keyframe was passed over, as that is lost, goes on from the one before."""
     oldest = choice.keyframes[0]
@@ -396,30 +419,28 @@ def _keeps_after(choice: _Choice, last: LogState) -> tuple[Chain, ...]:
 
     return tuple(
         Chain((oldest,), keep.head) if is_passed_over(keep) else keep
-        for keep in last.keeps
+        for keep in keeps
         if keep.head.version <= choice.manifest.version
     )
 
 
-def _hold_after(restored: Manifest, last: LogState) -> int:
-    """If the stores remember no state as late as a rollback's version, its label tells of it."""
-    is_unseen_rollback = restored.version > last.version and ROLLED_BACK_TO in restored.labels
-    return restored.version if is_unseen_rollback else last.hold
-
-
-def _source_of(manifest: Manifest, last: LogState) -> str:
-    """The number by which the operator tells what is lost. An unfinished restore's would hide that.
-
-    A rollback copies the label too, but changes the weights.
-    """
+def _source_of(manifest: Manifest, last: LogState) -> int:
+    """The version that is restored. An unfinished restore's copy stands for its own source: it is
+    no new version, and its number would hide from the operator what is lost."""
     is_copy = manifest.base is not None and manifest.base.hash == manifest.hash
     if is_copy and manifest.version > last.version:
-        return manifest.labels.get("restored_from", str(manifest.version))
-    return str(manifest.version)
+        return _number_in(manifest, RESTORED_FROM) or manifest.version
+    return manifest.version
+
+
+def _number_in(manifest: Manifest, label: str) -> int | None:
+    """A trainer may have given a label of the same name."""
+    text = manifest.labels.get(label, "")
+    return int(text) if text.isdecimal() and int(text) < manifest.version else None
 
 
 async def _upload_again(
-    stores: Stores, old: Manifest, source: str, attempt: Attempt, sign: envelope.Sign
+    stores: Stores, old: Manifest, source: int, attempt: Attempt, sign: envelope.Sign
 ) -> Manifest:
     """A delta on `old` in which nothing changes."""
     stage, pieces = progress.begin("restoring", old.layout.size_bytes), []
@@ -430,7 +451,7 @@ async def _upload_again(
         pieces.append(PieceInfo.of(index, span, data))
         await stores.put(name, data)
         stage.done_bytes += old.layout.span_bytes(span)
-    labels = {**old.labels, "restored_from": source}
+    labels = {**old.labels, RESTORED_FROM: str(source)}
     manifest = Manifest.make(attempt, old.entry, old.layout, old.chunk_hashes, pieces, labels, sign)
     await stores.put(attempt, manifest.encoded)
     return manifest

@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,34 +26,40 @@ from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import in_thread
-from weightrelay.storage.chain import find_kept, find_route
+from weightrelay.storage.chain import find_route
 from weightrelay.storage.rebuild import Held, Rebuilder
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import as_column
 
 ROLLED_BACK_TO = "rolled_back_to"  # a label of the version that a rollback makes
+RESTORED_FROM = "restored_from"  # and of the one that a restore makes
 
 
-async def roll_back(cluster: Cluster, version: int, threads: int) -> Manifest:
-    """Fences off the trainer, bars its restarts, and returns the new version's manifest."""
+class RolledBack(NamedTuple):
+    manifest: Manifest  # of the new version
+    hold: int
+
+
+async def roll_back(cluster: Cluster, version: int, threads: int) -> RolledBack:
+    """Fences off the trainer, and bars its restarts."""
     timeout_s = cluster.settings.publish_timeout_s
     async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client, AsyncExitStack() as stack:
         session = Session(cluster, client, rolling_back_to=version)
         stack.push_async_callback(session.close)
         stores = session.stores
         # Looked for first, so that a mistyped number fences nobody.
-        await find_kept(stores.supply, await stores.quorum_read(timeout_s), version)
+        await stores.find_kept(await stores.quorum_read(timeout_s), version)
         await session.open()
         state = await session.begin()
-        good, to_good = await find_kept(stores.supply, state, version)
-        head, to_head = await find_kept(stores.supply, state, state.version)
+        good, to_good = await stores.find_kept(state, version)
+        head, to_head = await stores.find_kept(state, state.version)
         if version >= state.floor:
             to_head = await find_route(stores.supply, good, head)
         undo = _Undo(stores, client.keys.sign, threads, timeout_s, good, to_good, head, to_head)
         async with session.attempting(state) as attempt:
             manifest = await undo.upload(attempt)
         await session.finish(state, manifest)
-        return manifest
+        return RolledBack(manifest, state.hold)
 
 
 async def unhold(cluster: Cluster) -> int:
@@ -101,6 +108,7 @@ class _Undo:
         with ThreadPoolExecutor(self.threads) as pool:
             await map_bounded(range(len(runs)), put, width=self.threads)
         labels = {**good.labels, ROLLED_BACK_TO: str(good.version)}
+        labels.pop(RESTORED_FROM, None)  # A restore would take it for a copy of its own.
         pieces = [packer.sealed[index] for index in sorted(packer.sealed)]
         manifest = Manifest.make(
             attempt, head.entry, good.layout, good.chunk_hashes, pieces, labels, self.sign

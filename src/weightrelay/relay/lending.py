@@ -47,12 +47,12 @@ class Lender:
 
     def on_offer(self, live: LogState) -> LogState:
         """The state by which this relay serves: all that the stores keep."""
-        return replace(live, keeps=(*self._watcher.state.keeps, *self._watcher.state.ended))
+        return replace(live, keeps=(*self._watcher.state.lasting, *self._watcher.state.ended))
 
     def added_to(self, live: LogState) -> LogState:
         """The state by which it deletes."""
         state = self._watcher.state
-        if not (state.keeps or self._asked_at_s):
+        if not (state.lasting or self._asked_at_s):
             return live
         has_room = self._has_room(0)
         used = {v for v, at_s in self._asked_at_s.items() if now_s() - at_s < _READING_S}
@@ -63,7 +63,7 @@ class Lender:
         def is_used(chain: Chain) -> bool:
             return any(chain.floor <= version <= chain.head.version for version in used)
 
-        return replace(live, keeps=tuple(filter(is_used, (*state.keeps, *state.ended))))
+        return replace(live, keeps=tuple(filter(is_used, (*state.lasting, *state.ended))))
 
     async def obtain(self, item: Item) -> bytes | None:
         """Returns the piece, unless the cache has it."""

@@ -104,7 +104,7 @@ class Prefetcher:
             state.version - MAX_BEHIND, self._watcher.first_version + 1, self._ended.given_up_before
         )
         ended = tuple(chain for chain in state.ended if chain.head.version >= oldest)
-        return self._keyframes.added_to(replace(state, ended=ended, keeps=()))
+        return self._keyframes.added_to(replace(state, ended=ended, keeps=(), spared=()))
 
     def fetch_pending_version(self, pending: PendingVersion) -> bool:
         """Returns whether it is new. Every store tells a subscriber of its last pending version,

@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import threading
 import weakref
-from collections.abc import AsyncGenerator, Awaitable, Callable, Generator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Container, Generator
 from concurrent.futures import Executor
 from functools import partial
 from itertools import filterfalse
@@ -261,13 +261,14 @@ class PieceCache:
         if not self._holds(name):  # It may have been copied since the caller looked.
             await self._compact(step, name, is_lost=True)
 
-    async def collect(self, state: LogState) -> None:
-        """Deletes what `state` shows to be garbage. Making space needs no other node."""
-        await self.remove(lambda attempt: is_garbage(attempt, state, None))
-        await in_thread(None, self._remove_superseded, state)
+    async def collect(self, state: LogState, spared: Container[int] = ()) -> None:
+        """Deletes what `state` shows to be garbage, but for the `spared` versions. Making space
+        needs no other node."""
+        await self.remove(lambda it: is_garbage(it, state, None) and it.version not in spared)
+        await in_thread(None, self._remove_superseded, state, spared)
         self._prune()
         if state.head:
-            await self.remove(await self.find_garbage(state))
+            await self.remove(await self.find_garbage(state, spared))
 
     async def chain(self, state: LogState) -> set[Attempt] | None:
         """The attempts from the floor to the head, if there is one."""
@@ -275,11 +276,13 @@ class PieceCache:
             return None
         return {manifest.attempt for manifest in await manifests_of(self, state.chains[-1])}
 
-    async def find_garbage(self, state: LogState) -> Callable[[Attempt], bool]:
+    async def find_garbage(
+        self, state: LogState, spared: Container[int] = ()
+    ) -> Callable[[Attempt], bool]:
         """A keyframe may have ended a chain because that was broken. If its manifests can't be had,
         all that may be of it stays."""
-        kept, unknown = await self.chain(state) or set(), list[range]()
-        for chain in (*state.ended, *state.keeps):
+        kept, unknown = await self.chain(state) or set(), [spared]
+        for chain in (*state.ended, *state.lasting):
             try:
                 kept.update(manifest.attempt for manifest in await manifests_of(self, chain))
             except (Missing, Corrupt, Unavailable):
@@ -322,9 +325,9 @@ class PieceCache:
                 for item in filterfalse(self._holds, series.items(self.held[series])):
                     self.held.discard(item)
 
-    def _remove_superseded(self, state: LogState) -> None:
+    def _remove_superseded(self, state: LogState, spared: Container[int]) -> None:
         blobs = self.blobs
-        for attempt in blobs.attempts():
+        for attempt in (it for it in blobs.attempts() if it.version not in spared):
             if is_superseded(attempt, state) and (
                 attempt in blobs.reservations or self.held[Series(attempt, compacted=True)]
             ):

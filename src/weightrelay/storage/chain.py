@@ -1,16 +1,19 @@
 """Follows manifests back from the one that the log names, to find the route to a version."""
 
 from collections import OrderedDict
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any, Protocol
 
 from weightrelay.codec.piece import Attempt, Piece, PieceName
-from weightrelay.errors import Corrupt, Missing, WrongBase
+from weightrelay.errors import Corrupt, Missing, Unavailable, WrongBase
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime.tasks import SingleFlight
+
+# Given a version's number, what was committed under it, if that is still on record.
+Committed = Callable[[int], Awaitable[Entry | None]]
 
 
 class NotKept(Missing):
@@ -90,15 +93,27 @@ async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifes
     return Route(None, (Step(await named_manifest(supply, start.entry), start.compacted), *steps))
 
 
-async def find_kept(supply: Supply, state: LogState, version: int) -> tuple[Manifest, Route]:
-    """A version, and the way to it from a keyframe. Raises NotKept if there is none."""
+async def find_kept(
+    supply: Supply, state: LogState, version: int, committed: Committed | None = None
+) -> tuple[Manifest, Route]:
+    """A version, and the way to it from a keyframe. Raises NotKept if there is none.
+
+    A later version may be lost. So the search starts from the nearest that the log names.
+    """
     try:
         chain, keyframe = state.find(version)
     except Missing as error:
         raise NotKept(str(error)) from None
-    target = await named_manifest(supply, chain.head)
-    while target.base and target.version > version:
-        target = await named_manifest(supply, target.base)
+    named = [chain.head, *(it.entry for it in chain.keyframes), *(it.head for it in state.lasting)]
+    nearest = min((it for it in named if it.version >= version), key=lambda it: it.version)
+    try:
+        target = await named_manifest(supply, nearest)
+        while target.base and target.version > version:
+            target = await named_manifest(supply, target.base)
+    except (Missing, Unavailable):
+        if nearest.version == version or not (entry := committed and await committed(version)):
+            raise
+        target = await named_manifest(supply, entry)
     if target.version != version:
         raise NotKept(f"a restore skipped version {version}: choose another")
     return target, await find_route(supply, keyframe, target)

@@ -12,7 +12,7 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder
 from weightrelay.storage.blobs import BlobStore
-from weightrelay.storage.damage import Damage
+from weightrelay.storage.damage import Damage, Unreadable
 from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.storage.reservations import Reservations
 
@@ -89,8 +89,11 @@ class DiskBlobStore(BlobStore):
 
     def _give_way_to(self, item: Item) -> bool:
         """Deletes whatever is needed least. Returns False if there is no such thing."""
-        if self.damage.delete_aside(item):  # The good copy is in hand.
-            return True
+        # The good copy is in hand, but may find no room even so. A file that is set aside may be
+        # the last, so it goes only once it has been read through, and found wrong.
+        with contextlib.suppress(Unreadable):
+            if self.damage.recover(item) or self.damage.delete_aside(item):
+                return True
         if self._waits_for_compaction(item):
             return False
         for attempt in self.reservations.unfinished:

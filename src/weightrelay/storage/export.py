@@ -70,11 +70,11 @@ async def export(
         state = await retry(lambda: _read_head(source), timeout_s)
         if state.head is None:
             raise Missing("nothing has been published: publish first")
+        committed = source.committed if isinstance(source, Stores) else None
         while True:
             try:
-                target, route = await find_kept(
-                    source.supply, state, state.version if version is None else version
-                )
+                wanted = state.version if version is None else version
+                target, route = await find_kept(source.supply, state, wanted, committed)
                 await _write(source.supply, target, route, path, as_folder, timeout_s)
                 return target
             except (Missing, Unavailable):

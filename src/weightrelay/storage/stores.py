@@ -34,9 +34,10 @@ from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
-from weightrelay.protocol.keeps import keeps_advice
+from weightrelay.protocol.catchup import Route
+from weightrelay.protocol.keeps import room_advice
 from weightrelay.protocol.log import LogState, check_cluster
-from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Mark, Progress, Replicate
 from weightrelay.protocol.reports import HISTORY_VERSIONS, MIXED_MEMBERS, Publication
 from weightrelay.protocol.signed_head import (
@@ -50,6 +51,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel, gather_or_cancel, mark_seen
 from weightrelay.storage import requests
+from weightrelay.storage.chain import find_kept
 from weightrelay.storage.remote import Remote
 
 COPIES = 2
@@ -296,6 +298,19 @@ class Stores:
         check_cluster(state, self._client.cluster.cluster)
         return state
 
+    async def find_kept(self, state: LogState, version: int) -> tuple[Manifest, Route]:
+        return await find_kept(self.supply, state, version, self.committed)
+
+    async def committed(self, version: int) -> Entry | None:
+        """What was committed under this number, if that is still on record."""
+
+        def ask(at: str) -> Awaitable[bytearray]:
+            return self._client.ask(at, "GET", f"/committed/{version}", timeout_s=_READ_TIMEOUT_S)
+
+        with contextlib.suppress(Missing):
+            return messages.decode(await self._sources.hedged(ask, hedge_s=0.5), Entry)
+        return None
+
     async def close(self) -> None:
         if self._recording:
             await asyncio.wait([self._recording], timeout=_LAST_WORD_S)
@@ -337,13 +352,7 @@ class Stores:
                 given_up[address] = error
                 raise
 
-        async def finish_compaction() -> None:
-            try:
-                await self._tell_two("POST", "/room/compaction")
-            except NoSpace:  # Two stores don't have the room for it.
-                await self._tell_two("DELETE", "/room/compaction")
-
-        for make_room in partial(self._tell_two, "POST", "/room"), finish_compaction:
+        for make_room in partial(self._tell_two, "POST", "/room"), self._finish_compaction:
             with contextlib.suppress(NoSpace):
                 return await self._on_two(attempt, size_bytes)
             with contextlib.suppress(WeightRelayError):  # The last try tells what is wrong.
@@ -351,11 +360,30 @@ class Stores:
         try:
             await self._on_two(attempt, size_bytes)
         except NoSpace as error:
-            advice = "`weightrelay prune` gives up any older versions"
+            advice = ""
             with contextlib.suppress(WeightRelayError):
-                if (state := await self.read_head()).keeps:
-                    advice += f", but {keeps_advice(state)}"
-            raise NoSpace(f"{error}; {advice}") from None
+                advice = room_advice(await self.read_head())
+            raise NoSpace(f"{error}; {advice}" if advice else str(error)) from None
+
+    async def _finish_compaction(self) -> None:
+        """It is given up only if the stores that have themselves said that they have no room for it
+        leave too few others. A silent one may well have the room."""
+        stores = self._client.cluster.stores
+
+        async def ask(at: str) -> Answerer:
+            return Answerer.named_in(await self._client.transfer(at, "POST", "/room/compaction"))
+
+        asks = {it.address: asyncio.ensure_future(ask(it.address)) for it in stores}
+        try:
+            await self._on_two(lambda at: asyncio.shield(asks[at]))
+        except (NoSpace, Unavailable):
+            await asyncio.wait(asks.values())
+            others = [it for it in stores if not isinstance(asks[it.address].exception(), NoSpace)]
+            if count_machines(dict.fromkeys(others, "")) < COPIES:
+                await self._tell_two("DELETE", "/room/compaction")
+        finally:
+            for task in asks.values():
+                self._let_straggle(task, _STRAGGLER_MIN_BYTES)
 
     async def _tell_two(self, method: str, path: str) -> None:
         async def tell(address: str) -> Answerer:

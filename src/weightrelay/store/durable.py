@@ -57,8 +57,8 @@ class DurableStore(ABC):
         """After this, what it holds of them survives a power cut."""
 
     @abstractmethod
-    async def collect(self, state: LogState) -> None:
-        """Deletes what `state` shows to be garbage."""
+    async def collect(self, state: LogState, spared: range) -> None:
+        """Deletes what `state` shows to be garbage, but for the `spared` versions."""
 
 
 class DurableDisk(DurableStore):
@@ -82,8 +82,8 @@ class DurableDisk(DurableStore):
             None, self._cache.blobs.files.sync, [step.manifest.attempt for step in steps]
         )
 
-    async def collect(self, state: LogState) -> None:
-        await self._cache.collect(state)
+    async def collect(self, state: LogState, spared: range) -> None:
+        await self._cache.collect(state, spared)
 
 
 class DurableBucket(DurableStore):
@@ -157,9 +157,9 @@ class DurableBucket(DurableStore):
     async def sync(self, steps: Sequence[Step]) -> None:
         """Whatever a bucket lists, it has promised to keep."""
 
-    async def collect(self, state: LogState) -> None:
+    async def collect(self, state: LogState, spared: range) -> None:
         """By a listing, so that an upload which lands late goes the next time."""
-        is_doomed = await self._cache.find_garbage(state)
+        is_doomed = await self._cache.find_garbage(state, spared)
         for attempt in filter(is_doomed, await self._bucket.ask(self.blobs.attempts)):
             # What is garbage stays so within an epoch, but a restore may build on any of it.
             if (await self._reader.read()).epoch != state.epoch:

@@ -127,7 +127,9 @@ class Store:
             self._settings.lease_s,
         )
         durables = [self._disk, self._bucket] if self._bucket else [self._disk]
-        self._replicator = Replicator(cluster, node.name, client, cache, log, reader, durables)
+        self._replicator = Replicator(
+            cluster, node.name, client, cache, log, reader, durables, self._scheduler.is_available
+        )
         self._repaired_count = 0  # of the damaged files that have been found
         self._recount_at_s = -math.inf
         self._recounting = asyncio.Lock()
@@ -300,6 +302,7 @@ class Store:
             (Role.TRAINER, Role.OPERATOR): [self._items.get_route()],
             STATUS_READERS: [
                 web.get("/report", self._head_server.get_report),
+                web.get(r"/committed/{version:[0-9]{1,19}}", self._head_server.get_committed),
                 web.get(HISTORY_PATH, self._get_history),
             ],
             (Role.TRAINER, Role.STORE): [
@@ -432,9 +435,13 @@ class Store:
         return await self._free(self._replicator.prune(self._settings.keyframe_every))
 
     async def _finish_compaction(self, request: web.Request) -> web.Response:
-        await self._make_room(request)  # It may be just what the compaction is waiting for.
+        """NoSpace is this store's word on its own disk. A release may fail for another's."""
+        with contextlib.suppress(NoSpace):
+            await self._make_room(request)  # It may be just what the compaction is waiting for.
         await self._replicator.finish_compaction()
-        return await self._make_room(request)
+        with contextlib.suppress(NoSpace):
+            await self._make_room(request)
+        return web.Response(text=self._name)
 
     async def _give_up_compaction(self, _: web.Request) -> web.Response:
         return await self._free(self._replicator.give_up_compaction())

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
+from itertools import groupby
 
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_compacted
 from weightrelay.config import Cluster
@@ -50,6 +51,7 @@ class Replicator:
         log: Log,
         reader: Reader,
         durables: Sequence[DurableStore],
+        is_on_another: Callable[[Item], bool],
     ) -> None:
         """A version must be in all of `durables` for this store to count. The last is the bucket,
         if there is one."""
@@ -64,6 +66,9 @@ class Replicator:
         self._replicating = SingleFlight[tuple[DurableStore, Replicate], None]()
         self._compacting = SingleFlight[Entry, None]()
         self._durables = durables
+        self._is_on_another = is_on_another
+        self._seen_whole: Keyframe | None = None  # the oldest that the log kept, at the last look
+        self._drop_count = 0  # of the times that it has deleted its copy of what the log keeps
         self.lacks_room_for_older = False  # on its disk, as far as the last repair could tell
         self._leaving_before: list[int] = []  # It may be about to delete the versions before these.
 
@@ -145,12 +150,67 @@ class Replicator:
         """A store that has lagged can't tell alone that the log went back, so a second is asked."""
         latest = await self._stores.quorum_read(self._settings.publish_timeout_s)
         if latest.epoch == state.epoch:  # A restore may have brought back a keep that it had lost.
-            await durable.collect(state)
+            is_safe = await self._stands_alone(state)
+            await durable.collect(state, spared=range(0 if is_safe else state.oldest_kept))
+
+    async def _stands_alone(self, state: LogState) -> bool:
+        """Whether the oldest keyframe that the log keeps is seen to be one, and to be whole. If
+        not, the versions before it may be all that the later ones can be made from."""
+        if state.head is None or (oldest := state.kept_keyframes[0]) == self._seen_whole:
+            return True
+        try:
+            step = Step(await named_manifest(self._cache, oldest.entry), oldest.compacted)
+        except (Missing, Corrupt, Unavailable):
+            return False
+        missing = await in_thread(None, self._blobs.missing_pieces, step)
+        if (step.compacted or not step.manifest.base) and all(map(self._is_on_another, missing)):
+            self._seen_whole = oldest
+        return oldest == self._seen_whole
 
     async def repair(self, durable: DurableStore, state: LogState) -> None:
-        """Supplies what it lacks: what the head needs, then the keeps, then the older chain."""
+        """Supplies what it lacks: what the head needs, then the keeps, then the older chains.
+
+        One that fails doesn't hold up the others, and each pass finds out anew which are whole.
+        """
         if state.head is None:
             return
+        errors: list[Exception] = []
+
+        async def is_whole_after(work: Awaitable[None], *excused: type[Exception]) -> bool:
+            drop_count = self._drop_count
+            try:
+                await work
+            except (Missing, Corrupt, Unavailable, NoSpace, OSError) as error:
+                errors.extend([] if isinstance(error, excused) else [error])
+                return False
+            has_dropped = drop_count != self._drop_count or bool(self._leaving_before)
+            return durable.blobs is not self._blobs or not has_dropped
+
+        await is_whole_after(self._repair_head(durable, state))
+        head_errors = len(errors)
+        durable.whole_keeps &= set(state.lasting)
+        for keep in reversed(state.lasting):  # The status names one that no store can supply.
+            if await is_whole_after(
+                self._repair_keep(durable, keep), Missing, Corrupt, Unavailable
+            ):
+                durable.whole_keeps.add(keep)
+            else:
+                durable.whole_keeps.discard(keep)
+        has_all_later = True
+        for chain in reversed(state.chains):  # Only laggards and rollbacks want a lost one.
+            if not await is_whole_after(self._repair_older(durable, state, chain), Missing):
+                has_all_later = False
+                _disclaim(durable, state, chain)
+            elif has_all_later:
+                oldest = min(durable.oldest_version or chain.floor, chain.floor)
+                durable.oldest_version = max(oldest, state.oldest_kept)
+        if durable.blobs is self._blobs:
+            self.lacks_room_for_older = any(isinstance(it, NoSpace) for it in errors[head_errors:])
+        if errors:
+            raise errors[0]
+
+    async def _repair_head(self, durable: DurableStore, state: LogState) -> None:
+        assert state.head is not None
         head = await named_manifest(self._cache, state.head)
         route = await find_route(self._cache, state.keyframes[-1], head)
         if missing := await durable.missing(route.steps):
@@ -168,54 +228,50 @@ class Replicator:
         await durable.sync(route.steps)
         durable.whole_version = head.version
         durable.oldest_version = durable.oldest_version or state.keyframes[-1].version
-        await self._repair_keeps(durable, state)
-        for chain in reversed(state.chains):
-            try:
-                await self._repair_older(durable, state, chain, route)
-            except Missing:  # Only laggards and rollbacks want it, and the head doesn't.
-                return
-        durable.oldest_version = state.oldest_kept
-        if durable.blobs is self._blobs:
-            self.lacks_room_for_older = False
 
-    async def _repair_keeps(self, durable: DurableStore, state: LogState) -> None:
-        """One that no store can supply must not hold up the others. The status names it."""
-        durable.whole_keeps &= set(state.keeps)
-        for keep in reversed(state.keeps):
-            try:
-                head = await named_manifest(self._cache, keep.head)
-                route = await find_route(self._cache, keep.keyframes[0], head)
-                if missing := await durable.missing(route.steps):
-                    durable.whole_keeps.discard(keep)
-                    await self._fill_older(durable, route.steps, missing, keeps_bytes(keep))
-                if keep not in durable.whole_keeps:
-                    await durable.sync(route.steps)
-                    durable.whole_keeps.add(keep)
-            except (Missing, Corrupt, Unavailable):
-                durable.whole_keeps.discard(keep)
+    async def _repair_keep(self, durable: DurableStore, keep: Chain) -> None:
+        head = await named_manifest(self._cache, keep.head)
+        route = await find_route(self._cache, keep.keyframes[0], head)
+        if missing := await durable.missing(route.steps):
+            durable.whole_keeps.discard(keep)
+            await self._fill_older(durable, route.steps, missing, keeps_bytes(keep))
+        if keep not in durable.whole_keeps:
+            await durable.sync(route.steps)
 
     def lacking_keeps(self, state: LogState) -> list[int]:
         """Those that the last repairs have not found whole, on the disk and in any bucket."""
         whole = set.intersection(*(durable.whole_keeps for durable in self._durables))
         return [keep.head.version for keep in state.keeps if keep not in whole]
 
-    async def _repair_older(
-        self, durable: DurableStore, state: LogState, chain: Chain, to_head: Route
-    ) -> None:
+    async def _repair_older(self, durable: DurableStore, state: LogState, chain: Chain) -> None:
         """What is in this chain, and not on the way from the newest keyframe to the head."""
-        head = await named_manifest(self._cache, chain.head)
-        older = await find_route(self._cache, chain.keyframes[0], head)
-        steps = list(older.steps)
+        newest = state.keyframes[-1]
+        if chain.keyframes[0] == newest:
+            return
+        if newest in chain.keyframes:
+            last = await named_manifest(self._cache, newest.entry)
+        else:
+            last = await self._last_to_be_had(state, chain)
+        steps = list((await find_route(self._cache, chain.keyframes[0], last)).steps)
         for later in chain.keyframes[1:]:
-            steps.append(Step(await named_manifest(self._cache, later.entry), later.compacted))
-        steps = [step for step in steps if step not in to_head.steps]
+            if later != newest and later.version <= last.version:
+                steps.append(Step(await named_manifest(self._cache, later.entry), later.compacted))
         if missing := await durable.missing(steps):
-            after = min(chain.head.version + 1, state.keyframes[-1].version)
-            durable.oldest_version = max(durable.oldest_version, after)
+            _disclaim(durable, state, chain)
             await self._fill_older(durable, steps, missing, older_chain_bytes(state))
-        if steps:
-            await durable.sync(steps)
-        durable.oldest_version = min(durable.oldest_version, chain.floor)
+        await durable.sync(steps)
+
+    async def _last_to_be_had(self, state: LogState, chain: Chain) -> Manifest:
+        """A keyframe may have ended the chain because every store had lost its last versions."""
+        entry = chain.head
+        while True:
+            try:
+                return await named_manifest(self._cache, entry)
+            except Missing:
+                is_on_record = entry.version > max(chain.floor, state.restored)
+                if not (before := is_on_record and await self._log.committed(entry.version - 1)):
+                    raise
+                entry = before
 
     async def _fill_older(
         self, durable: DurableStore, steps: Sequence[Step], missing: list[Item], most_bytes: int
@@ -225,7 +281,14 @@ class Replicator:
             await durable.fill(list(filter(self._blobs.damage.is_set_aside, missing)))
             if missing := await durable.missing(steps):
                 self._check_room_for_older(steps, missing, most_bytes)
-        await durable.fill(missing)
+        lost: list[Missing] = []
+        for _, of_one_version in groupby(missing, attempt_of):
+            try:
+                await durable.fill(list(of_one_version))
+            except Missing as error:  # Those before it are whole without it.
+                lost.append(error)
+        if lost:
+            raise lost[0]
 
     async def compact(self, state: LogState) -> None:
         """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
@@ -249,10 +312,12 @@ class Replicator:
         only on disks that then have room for as many deltas, however large those turn out."""
         assert state.head is not None
         newest, every = state.keyframes[-1], self._settings.keyframe_every
-        if version >= newest.version + every or state.oldest_needed(every) == newest:
+        is_regular = version >= state.version_after(newest.version, every)
+        if is_regular or state.oldest_needed(every) == newest:
             return False
         chain_bytes = state.head.total_bytes - newest.entry.total_bytes
-        delta_bytes = max(chain_bytes // (state.version - newest.version), newest.size_bytes)
+        count = state.count_between(newest.version, state.version)
+        delta_bytes = max(chain_bytes // count, newest.size_bytes)
         with contextlib.suppress(NoSpace):
             await self._stores.check_room(newest.size_bytes + every * delta_bytes)
             return False
@@ -272,7 +337,11 @@ class Replicator:
         keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
         state, every = await self._reader.read(), self._settings.keyframe_every
         if state.head is not None and state.compacting == keyframe.entry:
-            await self._stores.replicate(Replicate(state.head.attempt, keyframe, frees_others=True))
+            wish = Replicate(state.head.attempt, keyframe, frees_others=True)
+            try:
+                await self._stores.replicate(wish)
+            except NoSpace as error:  # This store had the room, and must not be taken to lack it.
+                raise Unavailable(f"the new keyframe has no second copy: {error}") from None
             await self._log.change(lambda latest: record_keyframe(latest, keyframe, every))
             logger.info("compacted a keyframe", extra={"version": keyframe.version})
 
@@ -292,7 +361,7 @@ class Replicator:
         """Has the log release all that this many of the last versions don't need."""
         state = await self._reader.read()
         if kept := _first_after_release(state, versions):
-            await self._make_room_for(kept)
+            await self._make_room_for(kept, versions)
             await self._release_before(kept, versions)
 
     async def finish_compaction(self) -> None:
@@ -348,9 +417,7 @@ class Replicator:
         size_bytes = sum(
             Step(manifests[it.attempt], it.compacted).size_bytes(it.index) for it in names
         )
-        short_bytes = self._blobs.reservations.shortfall_bytes(min(size_bytes, most_bytes))
-        self.lacks_room_for_older = bool(short_bytes)
-        if short_bytes:
+        if self._blobs.reservations.shortfall_bytes(min(size_bytes, most_bytes)):
             raise NoSpace("the disk has no room to spare for the older chain")
 
     async def _leave_older_to_others(self, state: LogState) -> bool:
@@ -360,7 +427,7 @@ class Replicator:
         one of them is full too, the log releases what it may. Returns whether anything went.
         """
         kept = state.oldest_needed(1)
-        keeps = [keep for keep in state.keeps if keep.floor < kept.version]
+        keeps = [keep for keep in state.lasting if keep.floor < kept.version]
         if kept.version <= state.oldest_kept and not keeps:
             return False
 
@@ -388,10 +455,11 @@ class Replicator:
             latest = await self._reader.read()
             if latest.epoch != state.epoch or latest.oldest_needed(1).version < kept.version:
                 return False
-            if latest.keeps != state.keeps:  # This copy may be one of a new keep's two.
+            if latest.lasting != state.lasting:  # This copy may be one of a new keep's two.
                 return False
             logger.warning("this disk is full, so it leaves versions before %d", kept.version)
-            await self._cache.remove(is_older)
+            self._durables[0].whole_keeps -= set(keeps)
+            await self._drop(is_older, kept)
         except (Missing, Unavailable):
             return False
         except NoSpace:
@@ -404,7 +472,7 @@ class Replicator:
             self._leaving_before.remove(kept.version)
         return True
 
-    async def _make_room_for(self, kept: Keyframe) -> None:
+    async def _make_room_for(self, kept: Keyframe, versions: int) -> None:
         """A store whose older chain leaves it no room for the keyframe that stays could never be
         the second to hold that. So it deletes its own copy of that chain, once another store has
         the keyframe."""
@@ -416,11 +484,18 @@ class Replicator:
             self._leaving_before.append(kept.version)
             try:
                 latest = await self._stores.quorum_read(self._settings.publish_timeout_s)
-                await self._cache.remove(
-                    lambda it: it.version < kept.version and not latest.is_in_a_keep(it.version)
-                )
+                await self._drop(lambda it: not latest.must_stay(it.version, versions), kept)
             finally:
                 self._leaving_before.remove(kept.version)
+
+    async def _drop(self, is_doomed: Callable[[Attempt], bool], kept: Keyframe) -> None:
+        """Deletes this disk's copy of versions before `kept`, which the log still keeps."""
+        disk = self._durables[0]
+        disk.oldest_version = max(disk.oldest_version, kept.version)
+        try:
+            await self._cache.remove(lambda it: it.version < kept.version and is_doomed(it))
+        finally:
+            self._drop_count += 1
 
     async def _release_before(self, kept: Keyframe, versions: int) -> None:
         """Only the keyframe that stays takes its place. The deltas after that are needed either
@@ -428,6 +503,11 @@ class Replicator:
         await self._stores.replicate(_keyframe_alone(kept))
         await self._log.change(lambda latest: release_older_chain(latest, kept, versions))
         logger.warning("releasing the versions before %d, to make room", kept.version)
+
+
+def _disclaim(durable: DurableStore, state: LogState, chain: Chain) -> None:
+    after = min(chain.head.version + 1, state.keyframes[-1].version)
+    durable.oldest_version = max(durable.oldest_version, after)
 
 
 def _first_after_release(state: LogState, versions: int) -> Keyframe | None:

@@ -75,7 +75,6 @@ class Witness:
 
     async def _make_lasting(self, state: LogState) -> None:
         # A member that has only stored a commit gives it up, if one on an old disk elects a third.
-        for applied in await self._log.read_from_most():
-            check_follows(applied, state)
+        await self._log.read_from_most(state)
         check_follows(self._high_water.seen, state)
         await self._high_water.save_or_raise()

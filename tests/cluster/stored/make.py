@@ -3,6 +3,7 @@
     PYTHONPATH=OLD_CHECKOUT/src python tests/cluster/stored/make.py tests/cluster/stored/NAME.tar.xz
 
 It holds every node's disk, etcd's too, the keys of that cluster alone, and a delta file.
+With --held, the cluster has versions in FP8, old keeps, and a rollback's hold.
 """
 
 import subprocess
@@ -24,6 +25,8 @@ from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 
 HEAD, KEYFRAME_EVERY = 7, 4
+# Of the cluster with a hold. Its head is a rollback to the last of its keeps.
+KEEPS, FIRST_IN_FP8, OLDEST_RECENT, HOLD = (2, 6), 4, 9, 15
 
 
 def weights(version: int) -> dict[str, npt.NDArray[Any]]:
@@ -43,6 +46,35 @@ def weights(version: int) -> dict[str, npt.NDArray[Any]]:
     return tensors
 
 
+def matrices(version: int) -> dict[str, npt.NDArray[Any]]:
+    bits = 0x3800 + np.arange(128 * 256) % 1021
+    for step in range(version):
+        bits[step::101] += 64
+    matrix = bits.astype(np.uint16).view(ml_dtypes.bfloat16).reshape(128, 256)
+    return {"model.layers.0.mlp.up_proj.weight": matrix, "model.norm.weight": matrix[0].copy()}
+
+
+def _run_a_cluster_until_it_is_held(folder: Path) -> None:
+    def run(*words: str) -> None:
+        command = [sys.executable, "-m", "weightrelay", *words, f"--config={local.config_path}"]
+        subprocess.run(command, check=True)
+
+    settings = Settings(cutoff_s=3.0, keyframe_every=KEYFRAME_EVERY)
+    with LocalCluster(folder, 1, 1, settings) as local:
+        with weightrelay.Publisher(local.config_path) as publisher:
+            for version in range(1, HOLD):
+                quantize = "fp8_block" if version >= FIRST_IN_FP8 else None
+                publisher.publish(
+                    matrices(version), step=version, quantize=quantize, new_layout=True
+                )
+                if version in KEEPS:
+                    publisher.keep(version)
+        run("rollback", str(KEEPS[-1]))
+        local.wait_for_version(HOLD)
+        run("wait")
+        assert local.status("store-1")["oldest"] == OLDEST_RECENT, local.status("store-1")
+
+
 def _run_a_cluster(folder: Path) -> None:
     settings = Settings(cutoff_s=3.0, keyframe_every=KEYFRAME_EVERY)
     with LocalCluster(folder, 1, 1, settings) as local:
@@ -54,10 +86,10 @@ def _run_a_cluster(folder: Path) -> None:
         assert len({path.parent for path in folder.glob("data/*/attempts/*/k*")}) == 5
 
 
-def main(archive: Path) -> None:
+def main(archive: Path, is_held: bool) -> None:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        _run_a_cluster(folder / "cluster")
+        (_run_a_cluster_until_it_is_held if is_held else _run_a_cluster)(folder / "cluster")
         for version in (1, 2):
             save_file(weights(version), folder / str(version))
         diff = [sys.executable, "-m", "weightrelay", "diff", "1", "2", "-o", "2.delta"]
@@ -70,4 +102,4 @@ def main(archive: Path) -> None:
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    main(Path(sys.argv[1]), "--held" in sys.argv)

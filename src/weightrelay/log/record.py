@@ -1,0 +1,69 @@
+"""The log's record, as etcd holds it. See docs/format.md."""
+
+from typing import TypeVar
+
+import msgspec
+from blake3 import blake3
+
+from weightrelay.errors import BadLog, WeightRelayError
+from weightrelay.protocol.log import RESTORE_ADVICE, LogState
+from weightrelay.protocol.manifest import Natural
+
+V = TypeVar("V")
+
+_FORMAT = 5
+_LAST_UNCHECKED_FORMAT = 4
+# The record opens with this, which tells it from the first format: that was the bare state.
+_NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"
+# A node of the first format reads these as the state, and refuses it by its name. A record that it
+# can't parse, it would advise deleting.
+_STAND_IN = [_NOTICE, 0, 0, 0, 0, None, [], None, True, 0, 0, None, 0]
+
+
+class _Record(msgspec.Struct):
+    format: Natural
+    state: msgspec.Raw
+    checksum: str | None = None
+
+
+def encode_state(state: LogState) -> bytes:
+    encoded = msgspec.Raw(msgspec.json.encode(state))
+    return msgspec.json.encode([*_STAND_IN, _Record(_FORMAT, encoded, _checksum(encoded))])
+
+
+def decode_state(value: bytes) -> LogState:
+    """In any format so far. Later ones only add fields to the state, at its end."""
+    record = _open(value)
+    if record.format > _FORMAT:
+        raise BadLog("the log is in a newer format: upgrade weightrelay on this machine")
+    is_checked = record.checksum is not None or record.format > _LAST_UNCHECKED_FORMAT
+    if is_checked and record.checksum != _checksum(record.state):
+        raise _malformed("its checksum is wrong")
+    return decode_value(record.state, LogState)
+
+
+def has_checksum(value: bytes) -> bool:
+    return _open(value).checksum is not None
+
+
+def decode_value(value: bytes | msgspec.Raw, kind: type[V]) -> V:
+    try:
+        return msgspec.json.decode(value, type=kind)
+    except (msgspec.DecodeError, UnicodeError, RecursionError, WeightRelayError) as error:
+        raise _malformed(str(error)) from None
+
+
+def _open(value: bytes) -> _Record:
+    fields = decode_value(value, list[msgspec.Raw])
+    # No state has an object among its fields, so a record whose notice has rotted is not one.
+    if fields and (decode_value(fields[0], str) == _NOTICE or bytes(fields[-1]).startswith(b"{")):
+        return decode_value(fields[-1], _Record)
+    return _Record(1, msgspec.Raw(value))
+
+
+def _checksum(state: msgspec.Raw) -> str:
+    return blake3(bytes(state)).hexdigest(16)
+
+
+def _malformed(reason: str) -> BadLog:
+    return BadLog(f"the log in etcd is malformed ({reason}): delete it and {RESTORE_ADVICE}")
