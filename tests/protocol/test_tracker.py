@@ -228,3 +228,13 @@ def test_a_late_worker_is_shown_only_what_has_had_time_to_spread_once_the_link_i
         shown.append(tracker.shown_to(0, V1))
     assert shown == [0, 0, 0, 6, 14]
     assert not tracker.shown_to(0, V2) and not tracker.shown_to(1, V1)
+
+
+def test_a_few_whose_urgent_reports_brought_nothing_need_not_wait_for_the_next_round() -> None:
+    tracker = region(30)
+    for worker in range(30):
+        tracker.help(worker, 1, 0.0, is_owed=False)
+    for worker in range(20, 30):
+        peers = tracker.help(worker, 1, 1.0, is_owed=False, is_repeated=True)
+    assert unchoked(tracker) == {0, 1, 20, 21}
+    assert set(peers) == {"w0:1", "w1:1", "w20:1", "w21:1"}

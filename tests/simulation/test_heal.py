@@ -68,8 +68,5 @@ def test_workers_do_not_wait_for_each_other_after_a_cut(
     assert _violation(cut, seed) is None
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a stall gets it from a relay")
 def test_nor_for_a_delta_that_no_peer_offers() -> None:
-    if (violation := _violation(_long_cut, 33)) and "a worker is late" in violation:
-        raise TimeoutError(violation)
-    assert violation is None
+    assert _violation(_long_cut, 33) is None

@@ -206,6 +206,7 @@ class Stalled(_Message, frozen=True, tag=3):
     # With that, for a delta: these are all that it lacks, and they come too slowly for the 30 s.
     is_late: bool = False
     is_the_rest: bool = False  # of a keyframe, nearly all of which the worker has found on its host
+    is_repeated: bool = False  # An urgent report of a second or two ago has brought nothing.
 
 
 class Waiting(_Message, frozen=True, tag=20):

@@ -49,6 +49,7 @@ _MOST_UNHELPED = 4  # Fewer may just be slow themselves.
 RESCUE_STALLS, _BOOTSTRAP_RESCUE_STALLS, _RESCUE_ODDS = 2, 6, 256
 # A piece that the relay holds has usually reached every worker in this time.
 _SPREAD_S = 4.5
+
 # But a keyframe's piece may need several times as long as it did on the link.
 _SPREADING_CROSSINGS, _MOST_SPREADING_S = 5, 20.0
 
@@ -120,13 +121,16 @@ class _Round(Generic[W]):
     admitted: Counter[Hashable] = field(default_factory=Counter)  # by host
     unhelped: set[Hashable] = field(default_factory=set)  # the hosts of any unchoked already
 
-    def admit(self, worker: W, host: Hashable) -> bool:
-        """Another host uses up one place of the quota, however many of its workers have one."""
-        if worker not in self.stalled:
+    def admit(self, worker: W, host: Hashable, extra: int = 0) -> bool:
+        """Another host uses up one place of the quota, however many of its workers have one.
+
+        With `extra` places, one that has been refused is considered again.
+        """
+        if worker not in self.stalled or (extra and not self.stalled[worker]):
             growth = _SLOW_GROWTH if len(self.unhelped) > 1 else _FAST_GROWTH
             quota = growth * self.quota if worker in self.refused else self.quota
             other_hosts = len(self.admitted) - (host in self.admitted)
-            self.stalled[worker] = other_hosts + self.admitted[host] < quota
+            self.stalled[worker] = other_hosts + self.admitted[host] < quota + extra
             if self.stalled[worker]:
                 self.admitted[host] += 1
         return self.stalled[worker]
@@ -210,7 +214,15 @@ class Tracker(Generic[W]):
         unchoked = ~self.spreading[series] if series.version <= last_shown else 0
         return unchoked | known.seeded[series]
 
-    def help(self, worker: W, version: int, now_s: float, *, is_owed: bool = True) -> list[str]:
+    def help(
+        self,
+        worker: W,
+        version: int,
+        now_s: float,
+        *,
+        is_owed: bool = True,
+        is_repeated: bool = False,
+    ) -> list[str]:
         """For a stalled worker that needs something that the relay holds. Returns peers for it.
 
         Usually many stall for the same reason, and the first two can feed the rest. If the rest go
@@ -230,9 +242,12 @@ class Tracker(Generic[W]):
             self._round = _Round(now_s)
             for other in self._workers.values():
                 other.unchoked_version = 0
-        if self._round.admit(worker, self._host_of(worker)):
+        extra = _LEAST_UNCHOKED * math.ceil(now_s - self._round.began_s) if is_repeated else 0
+        if self._round.admit(worker, self._host_of(worker), extra):
             # One that lacks a version needs the later ones too.
             known.unchoked_version = max(known.unchoked_version, version, self._newest_version)
+        elif is_repeated:  # The others that stalled may not need what it does, and pass none on.
+            return self._sample(filter(self._round.stalled.get, self._round.stalled), worker)
         return self._sample(self._round.stalled, worker) or self._sample(self._workers, worker)
 
     def rescue(

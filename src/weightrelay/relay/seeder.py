@@ -177,7 +177,7 @@ class Seeder(Uploader):
             return  # It has been waiting for the link, and its peers are not to blame.
         is_owed = bool(subscriber.owed)
         peers = self._tracker_of(subscriber).help(
-            subscriber, series.version, now_s(), is_owed=is_owed
+            subscriber, series.version, now_s(), is_owed=is_owed, is_repeated=stalled.is_repeated
         )
         subscriber.send(PeerList(peers))
         self._rescue(subscriber, stalled, held)

@@ -92,6 +92,10 @@ class Peers(Uploader):
         if source in self._subscriptions:
             self._delivered_at[source] = self._stalls
 
+    def forget_deliveries(self) -> None:
+        """Any idle peer may then be replaced."""
+        self._delivered_at.clear()
+
     def take_list(self, relay: str, addresses: list[str]) -> None:
         self._untried[relay] = list(addresses)
         if relay in self._replacing:

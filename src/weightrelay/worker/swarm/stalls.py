@@ -68,7 +68,7 @@ class Stalls:
         self._relays, self._watcher, self._buffers = relays, watcher, buffers
         self._scheduler, self._fetcher, self._peers = scheduler, fetcher, peers
         self._pending, self._manifest_of, self._part = pending, manifest_of, part
-        self._hurried = Recent[tuple[Series, bool], None](16)  # what has been reported as urgent
+        self._hurried = Recent[tuple[Series, bool], Stalled](16)  # what has been reported as urgent
         self._waited_s: dict[Series, float] = {}  # for what no peer has announced
         self.late_at_s = -math.inf  # when it last said that it had waited long
         self._was_receiving = deque[bool](maxlen=5)  # at each of the last few seconds
@@ -109,8 +109,19 @@ class Stalls:
             is_urgent = self._buffers.is_resuming and not series.compacted
         occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
         if is_urgent and not self._pending.has(series) and occasion not in self._hurried:
-            self._hurried[occasion] = None
-            self._peers.report_stall(Stalled(series, pack(1 << position), only_if_held=not version))
+            self._hurried[occasion] = Stalled(series, pack(1 << position), only_if_held=not version)
+            self._peers.report_stall(self._hurried[occasion])
+
+    def _repeat_urgent_reports(self) -> None:
+        """Until a stall is due. Workers that report together may get only each other for peers."""
+        awaited = self._fetcher.awaited_of()
+        for series, stalled in {it.series: it for it in self._hurried.values()}.items():
+            is_due = TIMING.deadline_s < self._waited_s.get(series, 0) < TIMING.stall_s
+            if is_due and not self._is_keyframe(series):
+                needed = pack(awaited[series] & ~self._scheduler.available(series))
+                if needed:
+                    self._peers.forget_deliveries()
+                    self._peers.report_stall(replace(stalled, needed=needed, is_repeated=True))
 
     def report(self, series: Series, needed: int) -> None:
         """If a peer is serving, the region may hold the later versions. And a whole chain on the
@@ -163,6 +174,7 @@ class Stalls:
                 self.late_at_s = now_s()
                 self._fetcher.changes.announce()
             self._tell_relays(Waiting(series, is_late))
+        self._repeat_urgent_reports()
         states = map(self._scheduler.state_of, self._fetcher.sources)
         self._was_receiving.append(State.SENDING in states)
         if any(map(self._is_keyframe, self._fetcher.awaited_of())):
