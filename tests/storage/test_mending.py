@@ -39,3 +39,25 @@ def test_a_file_that_can_be_neither_read_nor_rewritten_stays(tmp_path: Path) -> 
 def test_a_mark_that_can_t_be_read_is_taken_for_lost(tmp_path: Path) -> None:
     with patch.object(Path, "read_bytes", side_effect=OSError(errno.EIO, "")):
         assert not HighWaterMark("test", tmp_path, of_store=True).caught_up
+
+
+def test_a_folder_that_can_t_be_listed_is_done_without_until_it_can(tmp_path: Path) -> None:
+    """A link to itself stands for it: every call that goes through that fails."""
+    blobs, attempt = DiskBlobStore(tmp_path, 1 << 20, durable=True), Attempt(1, 1, 1)
+    names = [PieceName(attempt, index) for index in range(2)]
+    pieces = [encode_piece(name, name.index, [bytes(500)]) for name in names]
+    for name, data in zip(names, pieces, strict=True):
+        blobs.put(name, data)
+    folder = blobs.files.root / str(attempt)
+    folder.rename(tmp_path / "out of reach")
+    folder.symlink_to(folder)
+
+    assert not blobs.items(attempt) and blobs.damage.rot.is_suspected
+    blobs.put(names[0], pieces[0])
+    blobs.files.sync([attempt])
+    blobs = DiskBlobStore(tmp_path, 1 << 20, durable=True)
+    assert blobs.items(attempt) == names[:1] and blobs.read(names[0]) == pieces[0]
+
+    folder.unlink()
+    (tmp_path / "out of reach").rename(folder)
+    assert set(blobs.items(attempt)) == set(names) and list(map(blobs.read, names)) == pieces

@@ -5,7 +5,6 @@ doesn't count, until it is read intact or a good copy has come. A cache just del
 """
 
 import contextlib
-import errno
 import os
 from collections.abc import Generator
 from pathlib import Path
@@ -20,12 +19,10 @@ from weightrelay.runtime.disk_calls import READS, WRITES
 from weightrelay.runtime.logging import logger
 from weightrelay.storage.blobs import items_named
 from weightrelay.storage.checks import NAMING_BYTES, is_misnamed
-from weightrelay.storage.disk_files import DiskFiles
-from weightrelay.storage.rot import Rot
+from weightrelay.storage.disk_files import NOT_THE_DISKS_FAULT, DiskFiles
 
 BLOCK_BYTES = 2 << 20
 _SET_ASIDE = "damaged-"  # before the name of a file that has failed a read
-_NOT_THE_DISKS_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
 class Unreadable(Unavailable):
@@ -35,7 +32,7 @@ class Unreadable(Unavailable):
 class Damage:
     def __init__(self, files: DiskFiles) -> None:
         self._files = files
-        self.rot = Rot(files.root.parent)
+        self.rot = files.rot
 
     def blocks(self, item: Item, block_bytes: int = BLOCK_BYTES) -> Generator[bytes, None, None]:
         """A file's bytes. If it is damaged or unreadable, it is no longer held, and this raises
@@ -48,7 +45,7 @@ class Damage:
             self.discard(item)
             raise Missing(str(error)) from None
         except OSError as error:
-            if error.errno in _NOT_THE_DISKS_FAULT:
+            if error.errno in NOT_THE_DISKS_FAULT:
                 raise
             self.discard(item)
             raise Unreadable(f"can't read {self._files.name(item)}: {error.strerror}") from None

@@ -1,4 +1,8 @@
-"""One node's files, and the count of their bytes. A file appears by rename."""
+"""One node's files, and the count of their bytes. A file appears by rename.
+
+An attempt's folder that has rotted can't be listed, and may refuse to be renamed or deleted too.
+So its files are kept anew in a *spare* folder, which is merged back if the fault passes.
+"""
 
 import contextlib
 import errno
@@ -17,8 +21,10 @@ from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.errors import Missing, NoSpace
 from weightrelay.runtime import metrics
 from weightrelay.runtime.disk_calls import WRITES
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder, write_file
 from weightrelay.storage.blobs import key_of
+from weightrelay.storage.rot import Rot
 
 # No piece may take the last of a file system, where the node must still save the log's state.
 _SMALL_FILES_BYTES = 256 << 10
@@ -27,6 +33,7 @@ _SMALL_FILES_BYTES = 256 << 10
 _ETCD_BYTES = 1_000_000_000
 _NAME_LOCKS = 64
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+NOT_THE_DISKS_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
 def _count_etcd_members(folder: Path) -> int:
@@ -39,6 +46,9 @@ class DiskFiles:
     def __init__(self, folder: Path, limit_bytes: int, *, durable: bool) -> None:
         self.root = folder / "attempts"
         self._partial = folder / "partial"
+        self._spare_root = folder / "spare"
+        self._spares = set(_names_in(self._spare_root))  # the attempts that are kept there
+        self.rot = Rot(folder)
         self.write_trouble: str | None = None  # why the last write failed, unless for want of room
         self._limit_bytes = limit_bytes
         self._spared_bytes = _SMALL_FILES_BYTES + _ETCD_BYTES * _count_etcd_members(folder)
@@ -58,7 +68,7 @@ class DiskFiles:
         self._namings = Counter[str]()
         self._synced_namings: dict[str, int] = {}
         shutil.rmtree(self._partial, ignore_errors=True)
-        self.used_bytes = _size_of(self.root)
+        self.used_bytes = _size_of(self.root, self._spare_root)
         metrics.DISK_BYTES.set_function(lambda: self.used_bytes)
         metrics.DISK_FREE_BYTES.set_function(self.free_bytes)
         metrics.DISK_LIMIT_BYTES.set(limit_bytes)
@@ -73,17 +83,50 @@ class DiskFiles:
             raise Missing(f"{item} is not held") from None
 
     def folders(self) -> list[str]:
-        return _names_in(self.root)
+        return list({*_names_in(self.root), *self._spares})
 
     def leaves(self, attempt: Attempt) -> list[str]:
-        return _names_in(self.root / str(attempt))
+        name = str(attempt)
+        try:
+            leaves = _names_in(self.root / name)
+            return self._merge_spare(name) if name in self._spares else leaves
+        except OSError as error:
+            if error.errno in NOT_THE_DISKS_FAULT:
+                raise
+            if name not in self._spares:
+                logger.warning("can't list %s: %s", self.root / name, error.strerror)
+                metrics.DAMAGED_FILES.inc()
+                self._spares.add(name)
+                if self.durable:
+                    self.rot.note_damage()
+        return _names_in(self._spare_root / name)
 
     def path(self, item: Item) -> Path:
         return Path(self.name(item))
 
     def name(self, item: Item) -> str:
         """For what is done to every piece, where making a Path costs more than the system call."""
-        return f"{self.root}/{key_of(item)}"
+        root = self._root_of(str(attempt_of(item))) if self._spares else self.root
+        return f"{root}/{key_of(item)}"
+
+    def _root_of(self, name: str) -> Path:
+        return self._spare_root if name in self._spares else self.root
+
+    def _merge_spare(self, name: str) -> list[str]:
+        """Returns the names that the attempt's own folder then has."""
+        own, spare = self.root / name, self._spare_root / name
+        with self._alone():
+            if leaves := _names_in(spare):
+                own.mkdir(parents=True, exist_ok=True)
+                for leaf in leaves:
+                    replaced_bytes = (own / leaf).stat().st_size if (own / leaf).exists() else 0
+                    (spare / leaf).rename(own / leaf)
+                    self.used_bytes -= replaced_bytes
+                sync_folder(own)
+                sync_folder(self.root)
+            shutil.rmtree(spare, ignore_errors=True)
+            self._spares.discard(name)
+        return _names_in(own)
 
     # Room.
 
@@ -96,7 +139,7 @@ class DiskFiles:
         meanwhile, so they are added: the count may stay too high, but is never too low."""
         named_bytes = self._named_bytes
         with contextlib.suppress(OSError):
-            size_bytes = _size_of(self.root)
+            size_bytes = _size_of(self.root, self._spare_root)
             with self.rearranging, self._alone():
                 size_bytes += self._named_bytes - named_bytes
                 self.used_bytes = min(size_bytes, self.used_bytes)
@@ -182,7 +225,8 @@ class DiskFiles:
         if changed := [
             it for it, count in namings.items() if self._synced_namings.get(it) != count
         ]:
-            for folder in [*(self.root / it for it in changed), self.root]:
+            roots = dict.fromkeys(map(self._root_of, changed))
+            for folder in [*(self._root_of(it) / it for it in changed), *roots]:
                 sync_folder(folder)
             sync_folder(self.root.parent)
             sync_folder(self.root.parent.parent)
@@ -197,9 +241,11 @@ class DiskFiles:
                     (self.root / str(attempt)).rename(doomed)
                 except OSError:  # Even a rename can need space, and this is how space is made.
                     doomed = self.root / str(attempt)
-            size_bytes = _size_of(doomed)
-            shutil.rmtree(doomed, ignore_errors=True)
-            size_bytes -= _size_of(doomed)  # The disk may have turned read-only.
+            folders = doomed, self._spare_root / str(attempt)
+            size_bytes = _size_of(*folders)
+            for folder in folders:
+                shutil.rmtree(folder, ignore_errors=True)
+            size_bytes -= _size_of(*folders)  # The disk may have turned read-only.
             with self._lock:
                 self.used_bytes -= size_bytes
                 self._namings.pop(str(attempt), None)
@@ -261,5 +307,11 @@ def _names_in(folder: Path) -> list[str]:
         return []
 
 
-def _size_of(folder: Path) -> int:
-    return sum(path.stat().st_size for path in folder.rglob("*") if path.is_file())
+def _size_of(*folders: Path) -> int:
+    """Without what has rotted so that it can't be listed, or has no size."""
+    size_bytes = 0
+    for parent, _, names in itertools.chain(*map(os.walk, folders)):
+        for name in names:
+            with contextlib.suppress(OSError):
+                size_bytes += Path(parent, name).stat().st_size
+    return size_bytes
