@@ -14,7 +14,8 @@ from concurrent.futures import Executor
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, Item
-from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
+from weightrelay.errors import BadLog, Corrupt, Missing, Unavailable, WeightRelayError
+from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
@@ -94,6 +95,8 @@ class DurableBucket(DurableStore):
         cache: PieceCache,
         reader: Reader,
         high_water: HighWaterMark,
+        log: Log,
+        keys: Keyring,
     ) -> None:
         super().__init__(bucket.blobs, bucket.pool, BUCKET_WIDTH)
         self.uploads = uploads
@@ -101,12 +104,15 @@ class DurableBucket(DurableStore):
         self._cache = cache
         self._reader = reader
         self._high_water = high_water
+        self._log, self._keys = log, keys
+        self._is_own = False  # as far as is known
+        self._refusal: str | None = None  # if it has been found to be another cluster's
 
     def status(self) -> dict[str, object]:
         return {
             "bucket_version": self.whole_version,
             "bucket_oldest": self.oldest_version,
-            "bucket_trouble": self._bucket.trouble,
+            "bucket_trouble": self._refusal or self._bucket.trouble,
         }
 
     async def end_trouble(self) -> None:
@@ -134,10 +140,26 @@ class DurableBucket(DurableStore):
             raise
         self._high_water.note_bucket_mark(mark, self._bucket.marks.highest_version)
         state = await self._reader.read()
+        if not self._is_own:
+            await self._check_is_own(mark, state)
         # Until it has caught up, it can't tell that this log is not one that has gone back.
         if self._high_water.caught_up and (state.is_after(mark) or state.prepared != mark.prepared):
             await self._bucket.ask(self._bucket.marks.add, state)
         return state
+
+    async def _check_is_own(self, mark: LogState, state: LogState) -> None:
+        """By its numbers alone, a shorter log of the same name passes for this one's past. All its
+        versions would then be deleted as garbage."""
+        if mark.head not in (None, state.head):
+            entry = await self._log.committed(mark.version) if mark.epoch == state.epoch else None
+            newest_signed, verify = self._bucket.marks.newest_signed, self._keys.verify_store
+            if not (entry == mark.head if entry else await self._bucket.ask(newest_signed, verify)):
+                self._refusal = (
+                    f"the bucket has the versions of another cluster named {state.cluster!r}:"
+                    " give this one another prefix"
+                )
+                raise BadLog(self._refusal)
+        self._is_own, self._refusal = True, None
 
     async def mark_epoch(self, epoch: int) -> None:
         await self._bucket.ask(self._bucket.marks.add_epoch, epoch)

@@ -113,7 +113,9 @@ class Store:
         self._bucket: DurableBucket | None = None
         if bucket:
             uploads = Uploads(bucket, cache, client, node.address)
-            self._bucket = DurableBucket(bucket, uploads, cache, reader, self._high_water)
+            self._bucket = DurableBucket(
+                bucket, uploads, cache, reader, self._high_water, log, self._keys
+            )
         durable = self._bucket or self._disk
         self._witness = witness = Witness(log, reader, self._high_water, self._bucket)
         self._head_server = HeadServer(
