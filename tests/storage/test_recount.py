@@ -13,7 +13,7 @@ def test_a_recount_misses_no_file_that_is_renamed_meanwhile(tmp_path: Path) -> N
     name = PieceName(Attempt(1, 1, 1), 0, compacted=False)
     blobs.put(name, bytes(1000))
 
-    def miss_it(_: Path) -> int:
+    def miss_it(*_: Path) -> int:
         blobs.discard(name)
         return 0
 
