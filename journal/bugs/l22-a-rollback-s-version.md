@@ -10,3 +10,5 @@ A pin holds back recent versions only if it is among them. Refusing `--let-go` w
 **Tests.** `tests/simulation/test_what_must_stay.py`: `test_a_rollback_s_version_outlasts_letting_go_a_prune_every_store_and_the_log`, and two in `tests/protocol/test_log.py`.
 
 **Cost.** Two fields of the log's fifth format.
+
+**Trying to break it.** An independent reading found three places that still asked only for the keeps: the deletion of compacted keyframes, `rotate retire`, and what a store reports to `wait`. They ask `lasting` now.

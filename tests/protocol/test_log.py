@@ -314,3 +314,9 @@ def test_full_stores_advise_only_what_would_free_something() -> None:
     advice = room_advice(with_an_old_keep())
     assert "`weightrelay prune` gives up the versions before 5" in advice and "--let-go" in advice
     assert "prune" not in room_advice(take_fence(with_an_old_keep(), 8, 15.0, rolling_back_to=3))
+
+
+def test_the_compacted_keyframe_of_a_keep_that_is_let_go_stays_for_its_rollback() -> None:
+    keep = Chain((Keyframe(entry(2), KEYFRAME_BYTES, compacted=True),), entry(2))
+    state = take_fence(replace(with_an_old_keep(), keeps=(keep,)), 8, 15.0, rolling_back_to=2)
+    assert not is_superseded(entry(2).attempt, remove_keep(state, 2))

@@ -111,7 +111,7 @@ async def _check_chain(cluster: Cluster, authority: Authority) -> list[bytes]:
         stores = Stores(cluster, client)
         state = await stores.read_head()
         recent = [it for chain in state.chains for it in await manifests_of(stores.supply, chain)]
-        kept = [it for chain in state.keeps for it in await manifests_of(stores.supply, chain)]
+        kept = [it for chain in state.lasting for it in await manifests_of(stores.supply, chain)]
     key = authority.newest_trainer_key()
 
     def is_old(manifest: Manifest) -> bool:

@@ -18,7 +18,11 @@ def is_superseded(attempt: Attempt, state: LogState) -> bool:
     """Whether a keyframe compacted from this version is unrecorded, and can never be recorded."""
     named = [*(it.entry for it in state.kept_keyframes), *filter(None, [state.compacting])]
     is_named = any(entry.attempt == attempt for entry in named)
-    if is_named or not named or any(it.keyframes[0].entry.attempt == attempt for it in state.keeps):
+    if (
+        is_named
+        or not named
+        or any(it.keyframes[0].entry.attempt == attempt for it in state.lasting)
+    ):
         return False
     return attempt.version < named[-1].version or attempt.version <= state.given_up
 

@@ -266,7 +266,7 @@ class Store:
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,
             "lacks_room_for_older": self._replicator.lacks_room_for_older,
-            "keeps": self._high_water.seen.keep_versions,
+            "keeps": [it.head.version for it in self._high_water.seen.lasting],
             "lacking_keeps": self._replicator.lacking_keeps(self._high_water.seen),
             "is_rotting": self._is_rotting(),
             "needs_a_second": self._reader.needs_a_second,

@@ -241,7 +241,7 @@ class Replicator:
     def lacking_keeps(self, state: LogState) -> list[int]:
         """Those that the last repairs have not found whole, on the disk and in any bucket."""
         whole = set.intersection(*(durable.whole_keeps for durable in self._durables))
-        return [keep.head.version for keep in state.keeps if keep not in whole]
+        return [keep.head.version for keep in state.lasting if keep not in whole]
 
     async def _repair_older(self, durable: DurableStore, state: LogState, chain: Chain) -> None:
         """What is in this chain, and not on the way from the newest keyframe to the head."""
