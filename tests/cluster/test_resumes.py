@@ -49,6 +49,25 @@ def test_without_a_step_the_weights_of_an_older_version_begin_a_run(
         assert publisher.publish(weights_of(weights)).number == number
 
 
+@pytest.mark.parametrize(
+    ("checkpoint", "step", "number"), [(0, None, REPEATED), (50, 50, REPEATED), (3, 3, 4)]
+)
+def test_publishing_what_resume_was_given_begins_a_run(
+    launch: Launch, checkpoint: int, step: int | None, number: int
+) -> None:
+    def train(publisher: weightrelay.Publisher, rank: int) -> int:
+        def rows_of(step: int) -> dict[str, Any]:  # A chunk lies across the ranks' rows.
+            own = np.full((450, 1000), step, np.float32)
+            return {"w": weightrelay.Rows(own, start=450 * rank, total=900)}
+
+        for earlier in 1, 2, 3:
+            publisher.publish(rows_of(earlier), step=earlier)
+        publisher.resume(rows := rows_of(checkpoint))
+        return publisher.publish(rows, step=step, labels={"update": "a"}, files={"a": b"b"}).number
+
+    assert on_two_ranks(launch(regions=0, settings=QUICK), train) == [number] * 2
+
+
 def test_a_head_whose_manifest_is_lost_may_be_abandoned(
     launch: Launch, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -65,7 +84,6 @@ def test_a_resume_without_a_step_from_weights_that_were_never_published_is_notic
     launch: Launch,
 ) -> None:
     with after_three_steps(launch) as publisher:
-        publisher.resume(weights_of(0))
         assert publisher.publish(weights_of(0)).number == REPEATED
 
 

@@ -323,7 +323,8 @@ def test_a_wrapper_is_refused_only_if_it_changes_the_logits() -> None:
     for change in *changes, lambda it: it.index_fill_(-1, torch.tensor([5]), -torch.inf):
         with pytest.raises(BadWeights, match="changes the logits"):
             published(torch.nn.DataParallel(Changing(model, change)))
-    for keep in lambda it: it[:, :-1], lambda it: it.bfloat16().log_softmax(-1), torch.mean:
+    kept: list[Callable[[Any], Any]] = [lambda it: it[:, :-1], lambda it: it.softmax(-1)]
+    for keep in *kept, lambda it: it.bfloat16().log_softmax(-1), torch.mean:
         assert published(Changing(model, keep)) == published(model)
 
 

@@ -2,6 +2,8 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from functools import reduce
+from operator import xor
 from typing import NamedTuple, NoReturn, TypeVar
 
 from weightrelay.codec.piece import Attempt
@@ -111,9 +113,10 @@ class Coordinator:
             self._plans[delta] = make_plan(self._holdings, self._layout_with_files, delta=delta)
         return self._plans[delta]
 
-    async def recall(self, base: Entry | None, checkpoint: Tensors | None = None) -> None:
+    async def recall(self, base: Entry | None, checkpoint: Tensors | None = None) -> int:
         """Raises Missing unless each rank then holds the base's bits of its own chunks. With a
-        checkpoint, every rank starts from the tensors that it was given."""
+        checkpoint, every rank starts from the tensors that it was given, and their fingerprint
+        is returned."""
         plan = self._plans.get(base is not None) or await in_thread(None, self.plan, base)
         is_known, self._told_plan = plan is self._told_plan, None
         orders = [
@@ -133,6 +136,7 @@ class Coordinator:
         for ready in replies:
             if ready.missing is not None:
                 raise Missing(ready.missing)
+        return reduce(xor, (ready.checkpoint for ready in replies))
 
     async def upload(
         self, attempt: Attempt, tensors: Tensors, then: Callable[[Sealed], Awaitable[T]]

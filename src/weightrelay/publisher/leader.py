@@ -86,7 +86,7 @@ class Leader:
             await self._previous.check(head, layout, options)
             tensors = WithFiles(checkpoint, await self._previous.files_for(layout, options))
             self._ranks.add_files(tensors)
-            await self._ranks.recall(head, tensors)
+            self._resuming.checkpoint = await self._ranks.recall(head, tensors)
 
     async def _publish(self, weights: Tensors, options: Options) -> Version:
         self._session.restart_clock()
@@ -173,11 +173,14 @@ class Leader:
         return version
 
     async def _has_resumed(self, state: LogState, new: Manifest, options: Options) -> bool:
-        """Without a step, only its first weights can show that a trainer has gone back."""
-        is_first = self._last is None and not (state.head and state.head.attempt.fence in self.runs)
-        if not (is_first and options.is_from_memory) or step_in(new.labels) is not None:
+        """Whether its weights show that a trainer has gone back, as its steps may not."""
+        if not options.is_from_memory:
             return False
-        return await self._resuming.is_an_older_version(state, new)
+        if self._resuming.is_the_checkpoint(new):
+            return True
+        is_first = self._last is None and not (state.head and state.head.attempt.fence in self.runs)
+        has_no_step = step_in(new.labels) is None
+        return is_first and has_no_step and await self._resuming.is_an_older_version(state, new)
 
     def _check_is_a_new_step(self, moment: str | None, new: Manifest) -> None:
         """Under a step that doesn't change, a rank that has skipped a call would go unnoticed.

@@ -7,12 +7,22 @@ within a worker's reach. See journal/policy.md.
 
 from collections.abc import Awaitable, Callable
 
+import numpy as np
+
+from weightrelay.codec.tables import ByteRows
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.version import step_in
 from weightrelay.storage.chain import Supply, named_manifest
+from weightrelay.weights.layout import Column, Layout
+
+
+def fingerprint(layout: Layout, chunks: Column, hashes: ByteRows) -> int:
+    """Of the weights in these chunks. The XOR of all ranks' is the same however they are spread."""
+    words = np.ascontiguousarray(hashes).view(np.uint64)[:, 0] * (2 * chunks.astype(np.uint64) + 1)
+    return int(np.bitwise_xor.reduce(words[chunks < layout.weights.chunk_count])) >> 2
 
 
 class Resuming:
@@ -22,6 +32,7 @@ class Resuming:
         # The lowest head under which no worker serves an abandoned version. It outlasts a call that
         # fails, so that the next one finishes the job.
         self.safe_from = 0
+        self.checkpoint: int | None = None  # the fingerprint of what `resume` has just been given
 
     async def note(self, state: LogState, new: Manifest, begins_run: bool) -> None:
         """Before `new` is committed. A run begins at the first step, and where steps go back."""
@@ -30,7 +41,13 @@ class Resuming:
         may_abandon = begins_run or goes_back
         if may_abandon and (last := await self._last_abandoned(state, new, begins_run)):
             self.safe_from = max(self.safe_from, last + MAX_BEHIND + 1)
-        self._step = self._step if step is None else step
+        self._step, self.checkpoint = self._step if step is None else step, None
+
+    def is_the_checkpoint(self, new: Manifest) -> bool:
+        """Whatever its step says, a trainer that publishes those weights has gone back to them."""
+        if self.checkpoint is None:
+            return False
+        return self.checkpoint == fingerprint(new.layout, np.arange(len(new.hashes)), new.hashes)
 
     async def is_an_older_version(self, state: LogState, new: Manifest) -> bool:
         """Whether these weights are not the head's, but those of a version that is still kept."""

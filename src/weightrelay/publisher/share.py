@@ -29,6 +29,7 @@ from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.messages import Compare, Hashes, Ready, Recall, Settle, Uploaded
 from weightrelay.publisher.ranks.ownership import Assignment, Task, runs_alike
 from weightrelay.publisher.recovery import Recovery
+from weightrelay.publisher.resuming import fingerprint
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
@@ -78,6 +79,7 @@ class Share:
         self._holds: Attempt | None = None
         self._held_layout = self._layout  # that attempt's
         self._head: Entry | None = None  # as of the last `recall`: None for a keyframe
+        self._checkpoint = 0  # the fingerprint of what `load` was last given
         self.runs: set[int] = set()  # under which it has uploaded, whatever came of that
         self.has_head_layout = False  # as of the last `recall` of a head
 
@@ -151,6 +153,7 @@ class Share:
             self._edges.lend(checkpoint, None, self._pool, self._threads),
             map_bounded(self._plan_jobs(MAX_SPAN_BYTES), load, width=2 * self._threads),
         )
+        self._checkpoint = fingerprint(self._layout, base.extents.chunks, base.hashes)
 
     async def recall(self, order: Recall) -> Ready:
         """Makes the base the head's bits, fetching from the stores whatever it lacks."""
@@ -167,7 +170,7 @@ class Share:
                     " or send all the weights with keyframe=True (--keyframe)"
                 ) from None
         self.has_head_layout = self._held_layout == self._layout
-        return Ready()
+        return Ready(checkpoint=self._checkpoint)
 
     async def upload(
         self, attempt: Attempt, tensors: Tensors, sealed: asyncio.Future[Uploaded] | None = None

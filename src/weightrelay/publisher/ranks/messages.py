@@ -55,6 +55,7 @@ class Recall(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 class Ready(msgspec.Struct, frozen=True, array_like=True):
     missing: str | None = None  # why the head can't be had
+    checkpoint: int = 0  # the fingerprint of this rank's part of the last one that it loaded
 
 
 class Upload(msgspec.Struct, frozen=True, array_like=True, tag=True):

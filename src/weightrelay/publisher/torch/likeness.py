@@ -15,6 +15,7 @@ import torch
 
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED, Policy
+from weightrelay.publisher.torch.quantization import is_quantised
 from weightrelay.publisher.torch.settings import config_from
 from weightrelay.weights.difference import some_of
 
@@ -30,7 +31,8 @@ def check_has_its_layers(model: Any, names: Collection[str]) -> None:
     if kind is None or not model.can_generate():
         return
     needed = _parameters_of(kind, model.config.to_json_string(use_diff=False))
-    if missing := sorted(needed.difference(names)):
+    missing = sorted(needed.difference(names))
+    if missing and not is_quantised(model):  # A quantizer renames tensors.
         raise BadWeights(
             f"this model lacks {some_of(missing)}, which its configuration calls for: publish from"
             " all of a pipeline's ranks, or make model.config describe the model. To send the"
@@ -88,12 +90,17 @@ def _changes_logits(wrapper: Any, name: str, model: Any) -> bool:
         return False
     made = list(made.values()) if isinstance(made, Mapping) else made
     found = [
-        it.cpu().float().log_softmax(-1)
+        _as_logprobs(it.cpu().float())
         for it in (made if isinstance(made, list | tuple) else [made])
         if torch.is_tensor(it) and it.dim() > 1 and it.shape[-1] == text.vocab_size
     ]
     own = logits[0, 0].log_softmax(-1)
     return bool(found) and not any(it.allclose(own, atol=_ROUNDING) for it in found)
+
+
+def _as_logprobs(scores: Any) -> Any:
+    are_chances = scores.min() >= 0 and (scores.sum(-1) - 1).abs().max() < 0.01
+    return scores.log() if are_chances else scores.log_softmax(-1)
 
 
 class _StandIn(torch.nn.Module):  # type: ignore[misc]

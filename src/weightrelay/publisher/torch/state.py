@@ -171,10 +171,8 @@ def _plan_module(root: Any, to_fp16: bool, merge_lora: bool, ranks: int) -> Call
         return state, _check_memory(state, ranks)
 
     def check_is_whole(base: dict[str, Any]) -> None:
-        """One of several ranks may have only some layers, and a quantizer renames tensors."""
-        model = policy.model
-        if ranks == 1 and model is not None and not getattr(model, "hf_quantizer", None):
-            check_has_its_layers(model, base)
+        if ranks == 1 and policy.model is not None:  # One of several may have only some layers.
+            check_has_its_layers(policy.model, base)
 
     def as_published(state: dict[str, Any], usual: _Usual) -> State:
         if "peft" not in sys.modules:
