@@ -14,6 +14,7 @@ from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.publisher.rollback import ROLLED_BACK_TO
 from weightrelay.publisher.version import step_in
 from weightrelay.storage.chain import Supply, named_manifest
 from weightrelay.weights.layout import Column, Layout
@@ -50,15 +51,16 @@ class Resuming:
         return self.checkpoint == fingerprint(new.layout, np.arange(len(new.hashes)), new.hashes)
 
     async def is_an_older_version(self, state: LogState, new: Manifest) -> bool:
-        """Whether these weights are not the head's, but those of a version that is still kept."""
-        entry, ends = state.head, _ends_of(state)
+        """Whether these weights are of a recent version, after which a trainer published others."""
+        entry, ends, is_older = state.head, _ends_of(state), False
         while entry and entry.hash != new.hash:
             try:
                 manifest = await named_manifest(self._supply, entry)
             except (Unavailable, Missing, Corrupt) as error:
                 return isinstance(error, Unavailable)
+            is_older |= ROLLED_BACK_TO not in manifest.labels
             entry = manifest.base or ends.get(entry.version - 1)
-        return entry not in (None, state.head)
+        return entry is not None and is_older
 
     async def _last_abandoned(self, state: LogState, new: Manifest, begins_run: bool) -> int | None:
         """Of the versions that workers may serve beside `new`.
