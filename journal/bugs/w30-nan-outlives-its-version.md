@@ -14,3 +14,5 @@ SGLang's sampler replaces a single NaN logit by a low number, which the check fo
 **Not taken.** `VLLM_RAISE_ON_LOGIT_NANS` raises in the rank, which ends the server, and counts no infinity. One trial token after each load would wait behind every paused rollout's prompt, and would miss a version that overflows on some prompts.
 
 **Left.** Within one version, a prompt that overflows can spoil blocks for later requests. Those get the error too, until the next load. On SGLang, single logits that overflow for some prompts only are still hidden by its sampler.
+
+**A first try** asked for flat logprobs, which turned the first of a prompt's from `null` into `{}`. An independent test of the fix found it (`test_a_prompts_first_token_has_no_logprobs`).

@@ -13,3 +13,5 @@
 **Not taken.** Undoing the options by arithmetic works for a bias, but not for a grammar or a repetition penalty. Refusing the options would refuse stock settings of TRL.
 
 **Still open.** Under a grammar, vLLM's logprobs are among the allowed tokens alone (`test_logprobs_under_a_grammar_are_the_models_own`). Its runner masks the logits in place, and offers no hook before that. Scoring again can't serve there, since a rollout across versions has outlived the weights of its earlier spans.
+
+**A first try** compared the scored ids with the reply's. SGLang reports the vocabulary's last id as 0 there, so each reply with that token got a 503. An independent test of the fix found it. Now only the count is compared, and the reply keeps its own ids.

@@ -211,6 +211,7 @@ class TestSglang(Contract):
         options: list[Json] = [
             *({f"{it}_penalty": 1.5} for it in ("presence", "frequency", "repetition")),
             {"logit_bias": {"40": 5}},
+            {"logit_bias": {"299": 50}},  # the vocabulary's last token
             {"min_tokens": TOKENS, "stop_token_ids": list(range(150, 290))},
             {"regex": "[a-c]{20}"},
         ]

@@ -171,6 +171,20 @@ class TestContract(Contract):
             generate(sampling_params={"max_tokens": 2, "temprature": 0})
         driver.assert_serves(load, version)
 
+    def test_a_request_that_trips_it_does_not_fail_the_next(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[0])
+
+        async def run() -> None:
+            for _ in range(100):
+                with pytest.raises(Unavailable, match="no attribute"):
+                    await driver.collect(driver.request(load, prompt="a", structured_outputs=-1))
+
+        driver.run(run())
+
+    def test_a_prompts_first_token_has_no_logprobs(self, driver: Driver) -> None:
+        [choice] = choices(driver.ask(driver.load(driver.subject.versions[0]), prompt_logprobs=1))
+        assert choice["prompt_logprobs"][0] is None and choice["logprobs"] is None
+
     def test_rendering_and_decoding_are_bounded(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])
         wide: Json = {"prompt": ["a"] * 100, "allowed_token_ids": [299] * 50_000}

@@ -23,7 +23,7 @@ _Entry = tuple[float, int, str | None]  # a token's logprob, id and text
 
 
 class Scores(NamedTuple):
-    own: list[_Entry]
+    own: list[float]  # without their tokens: in a prompt, SGLang calls the vocabulary's last one 0
     likeliest: list[list[_Entry]]  # empty if none are asked for
 
 
@@ -63,11 +63,11 @@ def _read(replies: list[Json], asked: list[tuple[list[int], list[int]]]) -> list
     for reply, (_, ids) in zip(replies, asked, strict=True):
         told = reply["meta_info"]
         own, tops = ((told.get(f"input_{it}_logprobs") or [])[1:] for it in ("token", "top"))
-        if [it[1] for it in own] != ids:
+        if len(own) != len(ids):
             raise _Aborted("SGLang did not score the reply's tokens: ask again")
         if any(it[0] is None for it in own):  # as JSON spells NaN
             raise NoTokenToPick
-        found.append(Scores(own, tops))
+        found.append(Scores([it[0] for it in own], tops))
     return found
 
 
@@ -103,7 +103,7 @@ def put_in_choice(choice: Json, scores: Scores, spelled: dict[int, str]) -> None
     if not scores.own:
         return
     if "content" in given:
-        for entry, (logprob, _, _) in zip(given["content"], scores.own, strict=True):
+        for entry, logprob in zip(given["content"], scores.own, strict=True):
             entry["logprob"] = logprob
         for entry, row in zip(given["content"], scores.likeliest, strict=False):
             entry["top_logprobs"] = [
@@ -111,7 +111,7 @@ def put_in_choice(choice: Json, scores: Scores, spelled: dict[int, str]) -> None
                 for logprob, token, text in row
             ]
     else:
-        given["token_logprobs"][start:] = [it[0] for it in scores.own]
+        given["token_logprobs"][start:] = scores.own
         if scores.likeliest:
             given["top_logprobs"][start:] = [
                 {spelled.get(token, text): logprob for logprob, token, text in row}
@@ -121,5 +121,7 @@ def put_in_choice(choice: Json, scores: Scores, spelled: dict[int, str]) -> None
 
 
 def put_in_meta_info(told: Json, scores: Scores) -> None:
-    new = {"output_token_logprobs": scores.own, "output_top_logprobs": scores.likeliest}
+    entries = zip(scores.own, told.get("output_token_logprobs", ()), strict=False)
+    own = [[logprob, *entry[1:]] for logprob, entry in entries]
+    new = {"output_token_logprobs": own, "output_top_logprobs": scores.likeliest}
     told.update({name: it for name, it in new.items() if name in told})

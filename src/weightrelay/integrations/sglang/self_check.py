@@ -34,7 +34,7 @@ class SelfCheck:
         reference = await reference_in(self._python, {}, config, load.path, tokens)
         if reference.unknown:
             logger.warning("SGLang can't be compared with transformers: %s", reference.unknown)
-        if how := reference.departure([it[0] for it in scores.own]):
+        if how := reference.departure(scores.own):
             why = (
                 f"SGLang computes this model otherwise than transformers: {how}. Use another"
                 " engine. If your trainer agrees with SGLang, set self_check = false"

@@ -21,6 +21,7 @@ import msgspec
 
 from weightrelay.integrations.vllm.asgi import Message, Receive, Send, again, body_of, reply
 from weightrelay.integrations.vllm.description import RANK, Description, Start, keys_of
+from weightrelay.integrations.vllm.failures import Failures
 from weightrelay.integrations.vllm.gate import LOAD, Gate, public_name
 from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.routes import READS
@@ -46,7 +47,7 @@ _READS = frozenset([*READS, "/v1/models"])
 
 class Door:
     def __init__(self, app: Callable[[Message, Receive, Send], Awaitable[None]]) -> None:
-        self._app, self._gate = app, Gate(ShortPrompts(app))
+        self._app, self._gate = app, Gate(Failures(ShortPrompts(app)))
         self._epoch = secrets.token_hex(16)
         self._start: Start | None = None
         self._worker, self._heard_at_s = "", -math.inf

@@ -53,7 +53,8 @@ class Generations:
         from vllm.exceptions import GenerationError  # The worker imports this module too.
 
         if is_unasked := sampling.logprobs is None:
-            sampling.logprobs, sampling.flat_logprobs = 0, True
+            # Flat ones are cheaper, but would change the form of a prompt's too.
+            sampling.logprobs, sampling.flat_logprobs = 0, sampling.prompt_logprobs is None
         may_be_lost = _has_media(prompt)
         outputs = self._engine.generate(prompt, sampling, request_id, **options)
         running = [] if goes_on else self._of_one_version
