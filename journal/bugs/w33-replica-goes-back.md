@@ -19,7 +19,7 @@
 **Cause.** Every host of part 1 led, and the others followed the one whose name sorted first.
 
 **Fix.** The first host holds a lease that the relays record (`protocol/election.py`). It claims at all of them, reads back, and leads only if there is no rival. A spare of part 1 follows like any other spare.
-The holder refuses once its lease has run out, which is before any relay forgets the claim. A new holder serves nothing older than a head that it has read since, because a spare is not waited for and may lag.
+The holder refuses once its lease has run out, which is before any relay forgets the claim. A new holder serves nothing older than a head that it has read since, because a spare is not waited for and may lag. Nor does one whose lease had run out.
 
 | Other designs, judged on paper | Why not |
 |---|---|

@@ -9,6 +9,8 @@
 **Fix.** The first host may name the earlier version, and a later host then leaves the head and builds that, even if it has the head staged. A version that a host has declined is not named again.
 Later deltas also count as slow once they have been awaited for 5 s.
 
+That also mends a delta of 23 s with seven usual ones behind it, which took 34 to 38 s. One run took 30, so nothing is to spare.
+
 **Test.** `test_a_version_that_has_arrived_does_not_wait_for_the_next`.
 
 **Cost.** After a stall a worker may swap, and so drain, once more on its way to the head.

@@ -131,8 +131,11 @@ def chat(code: str) -> None:
 def attach(code: str) -> None:
     with lab() as local, closing((trainer := Trainer(local)).publisher):
         local.wait_for_version(trainer.publish().number)
-        weights = run(code)["weights"]
-        assert (flatten(weights.tensors), weights.version) == (trainer.history[1].tobytes(), 1)
+        names = run(f"{code.rstrip()}\n    kept = dict(weights.tensors)")  # inside its block
+        assert (flatten(names["kept"]), names["weights"].version) == (
+            trainer.history[1].tobytes(),
+            1,
+        )
 
 
 # By words that only that snippet has.

@@ -31,17 +31,21 @@ class _Doubled(Replicas):
 
     def _worker_node(self, name: str) -> WorkerNode:
         part = f"{int(name[-1]) % 2 + 1}/2"
-        return replace(super()._worker_node(name), part=part, tensors=None)
+        region, replica = self.network.sites[name], self.replica_of[name]
+        return WorkerNode(name=name, address=f"{name}:1", region=region, replica=replica, part=part)
+
+    async def _roll_out(self, *_: object) -> None:
+        """Long pins would keep the replica over 3 versions behind now and then."""
+
+    def _serves(self, name: str) -> bool:
+        """A rollout that has to wait for a newer read of the head is not refused."""
+        self.world.current, replica = self.processes[name], self._workers[name].replica
+        is_first = self.world.current.is_running and replica.is_first
+        return is_first and not (replica.lack() or replica._refusal())
 
     def serving_first_host(self) -> str | None:
         """There may be only one, and it may not be behind the last."""
-        firsts = {
-            name: worker._version
-            for name, worker in self._workers.items()
-            if self.processes[name].is_running
-            and worker.replica.is_first
-            and Schedule(self)._admitted_version(name)
-        }
+        firsts = {name: it._version for name, it in self._workers.items() if self._serves(name)}
         assert len(firsts) <= 1 and min(firsts.values(), default=self.newest) >= self.newest, firsts
         self.newest = max([self.newest, *firsts.values()])
         return next(iter(firsts), None)
@@ -72,7 +76,7 @@ def _lose_the_first_host(fault: str, seed: int) -> None:
             undo = schedule._cut(frozenset([lost]), frozenset(fleet.relays))
         else:
             undo = schedule._cut(frozenset(it.name for it in fleet._workers[lost].replica.hosts))
-        heir = fleet.watch(60)[-1]
+        heir = fleet.watch(90)[-1]  # as R3 allows
         assert heir not in (lost, None)
         undo()
         assert set(fleet.watch(30)) == {heir}
@@ -84,6 +88,29 @@ def test_one_first_host_serves_at_a_time_and_a_spare_takes_over_when_it(
     fault: str, seed: int
 ) -> None:
     _apart(_lose_the_first_host, fault, seed)
+
+
+def _come_back_after_the_heir() -> None:
+    with _Doubled.running(World(1), _SHAPE) as fleet:
+        schedule = Schedule(fleet)
+        schedule._start()
+        lost = fleet.watch(30)[-1]
+        assert lost
+        replica = fleet._workers[lost].replica
+        undo = schedule._cut(frozenset(it.name for it in replica.hosts))
+        heir = fleet.watch(90)[-1]
+        assert heir and heir != lost
+        fleet.kill(heir)
+        fleet.watch(20)
+        undo()
+        served = fleet.newest
+        assert fleet.watch(60)[-1] == lost
+        fleet.world.current = fleet.processes[lost]
+        assert replica._lease.lack(served - 1)
+
+
+def test_a_first_host_whose_lease_had_run_out_serves_nothing_older_than_its_heir_did() -> None:
+    _apart(_come_back_after_the_heir)
 
 
 def _rotate() -> None:

@@ -94,3 +94,42 @@ def _serves_what_has_arrived(hosts: int) -> bool:
 def test_a_version_that_has_arrived_does_not_wait_for_the_next(hosts: int) -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
         assert pool.apply(_serves_what_has_arrived, [hosts])
+
+
+def _serves_what_it_was_copying() -> bool:
+    manifest, piece, is_within_reach = Swarm.manifest, Swarm.piece, Swarm.is_within_reach
+
+    async def queued(swarm: Swarm, attempt: Attempt) -> Manifest:
+        while attempt.version > copied:
+            await asyncio.sleep(1)
+            swarm.changes.announce()
+        return await manifest(swarm, attempt)
+
+    async def slow(swarm: Swarm, *arguments: Any) -> Any:
+        await swarm._watcher.changes.until(lambda: swarm._watcher.version > copied)
+        return await piece(swarm, *arguments)
+
+    def has_arrived(swarm: Swarm, item: Any) -> bool:
+        return getattr(item, "attempt", item).version <= copied and is_within_reach(swarm, item)
+
+    with (
+        Crowd.running(world := World(seed=1), _SHAPE) as fleet,
+        patch("tests.simulation.roles.Options", _deltas_only),
+        patch("weightrelay.store.replicator.version_to_compact", lambda *_: None),
+    ):
+        fleet.has_rollouts = False
+        Schedule(fleet).settle()
+        copied, joiner = fleet.ledger.head + 1, fleet.workers[1]
+        fleet.kill(joiner)
+        fleet.replace_disk(joiner, None)
+        assert world.run_until(lambda: fleet.ledger.active[fleet.workers[0]] == copied, 30)
+        with patch.multiple(Swarm, manifest=queued, piece=slow, is_within_reach=has_arrived):
+            fleet.start(joiner)
+            return world.run_until(lambda: fleet.ledger.active[joiner] == copied, 19)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a bootstrap serves only the head")
+def test_a_new_worker_serves_what_its_peer_has_while_the_head_is_crossing() -> None:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        if not pool.apply(_serves_what_it_was_copying):
+            raise TimeoutError("it waits for the head")

@@ -60,6 +60,10 @@ class FirstHostLease:
     async def _renew(self, is_follower: Callable[[Host], bool]) -> None:
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
+            if self._has_run_out:  # Behind a one-way cut, its claims would keep a spare out.
+                if not await self.withdraw():
+                    continue
+                await self._ask(claims=True)
             asked_at_s, rosters = now_s(), await self._ask(claims=True)
             had_run_out = self._has_run_out
             if not all(map(is_follower, rivals(self._host, rosters))):
@@ -67,16 +71,18 @@ class FirstHostLease:
                     return
             elif rosters:
                 self._renewed_at_s = asked_at_s
-                if had_run_out:
+                if had_run_out:  # Another may have led meanwhile, and gone again.
+                    self._taken_at_s, self._floor = asked_at_s, None
                     self._changes.announce()
 
     async def _find_floor(self) -> None:
         watcher = self._watcher
-        while not (watcher.read and watcher.read.asked_at_s > self._taken_at_s):
-            await watcher.refresh(self._taken_at_s, _ANSWER_S)
-        self._floor = watcher.read.version
-        self._changes.announce()
-        await asyncio.Event().wait()
+        while True:
+            while not (watcher.read and watcher.read.asked_at_s > self._taken_at_s):
+                await watcher.refresh(self._taken_at_s, _ANSWER_S)
+            self._floor = watcher.read.version
+            self._changes.announce()
+            await self._changes.until(lambda: self._floor is None)
 
     @property
     def _has_run_out(self) -> bool:
