@@ -7,6 +7,7 @@ import sys
 import threading
 import weakref
 from concurrent.futures import ThreadPoolExecutor, wait
+from threading import Barrier
 
 import numpy as np
 import pytest
@@ -14,8 +15,10 @@ from msgspec.structs import replace
 
 import weightrelay
 from tests.cluster.kit import QUICK, Train, files_of, pieces_stuck, served_by
+from tests.cluster.test_trainers import on_two_ranks
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.config import Settings
 from weightrelay.errors import BadConfig
 
 
@@ -130,3 +133,24 @@ future.add_done_callback(lambda it: print(it.exception() or it.result().number))
     command = [sys.executable, "-c", trainer, str(launch(regions=0).config_path)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True)
     assert done.stdout == "2\n" and "Traceback" not in done.stderr, done.stderr
+
+
+def test_if_changed_heeds_new_files_and_needs_no_store_for_the_same_weights(launch: Launch) -> None:
+    local, both = (
+        launch(regions=0, settings=Settings(cutoff_s=1.0, publish_timeout_s=8)),
+        Barrier(2),
+    )
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> list[object]:
+        def submit(step: int, value: int, file: bytes) -> object:
+            weights, files = {f"w{rank}": np.full(4, value)}, {"a": file}
+            outcome = publisher.submit(weights, step=step, files=files, if_changed=True)
+            return type(error) if (error := outcome.exception()) else outcome.result().number
+
+        outcomes = [submit(1, 0, b"a"), submit(2, 0, b"a"), submit(3, 0, b"b")]
+        both.wait(60)
+        local.kill(f"store-{rank + 1}")
+        both.wait(60)
+        return [*outcomes, submit(4, 0, b"b"), submit(5, rank, b"b")]
+
+    assert on_two_ranks(local, train) == [[1, 1, 2, 2, weightrelay.Unavailable]] * 2

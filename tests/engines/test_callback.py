@@ -478,3 +478,23 @@ def test_weights_that_change_after_the_last_step_are_published(
     callback = PublishCallback(local.config_path, dtype="bfloat16")
     make_trainer(model, tmp_path, [Averaging(), callback], max_steps=1).train()
     assert served(local, callback) == (3, "1", saved(model, tmp_path))
+
+
+def test_a_few_fp32_masters_in_a_frozen_bf16_model_are_cast(launch: Launch, tmp_path: Path) -> None:
+    local, model = launch(settings=QUICK), with_parameters_in(torch.bfloat16, tiny_model())
+    model.requires_grad_(False).model.layers[1].mlp.float().requires_grad_()
+    callback = PublishCallback(local.config_path)
+    make_trainer(model, tmp_path, [callback], max_steps=1, bf16=True).train()
+    assert {it[0] for it in served(local, callback)[2].values()} == {"bfloat16"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W37: no file has the old value")
+def test_the_callback_leaves_out_an_edit_that_the_model_ignores(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local, model = launch(settings=QUICK), tiny_model()
+    model.config.hidden_act = "gelu"
+    make_trainer(model, tmp_path, [PublishCallback(local.config_path)], max_steps=1).train()
+    local.wait_for_version(2)
+    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+        assert json.loads(weights.files["config.json"])["hidden_act"] == "silu"

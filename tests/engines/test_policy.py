@@ -343,3 +343,27 @@ def test_a_model_that_lacks_layers_of_its_configuration_is_refused() -> None:
             published(model)
     shorter.config.num_hidden_layers = 1
     assert published(shorter).keys() == published(tiny_model(num_hidden_layers=1)).keys()
+
+
+def test_an_edit_of_the_configuration_counts_only_if_the_model_heeds_it() -> None:
+    model = tiny_model("mistral", sliding_window=8)
+    said = json.loads(file := model.config.to_json_string().encode())
+    model.config.rope_parameters = {"rope_type": "default", "rope_theta": 5e5}
+    model.config.hidden_act, model.config.rms_norm_eps = "gelu", 0.1
+    model.config.sliding_window = 4  # Each forward pass reads this one.
+    made = json.loads(corrector_for(model)({"config.json": file})["config.json"])
+    assert {key: made[key] for key in said if made[key] != said[key]} == {"sliding_window": 4}
+
+
+@pytest.mark.parametrize(
+    "forward",
+    [
+        lambda self, **inputs: self.model(**inputs).logits / 0.5,
+        lambda self, ids, mask, positions: self.model(ids).logits / 0.5,
+        lambda self, ids: self.cap(self.model(ids).logits),
+    ],
+)
+def test_a_wrapper_is_tried_whatever_its_inputs_and_parts(forward: Any) -> None:
+    kind = type("Wrapper", (torch.nn.ModuleDict,), {"forward": forward})
+    with pytest.raises(BadWeights, match="changes the logits"):
+        published(kind({"model": tiny_model(), "cap": torch.nn.Tanh()}))

@@ -2,7 +2,6 @@
 
 import copy
 import tempfile
-from collections import Counter
 from collections.abc import Callable, Mapping, Set
 from concurrent.futures import Future
 from functools import partial
@@ -225,21 +224,15 @@ def _may_pass(error: BaseException, failures: int, max_failures: int) -> bool:
 
 def _default_dtype(policy: Policy, args: Any) -> Any:
     """Under mixed precision, what FP32 masters are cast to for computing. Otherwise none."""
-    if (dtype := _mixed_precision(args)) is None:
+    has_masters = any(it.dtype == torch.float32 for it in policy.module.parameters())
+    if (dtype := _mixed_precision(args)) is None or not has_masters:
         return None
-    counts = Counter[int]()  # of the base's tensors, by width. Their sizes may differ among ranks.
-    for name, parameter in policy.module.named_parameters():
-        if "lora_" not in name and parameter.is_floating_point():
-            counts[parameter.itemsize] += 1
     rules: dict[str, Any] = {}
     if policy.model is not None and getattr(args, "cast_lm_head_to_fp32", False):
         rules |= dict.fromkeys(head_names(policy.model))  # TRL multiplies by it in FP32.
     # An adapter is cast for computing too, but DoRA's magnitudes and norms are not.
     has_dora = any(getattr(it, "lora_magnitude_vector", None) for it in policy.module.modules())
-    if not has_dora and any(it.dtype == torch.float32 for it in policy.module.parameters()):
-        rules["*lora_*"] = dtype
-    # A few FP32 layers in a narrower model are no masters: they are kept wide on purpose.
-    return rules | ({"*": dtype} if counts[4] > counts[2] else {}) or None
+    return rules | ({"*": dtype} if has_dora else {"*lora_*": dtype, "*": dtype})
 
 
 def _mixed_precision(args: Any) -> Any:

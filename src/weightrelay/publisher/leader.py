@@ -5,6 +5,7 @@ compare replicas -> check against the last version -> plan who codes what -> rec
 """
 
 import contextlib
+from dataclasses import replace
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.codec.placement import plan_delta_pieces
@@ -18,13 +19,13 @@ from weightrelay.protocol.outline import make_outline
 from weightrelay.publisher.coordinator import Coordinator, Sealed
 from weightrelay.publisher.files import WithFiles
 from weightrelay.publisher.fp8.scheme import Scheme, check_patterns, with_quantization
-from weightrelay.publisher.previous import Options, Previous
+from weightrelay.publisher.previous import Files, Options, Previous
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.messages import (
     RESUMING,
     Offer,
 )
-from weightrelay.publisher.resuming import Resuming
+from weightrelay.publisher.resuming import Resuming, fingerprint_of
 from weightrelay.publisher.session import Session
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
@@ -52,6 +53,8 @@ class Leader:
         self._resuming = Resuming(self._session.stores.supply, self._session.step_of)
         self._last: tuple[str | None, Entry] | None = None  # this one's last commit, and its step
         self._version: Version | None = None  # of that commit
+        self._manifest: Manifest | None = None  # likewise
+        self._given_files: Files | None = None  # in that call
 
     async def open(self, after_rollback: int | None = None) -> None:
         await self._session.open(after_rollback)
@@ -93,7 +96,14 @@ class Leader:
         weights, tags = await self._offer(options.moment, weights, options.scheme)
         self._session.ranks_tags = tags
         await self._ranks.compare_replicas(weights)
-        state = await self._session.begin()
+        if options.files not in (None, self._given_files):
+            options = replace(options, if_changed=False)
+        try:
+            state = await self._session.begin()
+        except WeightRelayError:
+            if options.if_changed and self._version and await self._are_the_last(weights):
+                return self._version
+            raise
         await self._previous.check(state.head, self._ranks.layout, options)
         files = await self._previous.files_for(self._ranks.layout, options)
         if options.correct_files:
@@ -121,6 +131,14 @@ class Leader:
                 f" abandons: publish again ({error})"
             ) from None
         return version
+
+    async def _are_the_last(self, weights: Tensors) -> bool:
+        """It needs no store. But it overwrites the ranks' bases, so it is only for an outage."""
+        if (last := self._manifest) is None or last.layout.weights != self._ranks.layout:
+            return False
+        tensors = WithFiles(weights, await self._previous.files_for(self._ranks.layout, Options()))
+        self._ranks.add_files(tensors)
+        return await self._ranks.recall(None, tensors) == fingerprint_of(last)
 
     async def _offer(
         self, moment: str | None, given: Tensors, scheme: Scheme
@@ -164,6 +182,7 @@ class Leader:
         await self._session.finish(state, manifest, version.changed)
         self._previous.remember(manifest, tensors.contents)
         self._last, self._version = (options.moment, manifest.entry), version
+        self._manifest, self._given_files = manifest, options.files
         if begins_run or version.number <= self._resuming.safe_from:
             return version  # The weights may well be the head's, or far from them.
         if base and (advice := _surprise(base, manifest, changed, self._share.has_head_layout)):

@@ -26,6 +26,10 @@ def fingerprint(layout: Layout, chunks: Column, hashes: ByteRows) -> int:
     return int(np.bitwise_xor.reduce(words[chunks < layout.weights.chunk_count])) >> 2
 
 
+def fingerprint_of(manifest: Manifest) -> int:
+    return fingerprint(manifest.layout, np.arange(len(manifest.hashes)), manifest.hashes)
+
+
 class Resuming:
     def __init__(self, supply: Supply, step_of: Callable[[Entry], Awaitable[int | None]]) -> None:
         self._supply, self._step_of = supply, step_of
@@ -46,9 +50,7 @@ class Resuming:
 
     def is_the_checkpoint(self, new: Manifest) -> bool:
         """Whatever its step says, a trainer that publishes those weights has gone back to them."""
-        if self.checkpoint is None:
-            return False
-        return self.checkpoint == fingerprint(new.layout, np.arange(len(new.hashes)), new.hashes)
+        return self.checkpoint is not None and self.checkpoint == fingerprint_of(new)
 
     async def is_an_older_version(self, state: LogState, new: Manifest) -> bool:
         """Whether these weights are of a recent version, after which a trainer published others."""

@@ -14,9 +14,9 @@ from typing import Any
 import torch
 
 from weightrelay.errors import BadWeights
+from weightrelay.publisher.torch.blanks import architecture_of, blank_of
 from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED, Policy
 from weightrelay.publisher.torch.quantization import is_quantised
-from weightrelay.publisher.torch.settings import config_from
 from weightrelay.weights.difference import some_of
 
 _TRIED = weakref.WeakSet[Any]()  # wrappers that were not seen to change the logits
@@ -26,8 +26,7 @@ _ROUNDING = 0.5  # A wrapper may cast logprobs, which reach -90 here, to BF16.
 
 def check_has_its_layers(model: Any, names: Collection[str]) -> None:
     """Layers may have been taken out or wrapped by hand, or lie on a pipeline's other ranks."""
-    kinds = (it for it in type(model).__mro__ if it.__module__.startswith("transformers.models."))
-    kind: Any = next(kinds, None)
+    kind = architecture_of(model)
     if kind is None or not model.can_generate():
         return
     needed = _parameters_of(kind, model.config.to_json_string(use_diff=False))
@@ -44,8 +43,7 @@ def check_has_its_layers(model: Any, names: Collection[str]) -> None:
 def _parameters_of(kind: Any, settings: str) -> frozenset[str]:
     """Not the towers', which a trainer of text may drop. Empty if no such model can be built."""
     try:
-        with torch.random.fork_rng(devices=[]), torch.device("meta"):
-            blank = kind(config_from(json.loads(settings), kind.config_class))
+        blank = blank_of(kind, json.loads(settings))
         parts = filter(None, (blank.get_decoder(), blank.get_output_embeddings()))
         needed = {id(it) for part in parts for it in part.parameters()}
     except Exception:  # transformers may raise anything.
@@ -81,11 +79,11 @@ def _changes_logits(wrapper: Any, name: str, model: Any) -> bool:
         states = (torch.zeros(*_SHAPE, text.hidden_size),)
         output = CausalLMOutputWithPast(logits=logits.clone(), hidden_states=states)
         # Its other parts, such as a value head, may be sharded, and must enter no collective.
-        parts = dict.fromkeys(wrapper._modules, _StandIn(torch.zeros(*_SHAPE, 1), model.config))
+        other = _StandIn(torch.zeros(*_SHAPE, 1), model.config)
+        parts = {n: it if _is_a_function(it) else other for n, it in wrapper._modules.items()}
         tried = copy.copy(wrapper)
         tried._modules = parts | {name: _StandIn(output, model.config)}
-        takes_mask = "attention_mask" in inspect.signature(wrapper.forward).parameters
-        made = type(wrapper).forward(tried, ids, **{"attention_mask": ids} if takes_mask else {})
+        made = type(wrapper).forward(tried, **dict.fromkeys(_inputs_of(wrapper), ids))
     except Exception:  # It is anyone's code.
         return False
     made = list(made.values()) if isinstance(made, Mapping) else made
@@ -96,6 +94,19 @@ def _changes_logits(wrapper: Any, name: str, model: Any) -> bool:
     ]
     own = logits[0, 0].log_softmax(-1)
     return bool(found) and not any(it.allclose(own, atol=_ROUNDING) for it in found)
+
+
+def _is_a_function(layer: Any) -> bool:
+    """As `torch.nn.Tanh` is."""
+    return type(layer).__module__ == torch.nn.Tanh.__module__ and not list(layer.parameters())
+
+
+def _inputs_of(wrapper: Any) -> set[str]:
+    """Ones will do as token ids, as a mask and as positions."""
+    _, *taken = inspect.signature(type(wrapper).forward).parameters.values()
+    named = [it for it in taken if it.kind not in (it.VAR_POSITIONAL, it.VAR_KEYWORD)]
+    needed = {it.name for it in named if it.default is it.empty or it.name == "attention_mask"}
+    return needed | {named[0].name} if named else {"input_ids", "attention_mask"}
 
 
 def _as_logprobs(scores: Any) -> Any:

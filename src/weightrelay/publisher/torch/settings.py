@@ -6,18 +6,24 @@ that override it, such as other rotary frequencies, and they change the logits a
 
 import json
 import re
-import tempfile
+import weakref
 from collections.abc import Callable, Iterator
 from functools import lru_cache
 from typing import Any
 
 from weightrelay.publisher.files import without_quantization
+from weightrelay.publisher.torch.blanks import (
+    Settings,
+    architecture_of,
+    blank_of,
+    config_from,
+    traits_of,
+)
 from weightrelay.publisher.torch.quantization import is_quantised
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.difference import some_of
 
 Files = dict[str, bytes]
-Settings = dict[str, Any]
 
 # Loading and training change these, and the logits don't depend on them. Every other one counts.
 _LEFT_TO_THE_FILE = re.compile(
@@ -29,38 +35,70 @@ _TIED = "tie_word_embeddings"
 
 
 def corrector_for(model: Any, are_given: bool = True) -> Callable[[Files], Files]:
-    """It reads the model now, so what it returns may run on another thread."""
-    kind: Any = type(model.config)
+    """What it returns enters no collective, so it may run on another thread."""
     # A dequantised model's files must not claim the quantization of the release that it was.
     drops_claim = are_given and not is_quantised(model)
     live = model.config.to_json_string(use_diff=False)
 
     def correct(files: Files) -> Files:
         if "config.json" in files:
-            files = files | {"config.json": _corrected(files["config.json"], kind, live)}
+            files = files | {
+                "config.json": _corrected(files["config.json"], weakref.ref(model), live)
+            }
         return without_quantization(files) if drops_claim else files
 
     return correct
 
 
 @lru_cache(maxsize=2)  # Each step has the same.
-def _corrected(file: bytes, kind: Any, live_json: str) -> bytes:
+def _corrected(file: bytes, model: weakref.ref[Any], live_json: str) -> bytes:
     """The same bytes, unless they describe this kind of model with other settings."""
     live = json.loads(live_json)
+    built: Any = model()
     try:
         whole = json.loads(file)
         # The trainer may have loaded only the language model of a folder that has more.
         own = next(it for it in _parts(whole) if it["model_type"] == live["model_type"])
-        said = _spelled_out(own, kind)
+        said = _spelled_out(own, type(built.config))
     except Exception:  # transformers may raise anything. Engines judge such a file.
         return file
-    if (wanted := _overridden(said, live)) == said:
+    if (wanted := _overridden(said, live)) != said:
+        _undo_late_edits(wanted, said, built)
+    if wanted == said:
         return file
     keys = sorted(key for key in {*said, *wanted} if said.get(key) != wanted.get(key))
     logger.info("config.json is published with the model's own %s", some_of(keys))
     own.clear()
     own.update(wanted)
     return json.dumps(whole, indent=2).encode()
+
+
+def _undo_late_edits(wanted: Settings, said: Settings, model: Any) -> None:
+    """Layers read most settings once, so a later edit of `model.config` may have changed nothing.
+    The file's value stays wherever it builds layers that are more like the live ones."""
+    traits = traits_of(model)
+
+    def likeness() -> int:
+        try:
+            return len(traits & traits_of(blank_of(architecture_of(model), wanted)))
+        except Exception:  # transformers may raise anything.
+            return 0
+
+    best = likeness()
+    for part, key, value in list(_differences(wanted, said)):
+        edit, part[key] = part[key], value
+        if (found := likeness()) > best:
+            best = found
+        else:
+            part[key] = edit
+
+
+def _differences(wanted: Settings, said: Settings) -> Iterator[tuple[Settings, str, object]]:
+    for key, value in wanted.items():
+        if _is_a_part(value) and _is_a_part(said.get(key)):
+            yield from _differences(value, said[key])
+        elif key in said and said[key] != value:
+            yield wanted, key, said[key]
 
 
 def _parts(settings: Any) -> Iterator[Settings]:
@@ -72,12 +110,6 @@ def _parts(settings: Any) -> Iterator[Settings]:
 
 def _is_a_part(value: object) -> bool:
     return isinstance(value, dict) and "model_type" in value
-
-
-def config_from(settings: Settings, kind: Any) -> Any:
-    with tempfile.NamedTemporaryFile("w", buffering=1) as file:  # `from_dict` reads less.
-        print(json.dumps(settings), file=file)
-        return kind.from_json_file(file.name)
 
 
 def _spelled_out(settings: Settings, kind: Any) -> Settings:
