@@ -6,9 +6,12 @@
 
 **Fix.** `retire` puts the hash and signature of each such manifest in `trust/trainer.pub`, and nodes accept just those. Signing them again would change the hashes that the log and later manifests name. A file of their own could reach a node after the key had gone.
 A read that hangs for 6 s counts as keys that don't load, which stops `rotate`, `status` and `wait`.
+Each node reports a tag of whom it trusts and who issued its certificate. `switch`, `retire` and `wait` stop at one whose files were never copied (K45, `test_a_rotation_stops_at_a_node_whose_keys_were_never_copied`).
 
 A lead said that a kept HTTP connection goes on trusting its server. It doesn't: connections are pooled by their TLS context, and new keys make a new context.
 
 **Tests.** `test_a_kept_version_outlasts_its_key_and_that_key_signs_nothing_more`, `test_a_read_that_hangs_holds_up_nothing_else` and, for the lead, `test_a_kept_connection_is_not_used_once_its_server_s_key_is_retired`.
 
-**Cost.** 0.2.0 can't load a `trainer.pub` that has such lines.
+**Cost.** 0.2.0 can't load a `trainer.pub` that has such lines. A worker's report has one more field.
+
+**Not covered.** `retire` only writes files, so the old keys open a node until those are copied. They open a member of etcd until it is restarted, and nothing checks that it was. `run` could restart it, but all three would then go at once.

@@ -31,6 +31,7 @@ from tests.ports import reserved_port
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings, WorkerNode, split_address
 from weightrelay.errors import BadConfig
+from weightrelay.local.probe import Probe
 from weightrelay.worker.unlisted import fix_at_version
 
 PAGE = (Path(__file__).parents[2] / "docs/evals.md").read_text()
@@ -107,6 +108,9 @@ def test_an_old_version_is_exported_and_served_apart_from_the_fleet(
             with pytest.raises(openai.InternalServerError, match="serves only version 2"):
                 once = client.with_options(max_retries=0)
                 once.completions.create(model="policy", prompt="hi", extra_body=fields)
+        probe = Probe(address, local.probe("us-worker-1").tls)
+        for path in ("/readyz", "/health"):
+            assert probe.answers(f"{path}?weights_version=2") and not probe.answers(path)
         unnamed = weightrelay.attach("cluster.toml", "evals@2").pin()
         with pytest.raises(weightrelay.Stale, match="serves only version 2"), unnamed:
             pass

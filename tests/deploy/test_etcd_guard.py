@@ -4,6 +4,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from tests.deploy.box import DEPLOY
 from tests.waiting import wait_until
 
@@ -29,3 +31,14 @@ def test_a_permit_is_good_for_one_empty_start(tmp_path: Path) -> None:
     assert (waits(), waits()) == (True, False)
     shutil.rmtree(data)
     assert waits()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K4: it asks no other member")
+def test_a_member_on_an_old_disk_is_held_back(tmp_path: Path) -> None:
+    (wal := tmp_path / "log/member/wal").mkdir(parents=True)
+    (wal / "0.wal").touch()
+    command = [str(it) for it in (DEPLOY / "etcd-guard", tmp_path / "log", "echo", "started")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as guard:
+        said = guard.stdout and guard.stdout.readline()
+        guard.kill()
+    assert said != b"started\n"

@@ -1,13 +1,22 @@
 """The procedures that have `weightrelay wait` after each step stop where something is amiss."""
 
+import shutil
 import signal
+import ssl
 import subprocess
+from pathlib import Path
+
+import pytest
 
 import weightrelay
 from tests.cluster.kit import cli
 from tests.machine.kit import Site, publish
 from tests.waiting import wait_until
+from weightrelay.config import load_cluster
+from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.net.authority import Authority
+from weightrelay.net.keyring import tls_context
 
 
 def ask(site: Site, *words: str) -> subprocess.CompletedProcess[str]:
@@ -64,3 +73,40 @@ def test_a_member_of_etcd_that_is_off_the_list_but_still_votes_is_reported(site:
     wait_until(lambda: f"are out: {d}:2380" in ask(site, "status").stdout, "a risk")
     assert "etcdctl member remove" in ask(site, "wait", "--timeout=0").stderr
     assert "etcdctl member remove" in ask(site, "doctor", "trainer").stdout
+
+
+def test_a_rotation_stops_at_a_node_whose_keys_were_never_copied(site: Site) -> None:
+    a, b = site.hosts[:2]
+    site.init("--name=lab", "--trial", f"--etcd={a}", f"--store={a},{b}", f"--relay=eu={a}")
+    for host in (a, b):
+        site.start(host)
+    site.settle()
+    assert ask(site, "rotate", "trust").returncode == 0
+    site.copy(a)
+    lack = "store-2 has the keys of another stage"
+    wait_until(lambda: f"step: {lack}" in ask(site, "wait", "--timeout=0").stderr, "only that")
+    assert lack in ask(site, "rotate", "switch").stderr
+    site.copy(b)
+    site.settle()
+    assert ask(site, "rotate", "switch").returncode == 0
+
+
+class StillOpen(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpen, reason="S25: etcd reads its authority only once")
+def test_a_retired_key_no_longer_opens_a_member_of_etcd_that_has_its_new_folder(site: Site) -> None:
+    a, b, c = site.hosts[:3]
+    site.init("--name=lab", f"--etcd={a}", f"--store={b},{c}", f"--relay=eu={b}")
+    site.start(a)
+    wait_until(lambda: site.member_ids(a), "etcd")
+    leaked = shutil.copy(site.lab / "keys/etcd/tls.pem", site.folder / "leaked.pem")
+    authority = Authority(load_cluster(site.lab / "cluster.toml"))
+    for stage in (authority.add_generation, authority.issue, authority.retire):
+        stage()
+    site.init("--update")
+    site.copy(a)
+    tls = tls_context(ssl.PROTOCOL_TLS_CLIENT, Path(leaked), site.lab / "keys/trust/etcd-ca.pem")
+    if Probe(f"{a}:2379", tls).answers("/version"):
+        raise StillOpen

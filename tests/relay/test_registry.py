@@ -306,3 +306,24 @@ def test_a_silent_worker_is_not_hidden_by_one_that_shares_its_name(relays: Relay
     relays.running["a"].forget({"w@one:1"})
     relays.let_pass(0)
     assert relays.shown() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33: only relays know of workers")
+def test_a_silent_worker_is_shown_after_every_relay_has_lost_its_disk(
+    relays: Relays, tmp_path: Path
+) -> None:
+    relays.hear("w")
+    relays.let_pass(0)
+    for name in "ab":
+        (tmp_path / name / "workers").unlink()
+    relays.start("a", "b")
+    relays.let_pass(0)
+    assert [it.name for it in relays.shown()] == ["w"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: only 64 versions are open")
+def test_a_worker_that_fell_over_64_behind_counts_in_the_versions_that_it_missed(
+    tmp_path: Path,
+) -> None:
+    timed = spreads(tmp_path, served("slow", 70, 0, connected_s=999), head=70)
+    assert sum(it.workers for it in timed) == 69

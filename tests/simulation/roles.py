@@ -241,6 +241,7 @@ class RealFleet(Fleet):
     def _keys(self, role: str) -> Keyring:
         keys = SimpleNamespace(
             is_outdated=False,
+            tag=None,
             role=role,
             is_secure=False,
             is_rotating=False,

@@ -10,18 +10,21 @@ from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, addresses_of, load_cluster
 from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.machine.folders import MACHINES, write_folders
-from weightrelay.monitor.collector import read_fleet_status
+from weightrelay.monitor.collector import open_collector
 from weightrelay.monitor.fleet import key_trouble
+from weightrelay.monitor.settling import with_other_keys
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.clock import now_s
 from weightrelay.storage.chain import manifests_of
 from weightrelay.storage.history import STATUS_READERS
 from weightrelay.storage.stores import Stores
 
 # A node notices its new certificate within a second, and a relay then tells the stores.
 _NOTICE_S = 1.5
+_REPORTED_S = 8.0  # By then a worker has noticed its new files, and its relay has heard of that.
 # A piece may take this long. But a relay in the wrong hands must not keep its keys by staying.
 _MOST_WAIT_S = 30.0
 
@@ -37,7 +40,7 @@ def run(
     config: Config,
     # A node in the wrong hands must not keep its keys by saying that it can't load the new ones.
     force: Annotated[
-        bool, typer.Option("--force", help="Go on though a node can't load its keys.")
+        bool, typer.Option("--force", help="Go on though a node lacks its new keys.")
     ] = False,
 ) -> None:
     """Replace every key and certificate, in three stages, while the fleet keeps serving."""
@@ -76,8 +79,18 @@ def _has_own_keys(cluster: Cluster) -> bool:
 
 
 async def _check_loaded(cluster: Cluster) -> None:
-    if trouble := key_trouble(await read_fleet_status(cluster)):
-        raise BadConfig(f"{trouble}, and mend them, or give --force to cut that node off")
+    """Every node that answers must have the last stage. It may only just have been copied."""
+    deadline_s = now_s() + _REPORTED_S
+    async with open_collector(cluster) as collector:
+        while True:
+            is_last_look, found = now_s() > deadline_s, await collector.collect()
+            if trouble := key_trouble(found):
+                raise BadConfig(f"{trouble}, and mend them, or give --force to cut that node off")
+            if not (lack := next(with_other_keys(found, collector.keys_tag), None)):
+                return
+            if is_last_look:
+                raise BadConfig(f"{lack}, or give --force to cut that node off")
+            await asyncio.sleep(_NOTICE_S / 3)
 
 
 async def _wait_for_relays(cluster: Cluster) -> None:

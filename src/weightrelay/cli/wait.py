@@ -8,7 +8,7 @@ from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Unavailable
 from weightrelay.monitor.collector import open_collector
-from weightrelay.monitor.settling import Awaited, unaware, unsettled
+from weightrelay.monitor.settling import Awaited, unaware, unsettled, with_other_keys
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
 
@@ -49,6 +49,7 @@ async def _settle(
             reasons = list(unsettled(fleet_status, version or 0))
             if checks_members:
                 reasons += unaware(fleet_status, records, cluster.members_tag, lost_workers)
+            reasons += with_other_keys(fleet_status, collector.keys_tag)
             reasons += awaited.reasons(fleet_status, now_s() - began_at_s)
             if not reasons:
                 return version or 0

@@ -67,6 +67,11 @@ class StatusCollector:
         self._ask = Questions(client)
         self._joined: dict[str, str] = {}  # the names of the workers in the registries, by address
 
+    @property
+    def keys_tag(self) -> int | None:
+        """Of the keys with which it asks."""
+        return self._client.keys.tag
+
     async def collect(self) -> FleetStatus:
         cluster, fleet_status, ages_s = self._client.cluster, FleetStatus(), dict[int, float]()
         if bucket := cluster.bucket:

@@ -42,6 +42,7 @@ class NodeReport(msgspec.Struct, kw_only=True):
     state: str = "up"  # or unready or unreachable, unless it is a worker
     reason: str | None = None
     members_tag: int | None = None  # of the cluster.toml that it goes by
+    keys_tag: int | None = None  # of its stage in a rotation
     has_outdated_keys: bool = False  # It can't load its files, and goes by those from before.
 
 

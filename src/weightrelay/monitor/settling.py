@@ -128,6 +128,16 @@ def unaware(
         yield "the trainer's last version went by other members, and it may still be running"
 
 
+def with_other_keys(fleet_status: FleetStatus, tag: int | None) -> Iterator[str]:
+    """The nodes that answer, and lack the stage of a rotation that has this `tag`."""
+    workers: list[NodeReport] = [
+        it for it in fleet_status.workers if it.state not in ("stopped", "draining", *_SILENT)
+    ]
+    for node in [*fleet_status.stores, *fleet_status.relays, *workers]:
+        if node.keys_tag not in (None, tag):
+            yield f"{node.name} has the keys of another stage of a rotation: copy the newest to all"
+
+
 def _tag_of_trainer(fleet_status: FleetStatus, records: list[VersionRecord]) -> int | None:
     """A trainer has no address to ask, so its tag is the one recorded with a recent head."""
     age_s = fleet_status.head_age_s

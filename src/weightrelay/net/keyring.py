@@ -8,11 +8,13 @@ import contextlib
 import hashlib
 import os
 import ssl
+import zlib
 from collections.abc import Iterable, Mapping
 from enum import StrEnum
 from pathlib import Path
 from typing import Any
 
+from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
@@ -60,6 +62,8 @@ class _Loaded:
         self.client.minimum_version = self.server.minimum_version = ssl.TLSVersion.TLSv1_3
         self.authorities = [ca["subject"] for ca in self.client.get_ca_certs()]
         self.channel = tls.Context(own / "tls.pem", trust / "ca.pem")
+        issuer = x509.load_pem_x509_certificate((own / "tls.pem").read_bytes()).issuer
+        self.tag = zlib.crc32(b"".join([issuer.public_bytes(), *sorted(self.channel.authorities)]))
         self.etcd = self.signing_key = None
         if role in SIGNERS:
             self.etcd = tls_context(
@@ -107,6 +111,11 @@ class Keyring:
     def identity(self) -> bytes | None:
         """It changes with this role's own certificate."""
         return self._loaded.identity if self._loaded else None
+
+    @property
+    def tag(self) -> int | None:
+        """It is the same for every role that has the same stage of a rotation."""
+        return self._loaded.tag if self._loaded else None
 
     @property
     def is_outdated(self) -> bool:

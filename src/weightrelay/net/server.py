@@ -12,7 +12,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from weightrelay.config import Cluster, Node, is_loopback, split_address
-from weightrelay.errors import BadConfig, Corrupt, WeightRelayError
+from weightrelay.errors import BadConfig, Corrupt, Stale, WeightRelayError
 from weightrelay.net.access import ANYONE, API_KEY, WATCHERS, Handler, Routes, guarded
 from weightrelay.net.compatibility import add_number, for_this_protocol
 from weightrelay.net.keyring import Keyring, Role
@@ -95,12 +95,20 @@ def check_may_listen(cluster: Cluster, address: str) -> None:
         )
 
 
+def check_probe(node: Node, request: web.Request) -> None:
+    """A worker of one version, NAME@VERSION, must not draw a load balancer's live requests."""
+    version = node.name.partition("@")[2]
+    if version and request.query.get("weights_version") != version:
+        raise Stale(f"this worker serves only version {version}: add ?weights_version={version}")
+
+
 def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
     async def healthz(_: web.Request) -> web.Response:
         return web.Response(text="ok\n")
 
     async def readyz(request: web.Request) -> web.Response:
         try:
+            check_probe(node, request)
             await service.check_ready()
         except WeightRelayError as error:
             return refusal(request, 503, error)

@@ -80,6 +80,7 @@ class Condition(_Record, frozen=True):
     part: PartName | None = None
     waits_for: HostNames = ()
     is_first: bool = True  # It takes its replica's requests, and restarts its engines.
+    keys_tag: Natural | None = None
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
@@ -87,6 +88,7 @@ class Condition(_Record, frozen=True):
         reason = "; ".join(filter(None, (refusal, status["delay"])))[:MAX_TEXT] or None
         rest = (status[it] for it in ("staging", "connected_s", "members_tag", "has_outdated_keys"))
         said = cls(name, status["version"], status["hash"], status["state"], reason, *rest)
+        said = replace(said, keys_tag=status.get("keys_tag"))
         if (part := status["part"]) is None:
             return said
         said = replace(said, is_first=status["first_host"] == name)

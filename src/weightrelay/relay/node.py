@@ -136,6 +136,7 @@ class Relay:
             "disk_bytes": self._cache.blobs.files.used_bytes,
             "disk_free_bytes": self._cache.blobs.files.free_bytes(),
             "members_tag": self._client.cluster.members_tag,
+            "keys_tag": self._client.keys.tag,
             "has_outdated_keys": self._client.keys.is_outdated,
         }
 

@@ -275,6 +275,7 @@ class Store:
             "compaction_shortfall_bytes": self._shortfall_bytes(),
             "leaving_relays": self._for_relays.count_leaving(),
             "members_tag": self._client.cluster.members_tag,
+            "keys_tag": self._client.keys.tag,
             "has_outdated_keys": self._client.keys.is_outdated,
             "boot_id": self._boot_id,
             "bucket_place": self._bucket_place,

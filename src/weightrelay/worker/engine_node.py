@@ -10,6 +10,7 @@ from weightrelay.errors import BadConfig, Stale
 from weightrelay.net.access import ANYONE, API_KEY, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
+from weightrelay.net.server import check_probe
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
@@ -141,7 +142,8 @@ class EngineWorker(Worker):
     async def more_metrics(self) -> bytes:
         return await self._gateway.engine_metrics()
 
-    async def _answer_health(self, _: web.Request) -> web.Response:
+    async def _answer_health(self, request: web.Request) -> web.Response:
         """Routers send rollouts wherever this succeeds, so a live engine is not enough."""
+        check_probe(self._node, request)
         await self.check_ready()
         return web.Response()

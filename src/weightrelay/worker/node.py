@@ -156,6 +156,7 @@ class Worker:
             "staging": self._builder.is_pre_applying,
             "connected_s": 0 if watcher.is_cut_off else watcher.timeline.connected_s,
             "members_tag": self._client.cluster.members_tag,
+            "keys_tag": self._client.keys.tag,
             "has_outdated_keys": self._client.keys.is_outdated,
             **self.replica.status(),
         }
