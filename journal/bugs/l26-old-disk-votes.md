@@ -11,6 +11,7 @@
 3. Its `run` has seen it catch up, and the same files are still there.
 
 Otherwise it waits, and names a file whose creation lets it go on once. Waiting for all three is not enough by itself: the two that know least could win the election. So each shows the term and index of its last entry.
+A member whose etcd can't start is passed over if one that runs was seen with as long a log. The first fix lacked that, as a review found.
 They are read from etcd's WAL. Starting etcd in isolation to ask it was dropped, since its status has the commit index, and a follower can hold a committed entry without knowing that. We only read the files, and only 3.4.23's have been tried.
 
 **Tests.** `test_an_old_disk_and_one_that_lagged_do_not_undo_the_commit_of_the_third`, and the orders in `tests/machine/test_membership.py`.

@@ -50,3 +50,5 @@ def test_a_member_that_cannot_start_is_passed_over_unless_it_may_have_a_commit()
     assert next_of(a=RUNNING, b=sound, c=waiting((2, 5), failures=1)) == ["b"]
     assert next_of(a=RUNNING, b=sound, c=waiting((2, 6), seat=SEAT + 1, failures=1)) == ["b"]
     assert next_of(a=RUNNING, b=sound, c=waiting((2, 6), failures=1)) == ["c"]
+    as_long = Running(LOG, RUNNING.voters, (2, 6))
+    assert next_of(a=as_long, b=sound, c=waiting((2, 6), failures=1)) == ["b"]

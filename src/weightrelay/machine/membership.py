@@ -42,6 +42,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import make_folder, replace_file, sync_folder
 
 _POLL_S = 0.5
+_SHOWN_POLLS = 3  # A member whose turn it is stays so long, for the others to see its log.
 _TRIAL_S = 30.0
 # Under this key and its address, each member keeps the members that its cluster.toml lists.
 _LISTS = "/weightrelay-run/members/"
@@ -138,17 +139,20 @@ class Membership:
         def state() -> Waiting:
             return Waiting(ticket, sorted(load_cluster(self._config).etcd), disk, self._failures)
 
+        lasts, turns = dict[str, tuple[int, int]](), 0
         with showing(state, self._ip, split_address(self._own.peer_address)[1], self._tls):
             while True:
                 cluster, others = self._read_config()
                 peers = {it.peer_address: look_at(self._probe(it.peer_address)) for it in others}
+                _recall_logs(peers, lasts)
                 if through := self._in_majority(others, peers):
                     command = self._beside_majority(cluster, others, through, usable)
                 elif ticket:
                     command = self._found_if_all_are_empty(cluster, others, peers, ticket)
                 else:
                     peers[self._own.peer_address] = state()
-                    command = self._from_disk(cluster, others) if self._is_next(peers) else None
+                    turns = turns + 1 if self._is_next(peers) else 0
+                    command = self._from_disk(cluster, others) if turns > _SHOWN_POLLS else None
                 if command:
                     return command
                 time.sleep(_POLL_S)
@@ -373,6 +377,15 @@ class Membership:
         if text != self._said:
             self._said = text
             logger.info(text)
+
+
+def _recall_logs(peers: dict[str, Peer], lasts: dict[str, tuple[int, int]]) -> None:
+    """A member that runs doesn't show its log, so `lasts` keeps what it showed while it waited."""
+    for address, peer in peers.items():
+        if isinstance(peer, Waiting):
+            lasts[address] = peer.disk.last if peer.disk else (0, 0)
+        elif isinstance(peer, Running) and address in lasts:
+            peers[address] = Running(peer.cluster_id, peer.voters, lasts[address])
 
 
 def _encode(text: str) -> str:

@@ -26,6 +26,7 @@ class Waiting(msgspec.Struct, frozen=True):
 class Running(msgspec.Struct, frozen=True):
     cluster_id: int
     voters: frozenset[int]  # as far as it has heard
+    last: tuple[int, int] = (0, 0)  # It has at least this, if it was seen before it started.
 
 
 Peer = Waiting | Running | None  # None is silent, and may be either.
@@ -67,8 +68,9 @@ def why_not_next(own: str, peers: Mapping[str, Peer]) -> str | None:
     def rank(address: str) -> tuple[bool, tuple[int, int], int, str]:
         peer, disk = waiting[address]
         is_unlisted = any(disk.member_id not in it.voters for it in running.values())
-        was_removed = is_unlisted and peer.failures > 0
-        return not was_removed, disk.last, -peer.failures, address
+        is_covered = any(it.last >= disk.last for it in running.values())
+        is_passed_over = peer.failures > 0 and (is_unlisted or is_covered)
+        return not is_passed_over, disk.last, -peer.failures, address
 
     first = max((at for at in waiting if logs[at] == logs[own]), key=rank)
     return None if first == own else f"{first} starts first, since its log is at least as long"
