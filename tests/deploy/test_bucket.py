@@ -932,4 +932,11 @@ def test_what_the_bucket_spoils_is_repaired_from_a_cache_or_by_a_keyframe(lab: L
         assert head.number < 10
     lab.trainer.assert_served(head.number)
     lab.assert_exported(head)
+
+    def only_the_loss_is_reported() -> bool:
+        """The log still keeps version 2, which nothing can repair."""
+        return ["an older version" in it["detail"] for it in lab.fleet_status()["risks"]] == [True]
+
+    wait_until(only_the_loss_is_reported, "the head's risk to end")
+    assert cli("prune", "--config", lab.local.config_path).returncode == 0
     wait_until(lambda: not lab.fleet_status()["risks"], "the risk to end")
