@@ -9,7 +9,12 @@ SGLang's sampler replaces a single NaN logit by a low number, which the check fo
 
 **Test.** `test_a_diverged_version_leaves_nothing_in_the_cache`, `test_logits_that_are_no_numbers_give_no_token` and `test_a_version_with_a_nan_in_one_logit_is_not_served`.
 
-**Cost.** A load writes the whole cache once. A request that wants no logprobs pays for one a token.
+**Cost.** A load writes the whole cache once. A request that wants no logprobs pays for one a token. With a tiny model, on 4 busy cores, old and new alternately:
+
+| Seconds | Before | After |
+|---|---|---|
+| A load, with a cache of 2 GB | 0.059, 0.054, 0.066 | 0.140, 0.133, 0.158 |
+| 16 choices of 200 tokens, without logprobs | 0.62, 0.61, 0.95 | 0.98, 0.91, 0.91 |
 
 **Not taken.** `VLLM_RAISE_ON_LOGIT_NANS` raises in the rank, which ends the server, and counts no infinity. One trial token after each load would wait behind every paused rollout's prompt, and would miss a version that overflows on some prompts.
 

@@ -30,3 +30,5 @@ SGLang scales dynamically at any context, so there the setting is refused. Its w
 **Not taken.** A tiny model of the same configuration needs one more start of vLLM, and a rule for shrinking each architecture, which is a list again.
 
 **Still open.** OLMo 3 is refused on SGLang, and not served rightly. Nothing compares a vLLM that you start, a pipeline, an adapter, quantized weights, or a model with over 8 GiB of experts, which transformers would copy.
+
+**A first try** took the dtype of the largest tensor, so a BF16 model with an FP32 head seemed to have no rounding, and was refused. An independent test of the fix found it (`test_the_reference_rounds_as_most_weights_do_beside_a_wider_head`).

@@ -17,6 +17,7 @@ from tests.engines import models
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL, Driver, Subject, choices, ids
 from weightrelay.errors import BadConfig, BadWeights, Rejected
+from weightrelay.integrations.reference import reference_of
 from weightrelay.integrations.vllm.description import CPU_WORKER, RANK, _unusable
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.integrations.vllm.server import Options, model_arguments
@@ -246,3 +247,14 @@ def test_its_context_ends_where_the_trainers_rotary_frequencies_change(
         patch.setattr(os, "environ", dict(os.environ))
         why = unsound_setting(EngineArgs.from_cli_args(given).create_engine_config())
     assert "--max-model-len 2048" in str(why) if arguments else why is None
+
+
+def test_the_reference_rounds_as_most_weights_do_beside_a_wider_head(tmp_path: Path) -> None:
+    plain = models.save(models.tiny_model(1, vocab_size=1000), tmp_path / "plain")
+    name = "lm_head.weight"
+    wider = models.edited(plain, tmp_path / "wider", lambda it: it.update({name: it[name].float()}))
+    config = json.loads((plain / "config.json").read_text())
+    one, other = (
+        reference_of(config, str(it / "model.safetensors"), [5, 6, 7, 8]) for it in (plain, wider)
+    )
+    assert one == other and one.exact != one.rounded

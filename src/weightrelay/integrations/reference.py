@@ -11,6 +11,7 @@ between those two says how far off an engine may be.
 import asyncio
 import json
 import sys
+from collections import Counter
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -70,7 +71,10 @@ def reference_of(config: Json, path: str, tokens: list[int]) -> Reference:
     tensors = load_file(path)  # a private mapping
     if sum(it.nbytes for name, it in tensors.items() if "experts." in name) > _MOST_COPIED_BYTES:
         return Reference(unknown="a copy of its experts would take too much memory")
-    blank, dtype = blank_model(config), max(tensors.values(), key=torch.numel).dtype
+    counts = Counter[Any]()
+    for tensor in tensors.values():
+        counts[tensor.dtype] += tensor.numel()
+    blank, [(dtype, _)] = blank_model(config), counts.most_common(1)  # as an engine picks its own
     model, report = type(blank).from_pretrained(
         None,
         config=blank.config,
