@@ -11,3 +11,5 @@ An earlier cluster of its name had left them there. Found by an independent test
 **Cost.** A cluster that returns to its old bucket after both a restore and a rotation needs another prefix.
 
 **Left.** Two clusters with the same keys, or none, can't be told apart where the history has no answer.
+
+**Trying to break it.** An independent test ran `restore` after the refusal, whose mark hid the other cluster's. A store that has refused the bucket now refuses that too.

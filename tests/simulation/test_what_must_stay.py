@@ -187,6 +187,7 @@ def _publish_after_one_store_was_short_and_one_down() -> bool:
         fleet.kill(down)
         fleet.orders += 30
         assert fleet.world.run_until(lambda: fleet.times_without_room, 600)
+        assert not fleet.ledger.state.given_up
         fleet.start(down)
         fleet.limits_bytes[short] = room_bytes
         return fleet.world.run_until(lambda: not fleet.orders, 400)

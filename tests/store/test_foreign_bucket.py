@@ -1,6 +1,7 @@
 """A cluster that moves to a bucket in which an earlier one of its name has left its versions."""
 
 import asyncio
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -33,6 +34,7 @@ def test_a_bucket_is_used_only_if_its_marks_are_of_this_log(
     if is_own:
         assert asyncio.run(durable.read_log()) == log_of(7)
     else:
-        with pytest.raises(BadLog, match="another cluster"):
-            asyncio.run(durable.read_log())
+        for use in durable.read_log, partial(durable.mark_epoch, 1):
+            with pytest.raises(BadLog, match="another cluster"):
+                asyncio.run(use())
     assert bucket.marks.add.called == is_own == (durable.status()["bucket_trouble"] is None)

@@ -124,6 +124,7 @@ class DurableBucket(DurableStore):
         return mark or LogState(self._high_water.seen.cluster)
 
     async def with_marks(self, inventory: Inventory, keys: Keyring) -> Inventory:
+        self._check_not_refused()
         mark, marks = await self.read_mark(), self._bucket.marks
         return replace(
             inventory,
@@ -161,7 +162,13 @@ class DurableBucket(DurableStore):
                 raise BadLog(self._refusal)
         self._is_own, self._refusal = True, None
 
+    def _check_not_refused(self) -> None:
+        """A restore's mark would hide the other cluster's."""
+        if self._refusal:
+            raise BadLog(self._refusal)
+
     async def mark_epoch(self, epoch: int) -> None:
+        self._check_not_refused()
         await self._bucket.ask(self._bucket.marks.add_epoch, epoch)
 
     async def missing(self, steps: Sequence[Step]) -> list[Item]:
