@@ -6,12 +6,13 @@
 
 **Cause.** Any pin with a hash was taken for a later stage of a rollout that a first host had admitted. Nothing checked that there was such a rollout, or even a replica.
 
-**Fix.** `Admission.admit_exactly`. On a whole-model worker or a first host it is admitted as any other pin. A later host asks the first (`/replica/pin`), which
-lets it through only while a rollout has that version pinned there, and otherwise admits it as a new one. A spare is refused.
+**Fix.** `Admission.admit_exactly`. On a whole-model worker it is admitted as any other pin. A later host asks the first (`/replica/pin`), which
+lets it through only while a rollout has that version pinned there, and otherwise admits it as a new one. A spare is refused. The same rule holds on the first host itself: at first it was always a new
+rollout there, which an independent test showed to refuse a second stage after a swap.
 
 **Not taken.** Skipping admission on every later host, as the review proposed: a stale replica would still have granted pins there. Listing the pinned versions in each order saves the round trip,
 but an order is up to a second old, and would be sent again at each pin.
 
 **Test.** `test_a_pin_that_names_its_hash_is_admitted_like_any_other`.
 
-**Cost.** One round trip within the region for each pin on a later host. A second process on the first host can no longer pin a replaced version by its hash. Protocol 3.
+**Cost.** One round trip within the region for each pin on a later host. Protocol 3.

@@ -28,6 +28,7 @@ The holder refuses once its lease has run out, which is before any relay forgets
 | A lease in etcd | Workers have no way to etcd, and each renewal would cross the link. |
 
 **What is left.** A region that is split in two, with a relay and a whole set of hosts on each side, has two first hosts, until a lease after it has healed. Two relays have no majority.
+An independent test got two by restarting one relay while the first host was paused. So a relay that has run for less than a lease no longer outweighs another's record. By reading, restarting all relays then still does it, and so does a relay that the first host could not reach.
 
 **Tests.** `test_a_spare_for_each_part_makes_no_second_replica`, and the rules in `tests/protocol/test_replica.py`.
 

@@ -7,7 +7,7 @@
 **Cause.** All pins shared one set of views of the worker's buffer, and nothing knew which a program still had.
 
 **Fix.** Each view is made when it is asked for, and watched by a weak reference (`worker/views.py`). Before the pin is left, the pages under those that are alive are copied, and `mremap` puts the copy at the same addresses.
-Slices and tensors made from them therefore keep their values too. A mapping with such copies serves only that version, and is dropped once they are. Asking `weights.tensors` for one after the block raises `PinRevoked`.
+Slices and tensors made from them therefore keep their values too. A mapping with such copies serves only that version, and is dropped once they are. After that each copy is freed when its views have gone: at first one small tensor kept them all, as an independent test showed. Asking `weights.tensors` for one after the block raises `PinRevoked`.
 If the copy would take over half of the free memory, leaving the block raises `NoSpace`.
 
 | Other designs, judged on paper | Why not |

@@ -154,6 +154,8 @@ def test_a_later_stage_pins_what_the_first_stage_has(launch: Launch, train: Trai
             for stage in (first, second):
                 held = b"".join(tensor.tobytes() for tensor in stage.tensors.values())
                 assert held == bits_of(trainer, 1, list(stage.tensors))
+        with pin(local, FIRST, like=first) as beside:
+            assert beside.version == 1
         wrong = weightrelay.attach(local.config_path, SECOND).pin(version=2, hash=first.hash)
         with pytest.raises(weightrelay.Stale, match="not served here"), wrong:
             pass
@@ -401,9 +403,7 @@ def test_a_spare_for_each_part_makes_no_second_replica(launch: Launch, train: Tr
 
 
 @pytest.mark.parametrize("number", [1, 2])
-def test_a_spare_stands_in_for_a_listed_host_until_that_is_back(
-    launch: Launch, train: Train, number: int
-) -> None:
+def test_a_spare_stands_in_for_a_listed_host(launch: Launch, train: Train, number: int) -> None:
     local = launch(hosts_per_replica=2, settings=Settings(cutoff_s=4.0))
     local.wait_for_version(train(local).publish().number)
     lost, other = (FIRST, SECOND) if number == 1 else (SECOND, FIRST)
@@ -417,7 +417,8 @@ def test_a_spare_stands_in_for_a_listed_host_until_that_is_back(
         local.kill(lost)
         wait_until(lambda: hosts() == {"spare", other}, "it to take over")
         local.start(lost)
-        wait_until(lambda: hosts() == {lost, other}, "it to hand back")
+        wait_until(lambda: "standing by: spare" in refusal(local, lost), "it to be the spare")
+    wait_until(lambda: hosts() == {lost, other}, "it to have its part again")
 
 
 def test_the_first_host_follows_the_order_in_the_file(launch: Launch, train: Train) -> None:

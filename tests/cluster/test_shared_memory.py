@@ -1,6 +1,7 @@
 """Restarts and new layouts, in shared memory that has room for two buffers and not a page more."""
 
 import asyncio
+import ctypes
 import mmap
 import multiprocessing
 import os
@@ -152,6 +153,20 @@ def test_arrays_that_outlive_their_pin_keep_their_values(start: Start) -> None:
     folder = host.local.cluster.shm_dir(WORKER).parent
     wait_until(lambda: shutil.disk_usage(folder).used == 0, "the memory to be freed")
     assert [array.tobytes() for array, _ in kept] == [values for _, values in kept]
+
+
+def test_one_small_array_that_is_kept_does_not_keep_the_copies_of_the_rest(start: Start) -> None:
+    host = start()
+    host.tensors = {"small": np.ones(9, np.uint8), "w": np.ones(MODEL_BYTES // 2, np.uint8)}
+    host.publish()
+    host.local.wait_for_version(host.head)
+    with host.reader.pin() as weights:
+        state = dict(weights.tensors)
+    small, address = state["small"], state["w"][MODEL_BYTES // 4 :].ctypes.data
+    del state
+    host.read_both_buffers()
+    wait_until(lambda: ctypes.string_at(address, 1) == b"\0", "the large copy to be freed")
+    assert small.all()
 
 
 def test_only_what_outlives_a_pin_is_copied_and_only_if_there_is_room(

@@ -284,6 +284,7 @@ def test_a_spare_gives_way_to_a_claim_unless_one_relay_has_invented_it() -> None
     claimed, vacant = Roster(all_three[::-1], [first]), Roster(all_three, [])
     assert not may_claim(spare, [claimed, claimed], []) and not may_claim(spare, [], [])
     assert may_claim(spare, [claimed, vacant], [])
+    assert not may_claim(spare, [claimed, replace(vacant, is_new=True)], [])  # It has restarted.
     assert possible_firsts(later, [claimed, claimed], []) == [first, spare]
 
 
@@ -301,14 +302,13 @@ def test_a_claim_outlasts_the_lease_of_the_head_unless_it_is_given_up() -> None:
     assert not ask(spare, 21)
 
 
-def test_a_part_goes_to_a_host_that_can_serve_and_then_to_the_listed_one() -> None:
+def test_a_part_goes_to_a_host_that_can_serve() -> None:
     entry = Entry(Attempt(1, 1, 1), "hash", b"", 0)
-    listed, spare = (Holding("r", it, (entry,), 0, None) for it in hosts("2/2", "2/2"))
-    assert is_fitter(listed, spare, [listed.host]) and not is_fitter(listed, spare, [])
-    assert not is_fitter(spare, listed, [listed.host])
-    assert is_fitter(spare, refusing := replace(listed, refusal="cut off"), [listed.host])
-    assert is_fitter(refusing, replace(spare, holds=(), refusal="starting"), [])
-    assert not is_fitter(spare, replace(refusing, is_draining=True), [])
+    holder, spare = (Holding("r", it, (entry,), 0, None) for it in hosts("2/2", "2/2"))
+    refusing = replace(holder, refusal="cut off")
+    assert is_fitter(spare, refusing) and not is_fitter(spare, holder)
+    assert is_fitter(refusing, replace(spare, holds=(), refusal="starting"))
+    assert not is_fitter(spare, replace(refusing, is_draining=True))
 
 
 def test_a_host_does_not_join_beside_another_of_its_name() -> None:

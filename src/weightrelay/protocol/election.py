@@ -4,7 +4,7 @@ Two first hosts would each gather hosts and serve versions of their own. So the 
 lease, which its region's relays record. A host *claims* it at every relay, and then reads the
 claims back. Of two that do so at once, one is sure to see the other. The relays decide nothing.
 
-A rival counts only if every relay that answers names it, so one honest relay is enough to get a
+A rival counts only if every relay that could know of it names it, so one honest relay gets a
 first host. The price is that a region which is split in two, relays and all, can have two.
 """
 
@@ -38,6 +38,7 @@ class Roster(msgspec.Struct, frozen=True, array_like=True):
 
     hosts: _Hosts  # that it has heard from
     claimants: _Hosts
+    is_new: bool = False  # It has run for less than a term, so it may have forgotten a claim.
 
 
 def term_s(head_lease_s: float) -> float:
@@ -76,7 +77,8 @@ def first_part(own: Host, others: Iterable[Host], listed: Sequence[Host]) -> str
 
 
 def rivals(own: Host, rosters: Sequence[Roster]) -> list[Host]:
-    named = [set(_peers(own, roster.claimants)) for roster in rosters]
+    informed = [roster for roster in rosters if not roster.is_new] or rosters
+    named = [set(_peers(own, roster.claimants)) for roster in informed]
     return sorted(set.intersection(*named), key=lambda it: it.address) if named else []
 
 
@@ -97,13 +99,12 @@ def possible_firsts(own: Host, rosters: Sequence[Roster], listed: Sequence[Host]
     return [it for it in dict.fromkeys(found) if it.address != own.address]
 
 
-def is_fitter(spare: Holding, holder: Holding, listed: Sequence[Host]) -> bool:
-    """Whether it should have the part instead: it can serve where the holder can't, or the holder
-    only stands in for it. One that is draining keeps its part until its rollouts have ended."""
+def is_fitter(spare: Holding, holder: Holding) -> bool:
+    """Whether it should have the part instead, since it can serve where the holder can't. One that
+    is draining keeps its part until its rollouts have ended."""
 
     def fitness(it: Holding) -> tuple[bool, ...]:
-        is_listed = any(it.host.name == host.name for host in listed)
-        return bool(it.holds), not it.is_cut_off, not it.refusal, is_listed
+        return bool(it.holds), not it.is_cut_off, not it.refusal
 
     return not holder.is_draining and fitness(spare) > fitness(holder)
 

@@ -24,7 +24,7 @@ from weightrelay.codec import packing
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
-from weightrelay.protocol.election import Candidacy, Claims, Roster
+from weightrelay.protocol.election import Candidacy, Claims, Roster, term_s
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.replica import Host
 from weightrelay.protocol.reports import (
@@ -232,7 +232,8 @@ class WorkerRegistry:
                 with contextlib.suppress(Corrupt):
                     hosts.append(Host(said.name, row.address, said.part))
         claimants = self._claims.take(asked, now, self._watcher.state.lease_s)
-        return web.Response(body=messages.encode(Roster(hosts[:MAX_PARTS], claimants)))
+        is_new = now - self._began_at_s < term_s(self._watcher.state.lease_s or math.inf)
+        return web.Response(body=messages.encode(Roster(hosts[:MAX_PARTS], claimants, is_new)))
 
     async def get_restart(self, request: web.Request) -> web.Response:
         asked, now = messages.decode(await request.read(), Restart), now_s()

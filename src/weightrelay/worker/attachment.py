@@ -41,7 +41,7 @@ from weightrelay.weights.torch_views import as_torch
 from weightrelay.worker.grants import SOUND, Exactly, Grant, Greeting, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 from weightrelay.worker.unlisted import default_name
-from weightrelay.worker.views import Views, copy_what_is_kept
+from weightrelay.worker.views import Copies, Views, copy_what_is_kept
 
 Tensors = Mapping[str, npt.NDArray[Any]]
 
@@ -140,8 +140,9 @@ class _MappedBuffer:
         """A worker revokes its pins before it deletes a file, but someone else might not."""
         if is_outdated:
             return all(map(_has_ended, self.pins))
-        self.kept = [views for views in self.kept if views.is_in_use]
-        return self.copied_version is not None and not (self.pins or self.kept)
+        used = [views for views in self.kept if views.is_in_use]
+        self.kept = used or self.kept[:1]  # One stays, so that its copies are freed.
+        return self.copied_version is not None and not (self.pins or used)
 
 
 class _MappedBuffers:
@@ -149,6 +150,7 @@ class _MappedBuffers:
 
     def __init__(self) -> None:
         self._buffers: list[_MappedBuffer] = []  # Only the last of each path gets new pins.
+        self._copies: list[Copies] = []
         self._reset()
         os.register_at_fork(after_in_child=self._reset)
 
@@ -157,7 +159,7 @@ class _MappedBuffers:
         self._lock = threading.Lock()
         for buffer in self._buffers:
             buffer.copying = threading.Lock()
-        if self._buffers:
+        if self._buffers or self._copies:
             self._start_thread()
 
     @contextlib.contextmanager
@@ -167,7 +169,7 @@ class _MappedBuffers:
             buffer = self._newest().get(path)
             if buffer is None or buffer.copied_version not in (None, grant.version):
                 buffer = _map_buffer(path, grant.header_hash)
-                if not self._buffers:
+                if not (self._buffers or self._copies):
                     self._start_thread()
                 self._buffers.append(buffer)
             buffer.pins[link] = []
@@ -178,6 +180,10 @@ class _MappedBuffers:
                 views = buffer.pins.pop(link)
             for private in views[1:]:
                 private.file.release()
+                with self._lock:
+                    if not (self._buffers or self._copies):
+                        self._start_thread()
+                    self._copies.append(Copies([private]))
 
     def end_views(self, buffer: _MappedBuffer, version: int, link: socket.socket) -> None:
         """Before the pin is left. If it has been revoked, there is nothing sound to keep."""
@@ -204,13 +210,15 @@ class _MappedBuffers:
             time.sleep(LOOK_FOR_DELETED_S)
             deleted = [path for path in self._newest() if not os.access(path, os.F_OK)]
             with self._lock:
+                self._copies = [it for it in self._copies if it.trim()]
                 newest, files = self._newest(), list[MappedFile]()
                 for it in list(self._buffers):
                     if it.is_spent(it.path in deleted or it is not newest[it.path]):
                         self._buffers.remove(it)
+                        self._copies += [Copies(it.kept)] if it.kept else []
                         files += [each.file for views in it.pins.values() for each in views[1:]]
                         files.append(it.file)  # Last, since the worker waits for its lock.
-                is_needed = bool(self._buffers)
+                is_needed = bool(self._buffers or self._copies)
             for file in files:
                 file.release()
 

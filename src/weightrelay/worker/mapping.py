@@ -206,6 +206,18 @@ class MappedFile:
         first, stop = run.start // _BLOCK_BYTES, -(-run.stop // _BLOCK_BYTES)
         self._is_copied[first:stop] = b"\1" * (stop - first)
 
+    def free_copies(self, but: Iterable[range]) -> None:
+        """After `release`. Only the blocks under these bytes keep their memory."""
+        start = 0
+        for place in [*sorted(but, key=lambda it: it.start), None]:
+            stop = (
+                self._length_bytes if place is None else place.start // _BLOCK_BYTES * _BLOCK_BYTES
+            )
+            if start < stop:
+                _libc.madvise(self._address + start, stop - start, mmap.MADV_DONTNEED)
+            if place is not None:
+                start = max(start, place.stop + -place.stop % _BLOCK_BYTES)
+
     def release(self) -> None:
         """Unmaps the file. Any view that is left reads zeros from now on, unless it was copied."""
         self.drop_pages()

@@ -379,7 +379,7 @@ class Replica:
 
     def _fitter_spare(self, holding: Holding) -> Host | None:
         spares = (it for it in self._spares.values() if it.host.part == holding.host.part)
-        return next((it.host for it in spares if is_fitter(it, holding, self._listed)), None)
+        return next((it.host for it in spares if is_fitter(it, holding)), None)
 
     def _check_leads(self) -> None:
         if not (self.is_split and self.is_first) or len(self._channels) >= MAX_PARTS:

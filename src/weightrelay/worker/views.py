@@ -63,7 +63,25 @@ class Views(Mapping[str, Any]):
 
     def exposed(self) -> list[range]:
         """The bytes that are still viewed, and would change with the file."""
-        return self.file.uncopied(ref.key[0] for ref in self._lent.valuerefs())
+        return self.file.uncopied(self.places())
+
+    def places(self) -> list[range]:
+        return [ref.key[0] for ref in self._lent.valuerefs()]
+
+
+class Copies:
+    """What is left of one mapping that has been released. It shrinks as its views are dropped."""
+
+    def __init__(self, views: Sequence[Views]) -> None:
+        self._views, self._count = views, -1
+
+    def trim(self) -> bool:
+        """Returns whether any is left."""
+        places = [place for it in self._views for place in it.places()]
+        if self._views and len(places) != self._count:
+            self._views[0].file.free_copies(but=places)
+        self._count = len(places)
+        return bool(places)
 
 
 def copy_what_is_kept(views: Sequence[Views]) -> None:

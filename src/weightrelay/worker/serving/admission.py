@@ -70,6 +70,8 @@ class Admission:
         pin on the first host."""
         arrived_at_s, manifest = now_s(), self._buffers.manifest
         if self.replica.is_first:
+            if self.replica.is_split and self._is_running(version, hash):
+                return await self.replica.pin_exactly(version, hash)
             self.check(arrived_at_s)
             if not manifest or (manifest.version, manifest.hash) != (version, hash):
                 raise self._buffers.not_served(version, hash)
@@ -82,10 +84,15 @@ class Admission:
         """On the first host, for a reader on another."""
         if not self.replica.is_first or asked.host not in self.replica.hosts:
             raise Stale(f"{asked.host.name} has no part in its replica")
-        if asked.exactly and asked.exactly in ((p.version, p.hash) for p in self._buffers.rollouts):
+        if asked.exactly and self._is_running(*asked.exactly):
             return PinAnswer(*asked.exactly, is_new=False)
         with await (self.admit_exactly(*asked.exactly) if asked.exactly else self.admit()) as pin:
             return PinAnswer(pin.version, pin.hash, is_new=True)
+
+    def _is_running(self, version: int, hash: str) -> bool:
+        """Whether a rollout that was admitted on that version still has its first pin."""
+        firsts = (pin for pin in self._buffers.rollouts if not pin.is_exact)
+        return any((pin.version, pin.hash) == (version, hash) for pin in firsts)
 
     async def _pin_what_is_served(self, wanted: Wanted, arrived_at_s: float) -> Pin:
         while True:
