@@ -4,7 +4,7 @@ After a resume with `step=torch.tensor(2)`, a worker served the abandoned versio
 
 **Cause.** The step was stored as `tensor(2)`, which reads as none. With no step, or with the head's manifest lost, nothing counted as abandoned.
 
-**Fix.** A step is any whole number, or is refused. A trainer's first call without a step begins a run if its weights are an older version's. So does any call that has the weights which `resume` has just been given. A head without a manifest counts as abandoned, unless the log shows an earlier step. The first try left out that last part, and repeated every keyframe that replaces a lost chain, so the holder's record now has the step.
+**Fix.** A step is any whole number, or is refused. A trainer's first call without a step begins a run if its weights are an older version's. So does any call that has the weights which `resume` has just been given. A head without a manifest counts as abandoned, unless the log shows an earlier step. The first try left out that last part, and repeated every keyframe that replaces a lost chain, so the holder's record now has the step. The search for an older version at first went past the oldest kept one, and with a store down took its silence for a resume.
 
 **Still open.** A checkpoint that was never published, with no step or a later one, looks like the next version if `resume` is not called. It was first tried to begin a run whenever `resume` is given other weights than the head's. But then a trainer that resumes and goes on past the head takes 4 versions, where the tests of checkpoints, the fault campaign and the audit all hold it to the next number.
 

@@ -5,11 +5,13 @@ from typing import Any
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 import weightrelay
-from tests.cluster.kit import QUICK
+from tests.cluster.kit import QUICK, versions_on_disk
 from tests.cluster.test_trainers import on_two_ranks
 from tests.conftest import Launch
+from tests.waiting import wait_until
 from weightrelay.errors import Missing
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher import resuming
@@ -66,6 +68,20 @@ def test_publishing_what_resume_was_given_begins_a_run(
         return publisher.publish(rows, step=step, labels={"update": "a"}, files={"a": b"b"}).number
 
     assert on_two_ranks(launch(regions=0, settings=QUICK), train) == [number] * 2
+
+
+def test_a_released_version_is_no_sign_of_a_resume_while_a_store_is_down(launch: Launch) -> None:
+    local, steps = launch(regions=0, settings=replace(QUICK, keyframe_every=3)), iter(range(60))
+    with weightrelay.Publisher(local.config_path) as publisher:
+        while local.status("store-1")["oldest"] <= 1:
+            last = publisher.publish(weights_of(next(steps)))
+    wait_until(
+        lambda: all(1 not in versions_on_disk(local, it) for it in ("store-1", "store-2")),
+        "version 1 to be deleted",
+    )
+    local.kill("store-3")
+    with weightrelay.Publisher(local.config_path) as publisher:
+        assert publisher.publish(weights_of(-1)).number == last.number + 1
 
 
 def test_a_head_whose_manifest_is_lost_may_be_abandoned(

@@ -56,6 +56,8 @@ class Resuming:
         """Whether these weights are of a recent version, after which a trainer published others."""
         entry, ends, is_older = state.head, _ends_of(state), False
         while entry and entry.hash != new.hash:
+            if entry.version < state.oldest_kept:  # A store that is down might seem to have it.
+                return False
             try:
                 manifest = await named_manifest(self._supply, entry)
             except (Unavailable, Missing, Corrupt) as error:
