@@ -56,10 +56,11 @@ def test_a_batch_that_waits_says_why_once_for_all_its_prompts() -> None:
 
     with (
         patch.object(workers, "now_s", lambda: passed_s),
-        patch.object(workers, "asyncio", MagicMock(sleep=skip)),
+        patch.object(workers, "asyncio", MagicMock(sleep=skip, TaskGroup=asyncio.TaskGroup)),
         patch.object(workers, "logger") as logger,
         pytest.raises(Unavailable),
     ):
-        asyncio.run(workers._Batch(MagicMock(), MagicMock(), {}, 100).run(["a", "b", "c", "d"]))
+        client = MagicMock(cluster=MagicMock(keys_dir=None))
+        asyncio.run(workers._Batch(client, MagicMock(), {}, 100).run(["a", "b", "c", "d"]))
     assert logger.warning.call_count == 3
     assert "know of no worker that serves" in logger.warning.call_args.args[1]

@@ -25,7 +25,7 @@ from weightrelay.protocol.sources import ACROSS_LINK
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel
 from weightrelay.transfer.fetcher import Fetcher, Presence
-from weightrelay.transfer.uploader import Uploader, in_blocks
+from weightrelay.transfer.uploader import LinkUploader, in_blocks
 
 Blocks = AsyncGenerator[tuple[memoryview, bool], None]
 PIECES = [PieceName(Attempt(1, 1, 1), index) for index in range(400)]
@@ -45,7 +45,7 @@ class Store:
         self.held = ItemSet(PIECES)
         self.requested: list[Item] = []
         self.connections: list[Channel] = []
-        self.uploader = Uploader(self.held, self._read)
+        self.uploader = LinkUploader(self.held, self._read)
 
     def check_is_up(self) -> None:
         if not self.is_up:
