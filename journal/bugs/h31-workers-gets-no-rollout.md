@@ -10,3 +10,5 @@ Found by independent tests of the clients' history and of the guards, and by a r
 | One worker's 401 or 404 ended the batch. | It was taken for the trainer's mistake. | It is that worker's failure, unless every worker says so twice. | `test_one_worker_with_another_model_ends_no_batch` |
 
 **Cost.** Each relay's report names all its region's workers, which is about twice the bytes (not measured). A wrong API key or model raises `BadConfig` after about 2 s, and not at once.
+
+**Trying to break it.** An independent test found that a wrong model then waited out `patience_s` beside a replica, whose later hosts are never asked. Only workers that take requests now count (`test_a_wrong_model_is_told_though_a_later_host_is_never_asked`).

@@ -132,3 +132,13 @@ def test_a_rollout_whose_connection_died_without_a_word_starts_again(
 
     assert len(asyncio.run(ask())[0].token_ids) == 10
     assert metric(local, WORKER, ADMITTED) == 2
+
+
+def test_a_wrong_model_is_told_though_a_later_host_is_never_asked(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(workers=2, hosts_per_replica=2, engine=STANDIN, settings=Settings())
+    local.wait_for_version(train(local).publish().number)
+    workers = Workers(local.config_path, patience_s=30)
+    with pytest.raises(BadConfig, match="check the API key"):
+        workers.generate(["a"], min_version=1, max_tokens=2, model="neither")

@@ -50,21 +50,17 @@ class Balancer:
 
     def all_are_misconfigured(self, now_s: float) -> bool:
         """Each must have said so again after its rest, by when new keys would have been loaded."""
-        present = (worker for worker in self._conditions if not self.is_lost(worker, now_s))
-        spans = [self._misconfigured_s.get(worker, (now_s, now_s)) for worker in present]
+        spans = [
+            self._misconfigured_s.get(worker, (now_s, now_s)) for worker in self._serving(now_s)
+        ]
         return bool(spans) and all(
             last_s - first_s >= _REST_S and now_s - last_s < LOST_S for first_s, last_s in spans
         )
 
     def choose(self, now_s: float) -> str | None:
         """The least busy. Other ranks are choosing too, so ties are broken at random."""
-        willing = [
-            worker
-            for worker, said in self._conditions.items()
-            if _takes_requests(said)
-            and not self.is_lost(worker, now_s)
-            and now_s >= self._rested_at_s.get(worker, -math.inf)
-        ]
+        rested_at_s = self._rested_at_s
+        willing = [it for it in self._serving(now_s) if now_s >= rested_at_s.get(it, -math.inf)]
         return min(willing, key=lambda it: (self.running[it], random.random()), default=None)
 
     def why_none(self, now_s: float) -> str:
@@ -72,6 +68,10 @@ class Balancer:
             if said.reason and not self.is_lost(worker, now_s):
                 return f"{said.name}: {said.reason}"
         return "the relays know of no worker that serves"
+
+    def _serving(self, now_s: float) -> list[str]:
+        known = self._conditions.items()
+        return [it for it, said in known if _takes_requests(said) and not self.is_lost(it, now_s)]
 
 
 def _takes_requests(said: Condition) -> bool:
