@@ -1,6 +1,7 @@
 """Known issues of workers and replicas. Each test is expected to fail."""
 
 import asyncio
+import mmap
 
 import pytest
 
@@ -54,3 +55,22 @@ def test_no_pin_reads_rot_before_the_scrub(launch: Launch, train: Train) -> None
     reader = weightrelay.attach(local.config_path, "us-worker-1")
     with pytest.raises(weightrelay.PinRevoked), reader.pin() as weights:
         flip_byte(weights.path, weights.path.stat().st_size - 1)
+
+
+@known("W43: a mapping that the program has made by itself is not copied")
+def test_a_program_s_own_mapping_of_a_pin_s_file_keeps_its_values(
+    launch: Launch, train: Train
+) -> None:
+    """`from_pretrained(weights.folder)` makes one."""
+    local = launch(settings=Settings(cutoff_s=6.0))
+    trainer = train(local)
+    local.wait_for_version(trainer.publish().number)
+    reader = weightrelay.attach(local.config_path, "us-worker-1")
+    with reader.pin() as weights, weights.path.open("rb") as file:
+        own = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+        pinned = own[:]
+    with own:
+        local.wait_for_version(trainer.publish().number)
+        local.wait_for_version(trainer.publish().number)
+        if own[:] != pinned:
+            pytest.fail("it has turned into a later version")

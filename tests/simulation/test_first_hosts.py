@@ -34,9 +34,6 @@ class _Doubled(Replicas):
         region, replica = self.network.sites[name], self.replica_of[name]
         return WorkerNode(name=name, address=f"{name}:1", region=region, replica=replica, part=part)
 
-    async def _roll_out(self, *_: object) -> None:
-        """Long pins would keep the replica over 3 versions behind now and then."""
-
     def _serves(self, name: str) -> bool:
         """A rollout that has to wait for a newer read of the head is not refused."""
         self.world.current, replica = self.processes[name], self._workers[name].replica
@@ -76,7 +73,7 @@ def _lose_the_first_host(fault: str, seed: int) -> None:
             undo = schedule._cut(frozenset([lost]), frozenset(fleet.relays))
         else:
             undo = schedule._cut(frozenset(it.name for it in fleet._workers[lost].replica.hosts))
-        heir = fleet.watch(90)[-1]  # as R3 allows
+        heir = fleet.watch(60)[-1]
         assert heir not in (lost, None)
         undo()
         assert set(fleet.watch(30)) == {heir}
@@ -98,7 +95,7 @@ def _come_back_after_the_heir() -> None:
         assert lost
         replica = fleet._workers[lost].replica
         undo = schedule._cut(frozenset(it.name for it in replica.hosts))
-        heir = fleet.watch(90)[-1]
+        heir = fleet.watch(60)[-1]
         assert heir and heir != lost
         fleet.kill(heir)
         fleet.watch(20)
