@@ -16,7 +16,8 @@ If the copy would take over half of the free memory, leaving the block raises `N
 | Make the pages unreadable | The program dies. |
 | Hold the pin until the views are gone, and copy only when it is revoked | A forgotten variable would delay each version by `drain_s`, and a paused reader can't copy. |
 
-**What is left.** Arrays of a pin that was revoked may change, which `PinRevoked` says. A mapping that a program makes of `weights.path` by itself is out of our sight.
+**What is left.** Arrays of a pin that was revoked may change, which `PinRevoked` says. A mapping that a program makes of `weights.path` by itself is not copied: an independent test saw a model from `from_pretrained(weights.folder)` turn into a later version
+(`test_a_program_s_own_mapping_of_a_pin_s_file_keeps_its_values`, expected to fail). Copying it in place was not built, since its owner may unmap it meanwhile.
 
 **Tests.** `test_arrays_that_outlive_their_pin_keep_their_values`, `test_a_model_that_was_assigned_a_pin_s_tensors_keeps_that_version`, `test_only_what_outlives_a_pin_is_copied_and_only_if_there_is_room`.
 
