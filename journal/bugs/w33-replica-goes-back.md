@@ -27,6 +27,8 @@ The holder refuses once its lease has run out, which is before any relay forgets
 | A rival counts if any one relay names it | One lying relay could keep every replica of its region from starting. |
 | A lease in etcd | Workers have no way to etcd, and each renewal would cross the link. |
 
+**A mistake on the way.** The first listed host was known by the file's pattern, so one whose `--tensors` overrode that never led. An independent test found it. It is now known by its name.
+
 **What is left.** A region that is split in two, with a relay and a whole set of hosts on each side, has two first hosts, until a lease after it has healed. Two relays have no majority.
 An independent test got two by restarting one relay while the first host was paused. So a relay that has run for less than a lease no longer outweighs another's record. By reading, restarting all relays then still does it, and so does a relay that the first host could not reach.
 

@@ -275,6 +275,7 @@ def test_which_host_is_first() -> None:
         assert [may_claim(it, rosters, []) for it in (first, other)] == [True, False]
         assert [possible_firsts(it, rosters, []) for it in (first, other)] == [[], [first]]
     assert first_part(first, [other], listed=[other, first]) == other.part
+    assert may_claim(replace(first, part="~a|c"), rosters, [first, other])  # Its flag overrides it.
     first, *others = hosts("1/2", "2/2", "2/3", "~a")
     assert [not objection(host, [first]) for host in others] == [True, False, False]
 

@@ -73,7 +73,9 @@ def first_part(own: Host, others: Iterable[Host], listed: Sequence[Host]) -> str
     """The one that the first host has: stage 1, or the pattern that is listed or sorts first."""
     if (ours := Part.parse(own.part)).pattern is None:
         return str(Part(1, ours.count))
-    return listed[0].part if listed else min(it.part for it in (own, *_peers(own, others)))
+    if listed:  # That host's flags may give it another pattern than the file does.
+        return own.part if listed[0].name == own.name else listed[0].part
+    return min(it.part for it in (own, *_peers(own, others)))
 
 
 def rivals(own: Host, rosters: Sequence[Roster]) -> list[Host]:
