@@ -4,7 +4,7 @@ Under `cast_lm_head_to_fp32`, 136 of 6,464 changed weights reached the worker. A
 
 **Cause.** Any FP32 parameter was taken for a master. The end of training went by the step's number. Ranks met only if a version was pending.
 
-**Fix.** That head keeps its dtype. The first fix also kept any few FP32 layers of a 16-bit model, but those are usually masters beside a frozen base, and SGLang then skipped every version. The end of training always codes the weights, and commits them if their hash is new. Tensors' version counters would have been cheaper, but they miss writes through `.data`. The first fix raised if the stores were away, though nothing had changed. The ranks now compare their weights with the last manifest in that case. The ranks wait for each other before every publish.
+**Fix.** That head keeps its dtype. The first fix also kept any few FP32 layers of a 16-bit model, but those are usually masters beside a frozen base, and SGLang then skipped every version. The end of training always codes the weights, and commits them if their hash is new. Tensors' version counters would have been cheaper, but they miss writes through `.data`. The first fix raised if the stores were away, though nothing had changed. The ranks now compare their weights with the last manifest in that case, and only in that one: at first this hid `Fenced` too. The ranks wait for each other before every publish.
 
 **Test.** `test_a_head_that_trl_computes_in_fp32_is_not_rounded`, `test_weights_that_change_after_the_last_step_are_published`, `test_the_last_weights_wait_for_a_rank_that_is_held_up`.
 

@@ -154,3 +154,15 @@ def test_if_changed_heeds_new_files_and_needs_no_store_for_the_same_weights(laun
         return [*outcomes, submit(4, 0, b"b"), submit(5, rank, b"b")]
 
     assert on_two_ranks(local, train) == [[1, 1, 2, 2, weightrelay.Unavailable]] * 2
+
+
+def test_if_changed_does_not_hide_a_takeover(launch: Launch) -> None:
+    config, weights = (
+        launch(regions=0, settings=Settings(cutoff_s=1.0)).config_path,
+        {"w": np.ones(4)},
+    )
+    with weightrelay.Publisher(config) as publisher:
+        publisher.publish(weights)
+        weightrelay.Publisher(config).close()
+        with pytest.raises(weightrelay.Fenced):
+            publisher.submit(weights, if_changed=True).result()

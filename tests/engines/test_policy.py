@@ -367,3 +367,10 @@ def test_a_wrapper_is_tried_whatever_its_inputs_and_parts(forward: Any) -> None:
     kind = type("Wrapper", (torch.nn.ModuleDict,), {"forward": forward})
     with pytest.raises(BadWeights, match="changes the logits"):
         published(kind({"model": tiny_model(), "cap": torch.nn.Tanh()}))
+
+
+def test_a_library_s_notes_on_the_configuration_change_no_file() -> None:
+    model = tiny_model()
+    files = {"config.json": model.config.to_json_string().encode()}
+    model.config.update({"a_version": "1", "keys_to_ignore_at_inference": ["a"], "num_labels": 1})
+    assert corrector_for(model)(files) == files

@@ -100,7 +100,7 @@ class Leader:
             options = replace(options, if_changed=False)
         try:
             state = await self._session.begin()
-        except WeightRelayError:
+        except Unavailable:
             if options.if_changed and self._version and await self._are_the_last(weights):
                 return self._version
             raise

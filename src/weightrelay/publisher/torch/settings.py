@@ -30,8 +30,10 @@ _LEFT_TO_THE_FILE = re.compile(
     r"_.*|(torch_)?dtype|use_cache|transformers_\w+|architectures|auto_map|quantization_config"
     r"|(pad|bos|eos)_token_id|output_(attentions|hidden_states|router_logits)|return_dict"
     r"|\w*(dropout|pdrop)|router_\w+_loss_coef|gradient_checkpointing|distributed_config"
+    r"|id2label|label2id|problem_type"
 )
 _TIED = "tie_word_embeddings"
+_ABSENT = object()
 
 
 def corrector_for(model: Any, are_given: bool = True) -> Callable[[Files], Files]:
@@ -75,7 +77,8 @@ def _corrected(file: bytes, model: weakref.ref[Any], live_json: str) -> bytes:
 
 def _undo_late_edits(wanted: Settings, said: Settings, model: Any) -> None:
     """Layers read most settings once, so a later edit of `model.config` may have changed nothing.
-    The file's value stays wherever it builds layers that are more like the live ones."""
+    The file's value stays wherever it builds layers that are more like the live ones. A key that
+    the file lacks is some library's note, unless the layers show otherwise."""
     traits = traits_of(model)
 
     def likeness() -> int:
@@ -86,8 +89,12 @@ def _undo_late_edits(wanted: Settings, said: Settings, model: Any) -> None:
 
     best = likeness()
     for part, key, value in list(_differences(wanted, said)):
-        edit, part[key] = part[key], value
-        if (found := likeness()) > best:
+        edit, is_new = part[key], value is _ABSENT
+        if is_new:
+            del part[key]
+        else:
+            part[key] = value
+        if (found := likeness()) > best or (is_new and found == best):
             best = found
         else:
             part[key] = edit
@@ -97,8 +104,8 @@ def _differences(wanted: Settings, said: Settings) -> Iterator[tuple[Settings, s
     for key, value in wanted.items():
         if _is_a_part(value) and _is_a_part(said.get(key)):
             yield from _differences(value, said[key])
-        elif key in said and said[key] != value:
-            yield wanted, key, said[key]
+        elif said.get(key, _ABSENT) != value:
+            yield wanted, key, said.get(key, _ABSENT)
 
 
 def _parts(settings: Any) -> Iterator[Settings]:
