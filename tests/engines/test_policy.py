@@ -374,3 +374,11 @@ def test_a_library_s_notes_on_the_configuration_change_no_file() -> None:
     files = {"config.json": model.config.to_json_string().encode()}
     model.config.update({"a_version": "1", "keys_to_ignore_at_inference": ["a"], "num_labels": 1})
     assert corrector_for(model)(files) == files
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W37: the layers have the old value")
+def test_a_late_edit_that_only_the_mask_heeds_is_published() -> None:
+    model = tiny_model("gemma3_text", sliding_window=8)
+    files = {"config.json": model.config.to_json_string().encode()}
+    model.config.sliding_window = 4
+    assert json.loads(corrector_for(model)(files)["config.json"])["sliding_window"] == 4
