@@ -4,6 +4,8 @@ from itertools import product
 
 import pytest
 
+from tests.machine.kit import Site
+from weightrelay.machine.membership import Membership
 from weightrelay.machine.peers import Peer, Running, Waiting, unheard, why_not_next
 from weightrelay.machine.wal import Disk
 
@@ -52,3 +54,17 @@ def test_a_member_that_cannot_start_is_passed_over_unless_it_may_have_a_commit()
     assert next_of(a=RUNNING, b=sound, c=waiting((2, 6), failures=1)) == ["c"]
     as_long = Running(LOG, RUNNING.voters, (2, 6))
     assert next_of(a=as_long, b=sound, c=waiting((2, 6), failures=1)) == ["b"]
+    for committed, first in (5, "c"), (6, "b"):
+        never_stopped = Running(LOG, RUNNING.voters, committed=committed)
+        assert next_of(a=never_stopped, b=sound, c=waiting((2, 6), failures=1)) == [first]
+
+
+def test_the_operator_can_pass_over_a_member_that_is_ahead_and_cannot_start(site: Site) -> None:
+    a, b, c = site.hosts[:3]
+    site.init("--name=lab", f"--etcd={a},{b},{c}", f"--store={a},{b}", f"--relay=eu={c}")
+    member = Membership(site.lab / "cluster.toml", f"{a}:2379", a, site.folder, [])
+    states: list[Peer] = [waiting((2, 5)), RUNNING, waiting((2, 6), failures=1)]
+    peers = {f"{host}:2380": it for host, it in zip((a, b, c), states, strict=True)}
+    assert not member._is_next(peers)
+    (site.folder / "accept-loss").touch()
+    assert member._is_next(peers)

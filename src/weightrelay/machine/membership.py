@@ -43,6 +43,8 @@ from weightrelay.runtime.writing import make_folder, replace_file, sync_folder
 
 _POLL_S = 0.5
 _SHOWN_POLLS = 3  # A member whose turn it is stays so long, for the others to see its log.
+# One that has failed stays longer than that, or a sound one might never get to pass it over.
+_SHOWN_POLLS_AFTER_FAILING = 9
 _TRIAL_S = 30.0
 # Under this key and its address, each member keeps the members that its cluster.toml lists.
 _LISTS = "/weightrelay-run/members/"
@@ -140,6 +142,7 @@ class Membership:
             return Waiting(ticket, sorted(load_cluster(self._config).etcd), disk, self._failures)
 
         lasts, turns = dict[str, tuple[int, int]](), 0
+        polls = _SHOWN_POLLS_AFTER_FAILING if self._failures else _SHOWN_POLLS
         with showing(state, self._ip, split_address(self._own.peer_address)[1], self._tls):
             while True:
                 cluster, others = self._read_config()
@@ -152,7 +155,7 @@ class Membership:
                 else:
                     peers[self._own.peer_address] = state()
                     turns = turns + 1 if self._is_next(peers) else 0
-                    command = self._from_disk(cluster, others) if turns > _SHOWN_POLLS else None
+                    command = self._from_disk(cluster, others) if turns > polls else None
                 if command:
                     return command
                 time.sleep(_POLL_S)
@@ -189,11 +192,35 @@ class Membership:
                     f" on each machine that says so: touch {self._permit_path}"
                 )
                 return False
-        if reason := why_not_next(self._own.peer_address, peers):
-            self._say(f"etcd waits, as {reason}")
-            return False
+        own = self._own.peer_address
+        failing = [at for at, it in peers.items() if isinstance(it, Waiting) and it.failures]
+        if failing:
+            self._ask_for_commits(peers)
+        if reason := why_not_next(own, peers):
+            if own in failing or why_not_next(own, peers | dict.fromkeys(failing)):
+                self._say(f"etcd waits, as {reason}")
+                return False
+            if not self._permit_path.exists():
+                self._say(
+                    f"etcd waits, as {', '.join(failing)} can't start, and may alone have the last"
+                    f" commits. Mend it or, to accept that risk: touch {self._permit_path}"
+                )
+                return False
         self._say("etcd starts from its own disk, as no member that waits has a longer log")
         return True
+
+    def _ask_for_commits(self, peers: dict[str, Peer]) -> None:
+        """A member that has had a leader since its start tells its commit index without one."""
+        for other in self._read_config()[1]:
+            if isinstance(peer := peers.get(other.peer_address), Running):
+                with contextlib.suppress(Unavailable):
+                    status = self._probe(other.address).ask_json(
+                        "/v3/maintenance/status", {}, ASK_S
+                    )
+                    index = int(status.get("raftIndex", 0))
+                    peers[other.peer_address] = Running(
+                        peer.cluster_id, peer.voters, peer.last, index
+                    )
 
     def _found_if_all_are_empty(
         self, cluster: Cluster, others: list[etcd.Member], peers: dict[str, Peer], ticket: str

@@ -27,6 +27,7 @@ class Running(msgspec.Struct, frozen=True):
     cluster_id: int
     voters: frozenset[int]  # as far as it has heard
     last: tuple[int, int] = (0, 0)  # It has at least this, if it was seen before it started.
+    committed: int = 0  # It has every commit up to this index.
 
 
 Peer = Waiting | Running | None  # None is silent, and may be either.
@@ -68,7 +69,9 @@ def why_not_next(own: str, peers: Mapping[str, Peer]) -> str | None:
     def rank(address: str) -> tuple[bool, tuple[int, int], int, str]:
         peer, disk = waiting[address]
         is_unlisted = any(disk.member_id not in it.voters for it in running.values())
-        is_covered = any(it.last >= disk.last for it in running.values())
+        is_covered = any(
+            it.last >= disk.last or it.committed >= disk.last[1] for it in running.values()
+        )
         is_passed_over = peer.failures > 0 and (is_unlisted or is_covered)
         return not is_passed_over, disk.last, -peer.failures, address
 
