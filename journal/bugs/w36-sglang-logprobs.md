@@ -15,3 +15,7 @@
 **Still open.** Under a grammar, vLLM's logprobs are among the allowed tokens alone (`test_logprobs_under_a_grammar_are_the_models_own`). Its runner masks the logits in place, and offers no hook before that. Scoring again can't serve there, since a rollout across versions has outlived the weights of its earlier spans.
 
 **A first try** compared the scored ids with the reply's. SGLang reports the vocabulary's last id as 0 there, so each reply with that token got a 503. An independent test of the fix found it. Now only the count is compared, and the reply keeps its own ids.
+
+**The fix brought a smaller fault, which is only partly mended.** Scoring must end within the time that a swap gives a cut reply. In an independent test, 63 of 64 cut rollouts of 200 tokens got a 503, on one core, where none had before.
+Scoring now counts as the engine's work, which gives it 8 s and not 3 (`test_scoring_counts_as_work_so_that_a_swap_waits_for_it`). That alone changed nothing, since SGLang scored them all in one step.
+With 8 requests at a time, 15 and 14 of 64 are lost (`test_a_cut_reply_with_a_penalty_needs_no_pass_that_a_swap_could_outrun` shows the cause). The fix stays, since wrong logprobs under a good tag are worse than an error.

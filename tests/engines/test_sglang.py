@@ -41,7 +41,7 @@ from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.adapter import CONFIG_TENSOR, padded
-from weightrelay.worker.engine import CheckingEngine, Json, Load, Setup
+from weightrelay.worker.engine import CheckingEngine, Json, Load, MeteredEngine, Setup
 from weightrelay.worker.passing import Call
 
 HELLO = [{"role": "user", "content": "hello"}]
@@ -279,6 +279,34 @@ class TestSglang(Contract):
             "/update_weights_from_disk", {"model_path": str(second), "weight_version": label}
         )
         assert not driver.run(driver.engine.holds(load.token))
+
+    def test_scoring_counts_as_work_so_that_a_swap_waits_for_it(self, driver: Driver) -> None:
+        load, engine = driver.load(driver.subject.versions[0]), driver.engine
+        assert isinstance(engine, MeteredEngine)
+        before_s = engine.worked_s()
+        driver.ask(load, logprobs=0)
+        assert engine.worked_s() == before_s
+        driver.ask(load, logprobs=0, repetition_penalty=1.1)
+        assert engine.worked_s() > before_s
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W36: it is scored again")
+    def test_a_cut_reply_with_a_penalty_needs_no_pass_that_a_swap_could_outrun(
+        self, driver: Driver
+    ) -> None:
+        load, engine = driver.load(driver.subject.versions[0]), driver.engine
+        assert isinstance(engine, MeteredEngine)
+        before_s = engine.worked_s()
+        request = driver.request(load, max_tokens=600, logprobs=0, repetition_penalty=1.1)
+
+        async def cut_once_it_runs() -> None:
+            running = asyncio.create_task(driver.collect(request))
+            for _ in range(2):  # It makes tokens beside these.
+                await driver.collect(driver.request(load))
+            request.cut.set()
+            await running
+
+        driver.run(cut_once_it_runs())
+        assert engine.worked_s() == before_s
 
     def test_an_empty_prompt_is_rejected_and_harms_nothing(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])

@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import sys
 from collections import defaultdict
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, AsyncIterator
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -44,6 +44,8 @@ from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.passing import Call, Event
 
 _IDLE_WAIT_S = 30
+_POLL_S = 0.02
+_SCORED_AT_ONCE = 8  # requests, after a cut
 _COMPLETION_TOKENS = 16  # by default
 _BEFORE_HASH = "+folder-"  # in a label, after the token
 _WHOLE: Json = {"stream": False, "stream_options": None, "return_token_ids": True}
@@ -104,6 +106,10 @@ class SglangEngine:
         self._comparer = Comparer(self._options.python, heeds_all=True)
         self._held: _Held | None = None
         self._silence_s = 0.0
+        # In one step for all of a cut's replies, none would be done when the swap can wait no more.
+        self._few = asyncio.Semaphore(_SCORED_AT_ONCE)
+        self._scoring = scoring.BusyTime()
+        self._cuts: list[asyncio.Event] = []  # of the requests that it is generating
         self._self_check = SelfCheck(self._options.python, setup.data_dir / "sglang" / "checked")
         self._update: asyncio.Task[_Held] | None = None
         self._abort: asyncio.Task[None] | None = None
@@ -136,6 +142,10 @@ class SglangEngine:
             return is_held and self._silence_s < self._options.step_timeout_s
         return False
 
+    def worked_s(self) -> float:
+        """Scoring the replies that a swap has cut is work, though no answer shows it yet."""
+        return self._scoring.total_s()
+
     def is_stalled(self) -> bool:
         return self._silence_s >= stall_s(self._options.step_timeout_s)
 
@@ -147,11 +157,14 @@ class SglangEngine:
         )
         if is_scored := wants_logprobs and changes_logits(body, held.settings):
             request = replace(request, body=body | _scorable_limit(request, prompts, held))
-        async with aborting(request, self._abort_all):
+        async with self._generating(request):
             reply = await self._ask(held, request)
         if is_scored:
             count = int(body.get("top_logprobs" if request.is_chat else "logprobs") or 0)
-            choices, scorer = reply["choices"], scoring.Scorer(partial(self._score, held), count)
+            choices, scorer = (
+                reply["choices"],
+                scoring.Scorer(partial(self._score, held, cut=request.cut), count),
+            )
             every = await scorer.scores(
                 [it["prompt_token_ids"] for it in choices], [it["token_ids"] for it in choices]
             )
@@ -185,7 +198,7 @@ class SglangEngine:
         prompts, limit = await self._checked_prompts(held, request), None
         if is_scored := asked.return_logprob and changes_logits(request.body, held.settings):
             limit = _scorable_limit(request, prompts, held)["max_tokens"]
-        async with aborting(request, self._abort_all):
+        async with self._generating(request):
             said = await self._post(held, call.path, asked.for_server(limit))
         for reply in (replies := said if isinstance(said, list) else [said]):
             _check_label(reply["meta_info"].pop("weight_version"), held)
@@ -196,7 +209,7 @@ class SglangEngine:
             asked.finish(reply, choice)
         if is_scored:
             wanted = asked.top_logprobs_num, asked.return_text_in_logprobs
-            every = await scoring.Scorer(partial(self._score, held), *wanted).scores(
+            every = await scoring.Scorer(partial(self._score, held, cut=call.cut), *wanted).scores(
                 [it for it in prompts for _ in range(len(replies) // len(prompts))],
                 [it.get("output_ids", []) for it in replies],
             )
@@ -350,8 +363,14 @@ class SglangEngine:
         await heed_endings(self._server, reply["choices"], body, held.ends)
         return reply | {"model": body.get("model")}
 
-    async def _score(self, held: _Held, body: Json) -> list[Json]:
-        replies: list[Json] = await self._post(held, "/generate", body)
+    async def _score(self, held: _Held, body: Json, cut: asyncio.Event | None = None) -> list[Json]:
+        with self._scoring.counted():
+            while any(it.is_set() for it in self._cuts):  # Their aborts would end this too.
+                await asyncio.sleep(_POLL_S)
+            if self._abort:
+                await asyncio.wait([self._abort])
+            async with self._few if cut and cut.is_set() else contextlib.nullcontext():
+                replies: list[Json] = await self._post(held, "/generate", body)
         for reply in replies:
             _check_label(reply["meta_info"]["weight_version"], held)
         return replies
@@ -365,6 +384,15 @@ class SglangEngine:
             if held.adapter and held.adapter in str(error):
                 raise Unavailable("SGLang has lost that version's adapter") from None
             raise
+
+    @contextlib.asynccontextmanager
+    async def _generating(self, request: Request) -> AsyncIterator[None]:
+        self._cuts.append(request.cut)
+        try:
+            async with aborting(request, self._abort_all):
+                yield
+        finally:
+            self._cuts.remove(request.cut)
 
     async def _abort_all(self) -> None:
         """A cut reaches every request at once, and they share one call."""

@@ -6,13 +6,14 @@ applies none to a prompt. So such a reply is sent again, as the end of a prompt,
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.sglang.logprobs import NoTokenToPick
 from weightrelay.integrations.sglang.server import Server
+from weightrelay.runtime.clock import now_s
 from weightrelay.worker.engine import Json
 
 _TRIES, _AGAIN_AFTER_S = 20, 0.05
@@ -52,6 +53,28 @@ class Scorer:
                 return _read(await self.generate(body), asked)
             await asyncio.sleep(_AGAIN_AFTER_S)
         return _read(await self.generate(body), asked)
+
+
+class BusyTime:
+    """For how long any scoring has been under way."""
+
+    def __init__(self) -> None:
+        self._count, self._total_s, self._as_of_s = 0, 0.0, 0.0
+
+    def total_s(self) -> float:
+        before_s, self._as_of_s = self._as_of_s, now_s()
+        self._total_s += self._as_of_s - before_s if self._count else 0
+        return self._total_s
+
+    @contextlib.contextmanager
+    def counted(self) -> Iterator[None]:
+        self.total_s()
+        self._count += 1
+        try:
+            yield
+        finally:
+            self.total_s()
+            self._count -= 1
 
 
 class _Aborted(Unavailable):
