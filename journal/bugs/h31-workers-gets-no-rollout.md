@@ -11,4 +11,6 @@ Found by independent tests of the clients' history and of the guards, and by a r
 
 **Cost.** Each relay's report names all its region's workers, which is about twice the bytes (not measured). A wrong API key or model raises `BadConfig` after about 2 s, and not at once.
 
-**Trying to break it.** An independent test found that a wrong model then waited out `patience_s` beside a replica, whose later hosts are never asked. Only workers that take requests now count (`test_a_wrong_model_is_told_though_a_later_host_is_never_asked`).
+**Trying to break it.** An independent test found that a wrong model then waited out `patience_s` beside a replica, whose later hosts are never asked. We then counted only workers that serve (`test_a_wrong_model_is_told_though_a_later_host_is_never_asked`).
+The same test found that this ended a batch while the only sound worker restarted. Every first host that has not stopped now counts (`test_a_worker_that_may_yet_serve_keeps_a_batch_waiting`).
+So beside a worker that stays stale, a wrong key is only warned of until `patience_s` is over.

@@ -51,7 +51,9 @@ class Balancer:
     def all_are_misconfigured(self, now_s: float) -> bool:
         """Each must have said so again after its rest, by when new keys would have been loaded."""
         spans = [
-            self._misconfigured_s.get(worker, (now_s, now_s)) for worker in self._serving(now_s)
+            self._misconfigured_s.get(worker, (now_s, now_s))
+            for worker, said in self._conditions.items()  # Those that are starting count too.
+            if said.is_first and said.state != "stopped" and not self.is_lost(worker, now_s)
         ]
         return bool(spans) and all(
             last_s - first_s >= _REST_S and now_s - last_s < LOST_S for first_s, last_s in spans
