@@ -268,3 +268,35 @@
 - [x-version-waits-for-the-next](x-version-waits-for-the-next.md): A version that had arrived waited for the next one
 - [x-wait-and-older-versions](x-wait-and-older-versions.md): `wait` returned while only the bucket had the older versions
 - [x-wait-overlooks-the-trainer](x-wait-overlooks-the-trainer.md): `wait` overlooked the trainer once all stores had restarted
+- [f12-fetcher-test-under-load](f12-fetcher-test-under-load.md): F12, a test of the fetcher failed under load
+- [h31-replica-split-by-pattern](h31-replica-split-by-pattern.md): H31, `Workers` never used a replica that is split by pattern
+- [h33-a-compaction-given-up](h33-a-compaction-given-up.md): Publishing ended for good in the promised room (H33)
+- [h45-partial-lora-on-a-delta-net](h45-partial-lora-on-a-delta-net.md): H45, Qwen3.5 with LoRA on only some projections restarted vLLM again and again
+- [k38-needless-warning](k38-needless-warning.md): K38, `status` warned of a compaction that had room
+- [l20-wait-counts-a-deleted-copy](l20-wait-counts-a-deleted-copy.md): `wait` counted a kept version that a store had deleted (L20)
+- [l21-a-rotten-member-of-etcd](l21-a-rotten-member-of-etcd.md): One flipped bit in one member of etcd deleted every version (L21)
+- [l22-a-rollback-s-version](l22-a-rollback-s-version.md): Letting go deleted the version of an unfinished rollback (L22)
+- [l23-a-repeated-restore](l23-a-repeated-restore.md): A repeated `restore` changed a rollback's hold (L23)
+- [l24-before-a-lost-version](l24-before-a-lost-version.md): A whole version couldn't be exported once a later one was lost (L24)
+- [l28-a-set-aside-file](l28-a-set-aside-file.md): A full store deleted a set-aside file that it couldn't rewrite (L28)
+- [l30-a-silent-connection-to-etcd](l30-a-silent-connection-to-etcd.md): A connection to etcd that was lost silently counted for `wait` (L30, J3)
+- [l31-moving-back-from-a-bucket](l31-moving-back-from-a-bucket.md): The steps for moving back from a bucket could leave versions behind (L31)
+- [s24-invented-workers](s24-invented-workers.md): S24, invented workers keep a region's engines from a version (partly fixed)
+- [s25-retiring-keys](s25-retiring-keys.md): S25, retiring a key cost a kept version, and a node whose keys hung went unnoticed
+- [s27-posing-as-a-host](s27-posing-as-a-host.md): S27, any worker can pose as a replica's host (open)
+- [w42-unlisted-voter](w42-unlisted-voter.md): W42, a member that was taken off the list kept its vote unnoticed
+- [w45-engines-compute-otherwise](w45-engines-compute-otherwise.md): W45, an engine computed otherwise than the trainer, in a way that no list named
+- [w49-exported-dora](w49-exported-dora.md): `from_pretrained` on an export with DoRA gave another policy (W49)
+- [w50-a-hold-s-number](w50-a-hold-s-number.md): A rollback after a failed one had the same number (K35)
+- [x-a-bad-request-fails-the-next](x-a-bad-request-fails-the-next.md): A request that tripped vLLM could fail the next one
+- [x-a-rotten-folder](x-a-rotten-folder.md): One rotten folder was never repaired, and ended the store
+- [x-an-unreadable-mark](x-an-unreadable-mark.md): A bad sector in `seen` kept a store or worker from starting
+- [x-an-urgent-report-goes-unhelped](x-an-urgent-report-goes-unhelped.md): After a long cut, a few workers waited 5 s for a delta
+- [x-another-cluster-s-bucket](x-another-cluster-s-bucket.md): A cluster that moved to a bucket deleted another's versions
+- [x-attention-cap-dropped](x-attention-cap-dropped.md): The transformers engine left out Gemma 2's cap on attention scores
+- [x-bucket-and-one-machine](x-bucket-and-one-machine.md): With a bucket, `status` said OK while `publish` was refused
+- [x-damaged-member-holds-up-the-others](x-damaged-member-holds-up-the-others.md): One damaged member kept two sound ones from starting
+- [x-new-worker-waits-for-a-crossing-head](x-new-worker-waits-for-a-crossing-head.md): A new worker stopped copying from its peer to wait for a head that was still crossing (open)
+- [x-retired-keys-come-back](x-retired-keys-come-back.md): The next rotation trusted retired keys again
+- [x-sglang-runs-a-clients-code](x-sglang-runs-a-clients-code.md): A rollout client could run code in SGLang
+- [x-verl-took-a-part](x-verl-took-a-part.md): verl took one host's part for the whole update
