@@ -148,4 +148,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 
 **Bugs**
 
-[bugs/](bugs/README.md) has a page for each of 208 early bugs. A bug now gets a page only if it changed a design.
+[bugs/](bugs/README.md) has a page for each bug. [cost-of-the-fixes](cost-of-the-fixes.md) has what the fixes since 0.2.0 cost the main job.

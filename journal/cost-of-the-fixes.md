@@ -1,0 +1,16 @@
+# What the fixes since 0.2.0 cost the main job
+
+2edaa188 and 9b7773f7 ran alternately on one idle machine of 32 cores. Each run has three deltas, and all were exact.
+
+`python -m benchmarks.fleet --profile standin --versions 4 --seed 60217 --compare none --rest 5`
+
+| Seconds | 2edaa188 | 9b7773f7 |
+|---|---|---|
+| Time-to-fleet, median | 3.28, 3.50, 3.36 | 3.52, 3.66, 3.94 |
+| Time-to-fleet, worst | 3.97, 3.59, 3.60 | 3.67, 3.94, 4.08 |
+| `publish`, median | 2.63, 2.87, 2.65 | 2.87, 2.65, 3.10 |
+| The keyframe's time-to-fleet | 45.9, 22.5, 22.8 | 23.2, 23.2, 22.9 |
+
+So a delta takes about 9% longer. The sample is small, and the host was busy during the first run.
+
+Which fix costs that has not been traced. One candidate is L21, by which each change of the log is read from a second member. This profile has no replicas, engines or torch modules, so it doesn't show what their fixes cost.
