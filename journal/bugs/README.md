@@ -300,3 +300,4 @@
 - [x-retired-keys-come-back](x-retired-keys-come-back.md): The next rotation trusted retired keys again
 - [x-sglang-runs-a-clients-code](x-sglang-runs-a-clients-code.md): A rollout client could run code in SGLang
 - [x-verl-took-a-part](x-verl-took-a-part.md): verl took one host's part for the whole update
+- [x-rank-frozen-before-its-first-beat](x-rank-frozen-before-its-first-beat.md): A rank of vLLM that froze before its first heartbeat was never noticed

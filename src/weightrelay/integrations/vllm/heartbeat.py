@@ -21,6 +21,7 @@ def start() -> None:
     path = Path(os.environ[FOLDER], str(os.getpid()))
     fd = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
     fcntl.lockf(fd, fcntl.LOCK_EX)
+    os.utime(fd, (0, time.monotonic()))  # A new file has the time of day, which is far ahead.
     path.rename(path.with_suffix(".rank"))  # Only now, or it would be taken for dead.
     threading.Thread(target=_beat, args=(fd,), name="weightrelay-heartbeat", daemon=True).start()
 
