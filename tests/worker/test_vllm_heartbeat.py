@@ -29,7 +29,7 @@ def test_a_frozen_rank_is_told_from_a_dead_one_and_a_live_one(tmp_path: Path) ->
 
 
 def test_a_rank_that_freezes_before_its_first_beat_falls_silent_too(tmp_path: Path) -> None:
-    never_beats = f"import threading; threading.Thread.start = id; {RANK}"
+    never_beats = f"import threading; threading.Thread.start = lambda _: None; {RANK}"
     environment = os.environ | {heartbeat.FOLDER: str(tmp_path)}
     command = [sys.executable, "-c", never_beats]
     with subprocess.Popen(command, stdin=subprocess.PIPE, env=environment):
