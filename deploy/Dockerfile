@@ -6,14 +6,8 @@
 # hadolint global ignore=DL3008
 ARG VLLM=vllm/vllm-openai:v0.32.0
 
-# Debian's etcd is too old: it can give stale reads. etcd's own image has no shell for the guard.
+# Debian's etcd is too old: it can give stale reads. etcd's own image can't run the guard.
 FROM gcr.io/etcd-development/etcd:v3.5.28 AS etcd-release
-
-FROM debian:bookworm-slim AS etcd
-COPY --from=etcd-release /usr/local/bin/etcd /usr/local/bin/etcdctl /usr/local/bin/
-COPY deploy/etcd-guard /usr/local/bin/etcd-guard
-USER 10001:10001
-ENTRYPOINT ["etcd-guard", "/var/lib/etcd/log", "etcd"]
 
 # Your own image of vLLM, in which our extension can be imported. It keeps its packages' versions.
 FROM ${VLLM} AS vllm
@@ -27,6 +21,13 @@ COPY LICENSE README.md constraints.txt pyproject.toml setup.py ./
 COPY src src
 RUN python -m venv /opt/weightrelay \
     && /opt/weightrelay/bin/pip install --no-cache-dir --constraint constraints.txt .
+
+FROM python:3.11-slim-bookworm AS etcd
+COPY --from=etcd-release /usr/local/bin/etcd /usr/local/bin/etcdctl /usr/local/bin/
+COPY --from=build /opt/weightrelay /opt/weightrelay
+COPY deploy/etcd-guard /usr/local/bin/etcd-guard
+USER 10001:10001
+ENTRYPOINT ["etcd-guard", "/var/lib/etcd/log", "etcd"]
 
 FROM python:3.11-slim-bookworm
 # curl is for the probes, and tini reaps what an engine leaves behind.

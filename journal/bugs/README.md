@@ -301,3 +301,6 @@
 - [x-sglang-runs-a-clients-code](x-sglang-runs-a-clients-code.md): A rollout client could run code in SGLang
 - [x-verl-took-a-part](x-verl-took-a-part.md): verl took one host's part for the whole update
 - [x-rank-frozen-before-its-first-beat](x-rank-frozen-before-its-first-beat.md): A rank of vLLM that froze before its first heartbeat was never noticed
+- [f12-rollback-drill](f12-rollback-drill.md): F12 (J68), the drill of a rollback failed on slow cores
+- [l26-memory-snapshots](l26-memory-snapshots.md): L26 (K3), members of etcd that are resumed from snapshots of their memory lose commits
+- [l26-own-etcd-on-an-old-disk](l26-own-etcd-on-an-old-disk.md): L26 (K4), in an etcd that a lab runs, a member on an old disk voted at once

@@ -18,4 +18,4 @@ They are read from etcd's WAL. Starting etcd in isolation to ask it was dropped,
 
 **Cost.** Availability. If one server is down and a second's `run` restarts, or only two return from a power cut, the log stops until the third answers or the operator says to go on.
 
-**Not covered.** A machine that is resumed from a snapshot of its memory (K3) makes no start that could be held back: `run` and etcd are both as they were, just as after a pause. An etcd that a lab runs (K4) is not started by us, and `etcd-guard` holds back only an empty disk.
+**Its siblings** are [an etcd that a lab runs](l26-own-etcd-on-an-old-disk.md), and [snapshots of memory](l26-memory-snapshots.md).

@@ -91,7 +91,8 @@ class Site:
         python, env = str(root / "opt/weightrelay/bin/python"), dict(os.environ)
         if role == "etcd":
             lines = re.findall(r'(\w+)="?([^"\n]*)', (root / "etc/default/etcd").read_text())
-            env = dict(lines, PATH=os.defpath)
+            path = f"{os.defpath}:{Path(sys.executable).parent}"
+            env = dict(lines, PATH=path, WEIGHTRELAY_CONFIG=str(self.config_of(host)))
             command = _etcd_command(env["ETCD_DATA_DIR"])
         elif role == "trainer":
             command = [

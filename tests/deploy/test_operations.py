@@ -129,6 +129,9 @@ def test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back(site: Site) ->
         traffic.await_version(good := restored + 1)
         traffic.await_a_new_version()
         assert f"version {good}" in site.follow("When the fleet falls behind", {"1041": good})
+        good = max(traffic.published)  # The trainer has gone on, and old versions are released.
+        traffic.await_version(good + 1)
+        traffic.await_a_new_version()
         said = re.search(
             r"as version (\d+)", site.follow("Rolling back a bad policy", {"1041": good})
         )

@@ -65,6 +65,6 @@ def test_the_operator_can_pass_over_a_member_that_is_ahead_and_cannot_start(site
     member = Membership(site.lab / "cluster.toml", f"{a}:2379", a, site.folder, [])
     states: list[Peer] = [waiting((2, 5)), RUNNING, waiting((2, 6), failures=1)]
     peers = {f"{host}:2380": it for host, it in zip((a, b, c), states, strict=True)}
-    assert not member._is_next(peers)
+    assert not member._turn._is_next(peers)
     (site.folder / "accept-loss").touch()
-    assert member._is_next(peers)
+    assert member._turn._is_next(peers)

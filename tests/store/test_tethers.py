@@ -2,8 +2,12 @@
 
 import asyncio
 import math
+from contextlib import suppress
 from unittest.mock import Mock, patch
 
+import pytest
+
+from weightrelay.errors import Unavailable
 from weightrelay.log.tethers import Tethers
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import cancel
@@ -35,3 +39,28 @@ def test_a_connection_that_has_fallen_silent_does_not_count() -> None:
         return is_tied
 
     assert not asyncio.run(fall_silent())
+
+
+@pytest.mark.parametrize(("unheard_s", "counts"), [(10, True), (20, False)])
+def test_a_member_that_was_long_unheard_may_have_been_resumed(unheard_s: int, counts: bool) -> None:
+    """From a snapshot of its memory, which has the same connection and the same process."""
+
+    async def post(path: str, _: bytes) -> bytes:
+        if path == "/metrics":
+            return b"process_start_time_seconds 1"
+        return b'{"header": {"cluster_id": "1", "member_id": "1"}}'
+
+    async def is_believed() -> bool:
+        client = Mock(cluster=Mock(etcd=["a"]), apart=lambda *_: post)
+        tethers = Tethers(Mock(cluster="test"), client)
+        with patch("weightrelay.log.tethers.now_s", return_value=0) as clock:
+            keeping = asyncio.ensure_future(tethers.keep())
+            while not tethers.are_tied_since(1):
+                await asyncio.sleep(0)
+            await cancel([keeping])
+            clock.return_value = unheard_s
+            with suppress(Unavailable):
+                return bool(await tethers.read(since_s=1, timeout_s=0))
+        return False
+
+    assert asyncio.run(is_believed()) == counts

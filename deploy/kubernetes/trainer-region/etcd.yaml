@@ -92,10 +92,12 @@ spec:
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
           volumeMounts:
+            - {name: config, mountPath: /etc/weightrelay}
             - {name: trust, mountPath: /etc/weightrelay/keys/trust}
             - {name: keys, mountPath: /etc/weightrelay/keys/etcd}
             - {name: data, mountPath: /var/lib/etcd}
       volumes:
+        - {name: config, configMap: {name: cluster}}
         - {name: trust, configMap: {name: trust}}
         - {name: keys, secret: {secretName: etcd, defaultMode: 288}}  # 0440
   volumeClaimTemplates:

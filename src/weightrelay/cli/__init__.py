@@ -14,7 +14,7 @@ from weightrelay.errors import WeightRelayError
 from weightrelay.release import RELEASE
 
 VERBS = (
-    *("up", "demo", "run", "store", "relay", "worker", "monitor"),
+    *("up", "demo", "run", "store", "relay", "worker", "monitor", "guard"),
     *("publish", "export", "status", "log", "explain", "wait", "forget"),
     *("rollback", "unhold", "keep", "prune", "restore", "init", "rotate", "doctor"),
     *("diff", "patch", "hash", "inspect", "synth"),

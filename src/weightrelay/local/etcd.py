@@ -1,5 +1,6 @@
 """Finding etcd, and running its members."""
 
+import base64
 import functools
 import importlib.util
 import os
@@ -101,6 +102,11 @@ def environment() -> dict[str, str]:
 def direct_environment() -> dict[str, str]:
     """For a member beyond loopback, which would send its peers' traffic to any proxy named here."""
     return {key: it for key, it in environment().items() if not key.lower().endswith("_proxy")}
+
+
+def encode(text: str) -> str:
+    """A key or a value, as the JSON gateway takes it."""
+    return base64.b64encode(text.encode()).decode()
 
 
 def list_members(through: Probe) -> list[dict[str, Any]]:

@@ -1,9 +1,10 @@
-"""Shows that the log can't have gone back since a given moment, however long nobody has read it.
+"""Shows that the log can't have gone back since a given moment, though nobody has read it since.
 
 A commit is confirmed only once a majority of etcd's members have applied it, and a member forgets
 what it has applied only by starting again from an old disk. A connection doesn't outlive its
 process. So if a majority still answer on connections from before that moment, one of them holds
 each commit confirmed since. A proxy's connection does outlive it, so each names its process too.
+A snapshot of a member's memory keeps both, so one that was unheard for long enough counts as new.
 
 One member is not enough, even the leader in its old term: while it was frozen, the others may have
 gone on without it and then been rolled back.
@@ -39,6 +40,7 @@ _ASK_EVERY_S = 1.0
 _TIE_EVERY_S = 0.25
 PROMPT_S = 1.0  # A member that needs longer to answer is slow.
 _HAND_OVER_S = 10.0
+_SNAPSHOT_S = 15.0  # too short to save a machine's memory, run on, and be resumed from that
 
 
 class Tethers:
@@ -102,6 +104,7 @@ class _Tether:
         self._process = b""
         self._asked_at_s = math.inf  # of the question that is out
         self._took_s = 0.0
+        self._heard_at_s = -math.inf
         self.address = address
         self.member = ""  # its id, once it has answered
         self.tied_at_s = math.inf
@@ -148,9 +151,10 @@ class _Tether:
             process, self.member = self._process, sighting.member
             if names_process or self._last is None:
                 process = await process_of(self._post)
-            if process != self._process or not _continues(sighting, self._last):
+            was_unheard = now_s() - self._heard_at_s > _SNAPSHOT_S
+            if was_unheard or process != self._process or not _continues(sighting, self._last):
                 self.tied_at_s = now_s()
-            self._last, self._process = sighting, process
+            self._last, self._process, self._heard_at_s = sighting, process, now_s()
             return sighting
 
         return await self._in_turn(ask)

@@ -5,7 +5,7 @@ old disk from a current one, or an emptied disk from a new one. So a member asks
 
 - If a majority works without it, that majority has every commit. The member starts from its disk,
   and keeps its seat. Only if the disk is empty, or proves useless, does it join as a new member.
-- Otherwise it waits to hear from all the others, and then for its turn, which `peers` decides.
+- Otherwise it waits to hear from all the others, and then for its turn, as `turn` has it.
 - If every member is waiting with an empty disk, they found a new log.
 
 A member that has caught up under this very `run`, and still has the same files, asks nobody.
@@ -34,17 +34,12 @@ from weightrelay.local import etcd
 from weightrelay.local.folder import locked
 from weightrelay.local.probe import Probe
 from weightrelay.local.processes import Processes
-from weightrelay.machine.peer_port import ASK_S, look_at, showing
-from weightrelay.machine.peers import Peer, Running, Waiting, majority_of, unheard, why_not_next
+from weightrelay.machine.peer_port import ASK_S, look_at
+from weightrelay.machine.peers import Peer, Running, Waiting
+from weightrelay.machine.turn import POLL_S, Look, Turn
 from weightrelay.machine.wal import Disk, read_disk, wal_files
-from weightrelay.net.keyring import tls_context
-from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import make_folder, replace_file, sync_folder
 
-_POLL_S = 0.5
-_SHOWN_POLLS = 3  # A member whose turn it is stays so long, for the others to see its log.
-# One that has failed stays longer than that, or a sound one might never get to pass it over.
-_SHOWN_POLLS_AFTER_FAILING = 9
 _TRIAL_S = 30.0
 # Under this key and its address, each member keeps the members that its cluster.toml lists.
 _LISTS = "/weightrelay-run/members/"
@@ -63,11 +58,10 @@ class Membership:
         self._ticket_path, self._permit_path = folder / "ticket", folder / "accept-loss"
         if (keys := load_cluster(config).keys_dir) is None:
             raise BadConfig(f"`run` starts etcd only with keys: set keys_dir in {config}")
-        self._keys = keys
         self._own = etcd.Member(
             folder.name, address, peer_address(address), folder / "data", keys, listen_ip
         )
-        self._said = ""
+        self._turn = Turn(config, self._own, self._permit_path)
         self._failures = 0
         self._has_passed_trial = False  # before its last start
         self._announced: list[str] | None = None  # by the etcd that runs now
@@ -75,13 +69,11 @@ class Membership:
         # The WAL's folder, once it has caught up. While that is open, no copy can get its inode.
         self._caught_up_fd: int | None = None
         self._written_at_ns = 0  # Old files that are put back in that folder bring their times.
-        self._tls(ssl.PROTOCOL_TLS_SERVER)
 
     def command(self) -> list[str]:
         """Waits until the member may start."""
-        self._said = ""
         if self._has_kept_its_disk() and not self._failures:
-            command = self._from_disk(*self._read_config())
+            command = self._from_disk(*self._turn.read_config())
         else:
             command = self._wait()
         make_folder(self._own.data_dir, 0o700)  # etcd syncs neither of these names.
@@ -100,14 +92,14 @@ class Membership:
 
         The write goes through this member, so it also shows that the member has caught up.
         """
-        if time.monotonic() < self._attended_at_s + _POLL_S:
+        if time.monotonic() < self._attended_at_s + POLL_S:
             return
         self._attended_at_s = time.monotonic()
         self._written_at_ns = max(self._written_at_ns, self._last_write_ns())
         with contextlib.suppress(Unavailable, BadConfig):
             listed = [self._own.url(peer_address(it)) for it in load_cluster(self._config).etcd]
             if listed != self._announced:
-                key, value = _encode(_LISTS + self._own.address), _encode(" ".join(listed))
+                key, value = etcd.encode(_LISTS + self._own.address), etcd.encode(" ".join(listed))
                 own = self._probe_here(self._own.address)
                 own.ask("/v3/kv/put", {"key": key, "value": value}, ASK_S)
                 self._announced, self._failures, self._has_passed_trial = listed, 0, False
@@ -141,24 +133,16 @@ class Membership:
         def state() -> Waiting:
             return Waiting(ticket, sorted(load_cluster(self._config).etcd), disk, self._failures)
 
-        lasts, turns = dict[str, tuple[int, int]](), 0
-        polls = _SHOWN_POLLS_AFTER_FAILING if self._failures else _SHOWN_POLLS
-        with showing(state, self._ip, split_address(self._own.peer_address)[1], self._tls):
-            while True:
-                cluster, others = self._read_config()
-                peers = {it.peer_address: look_at(self._probe(it.peer_address)) for it in others}
-                _recall_logs(peers, lasts)
-                if through := self._in_majority(others, peers):
-                    command = self._beside_majority(cluster, others, through, usable)
-                elif ticket:
-                    command = self._found_if_all_are_empty(cluster, others, peers, ticket)
-                else:
-                    peers[self._own.peer_address] = state()
-                    turns = turns + 1 if self._is_next(peers) else 0
-                    command = self._from_disk(cluster, others) if turns > polls else None
-                if command:
-                    return command
-                time.sleep(_POLL_S)
+        def start(look: Look) -> list[str] | None:
+            cluster, others, peers, through = look
+            if through:
+                return self._beside_majority(cluster, others, through, usable)
+            if ticket:
+                return self._found_if_all_are_empty(cluster, others, peers, ticket)
+            has_come = self._turn.has_come(peers, state(), self._has_kept_its_disk())
+            return self._from_disk(cluster, others) if has_come else None
+
+        return self._turn.wait(state, start)
 
     def _ticket(self) -> str:
         if not self._ticket_path.exists():
@@ -178,49 +162,6 @@ class Membership:
         return etcd.command(self._own, [self._own, *others], cluster.cluster, joining=True)
 
     # The others have no majority.
-
-    def _is_next(self, peers: dict[str, Peer]) -> bool:
-        if silent := unheard(self._own.peer_address, peers):
-            waits = f"etcd waits to hear from {', '.join(silent)}"
-            if len(peers) - len(silent) < majority_of(len(peers)):
-                self._say(waits)
-                return False
-            if not (self._permit_path.exists() or self._has_kept_its_disk()):
-                self._say(
-                    f"{waits}, which alone would have the last commits if a disk here is an old"
-                    " copy. Start `run` there. To go on without it, and accept that risk, do this"
-                    f" on each machine that says so: touch {self._permit_path}"
-                )
-                return False
-        own = self._own.peer_address
-        failing = [at for at, it in peers.items() if isinstance(it, Waiting) and it.failures]
-        if failing:
-            self._ask_for_commits(peers)
-        if reason := why_not_next(own, peers):
-            if own in failing or why_not_next(own, peers | dict.fromkeys(failing)):
-                self._say(f"etcd waits, as {reason}")
-                return False
-            if not self._permit_path.exists():
-                self._say(
-                    f"etcd waits, as {', '.join(failing)} can't start, and may alone have the last"
-                    f" commits. Mend it or, to accept that risk: touch {self._permit_path}"
-                )
-                return False
-        self._say("etcd starts from its own disk, as no member that waits has a longer log")
-        return True
-
-    def _ask_for_commits(self, peers: dict[str, Peer]) -> None:
-        """A member that has had a leader since its start tells its commit index without one."""
-        for other in self._read_config()[1]:
-            if isinstance(peer := peers.get(other.peer_address), Running):
-                with contextlib.suppress(Unavailable):
-                    status = self._probe(other.address).ask_json(
-                        "/v3/maintenance/status", {}, ASK_S
-                    )
-                    index = int(status.get("raftIndex", 0))
-                    peers[other.peer_address] = Running(
-                        peer.cluster_id, peer.voters, peer.last, index
-                    )
 
     def _found_if_all_are_empty(
         self, cluster: Cluster, others: list[etcd.Member], peers: dict[str, Peer], ticket: str
@@ -244,30 +185,18 @@ class Membership:
                     absent.append(f"{other.peer_address} doesn't answer, or has other keys")
         if not absent:
             return self._found(own, founders)
-        self._say(
+        self._turn.say(
             f"etcd has no data here, and waits for the other members: {'; '.join(absent)}. Start"
             " them or, if two have lost their disks, see 'Restoring the log' in docs/operations.md"
         )
         return None
 
     def _found(self, own: etcd.Member, founders: list[etcd.Member]) -> list[str]:
-        self._say("etcd begins a new log, as no member has one")
+        self._turn.say("etcd begins a new log, as no member has one")
         token = hashlib.sha256(" ".join(sorted(it.name for it in founders)).encode()).hexdigest()
         return etcd.command(own, founders, token, joining=False)
 
     # The others have a majority.
-
-    def _in_majority(self, others: list[etcd.Member], peers: dict[str, Peer]) -> Probe | None:
-        """One of a majority whose members have each just applied a write, and so all before it."""
-        running = [it for it in others if isinstance(peers[it.peer_address], Running)]
-        needed, current = majority_of(len(others) + 1), []
-        for other in running if len(running) >= needed else ():
-            with contextlib.suppress(Unavailable):
-                probe = self._probe(other.address)
-                # There is no such key, and even a full etcd takes a deletion.
-                probe.ask("/v3/kv/deleterange", {"key": _encode(_LISTS)}, ASK_S)
-                current.append(probe)
-        return current[0] if len(current) >= needed else None
 
     def _beside_majority(
         self, cluster: Cluster, others: list[etcd.Member], through: Probe, disk: Disk | None
@@ -275,11 +204,11 @@ class Membership:
         try:
             seats = {int(it["ID"]) for it in etcd.list_members(through)}
             if disk and disk.member_id in seats:
-                self._say("etcd joins the others from its own disk, as they have every commit")
+                self._turn.say("etcd joins the others from its own disk, as they have every commit")
                 return self._from_disk(cluster, others)
             if not self._make_room(others, through):
                 return None
-            self._say(
+            self._turn.say(
                 "etcd joins the others as a new member, and takes the log from them."
                 " They let it in once all the rest are in touch"
             )
@@ -306,8 +235,8 @@ class Membership:
 
     def _runs_on_an_empty_folder(self) -> bool:
         """As a member of a log that nobody else has, so that it neither votes nor serves."""
-        self._say("etcd exited before it had caught up, so it is tried on an empty folder")
-        _, others = self._read_config()
+        self._turn.say("etcd exited before it had caught up, so it is tried on an empty folder")
+        _, others = self._turn.read_config()
         trial = replace(self._own, name="trial", data_dir=self._folder / "trial")
         command = etcd.command(trial, [trial, *others], secrets.token_hex(8), joining=False)
         with (
@@ -319,7 +248,7 @@ class Membership:
             while processes.running(trial.name) and time.monotonic() < deadline_s:
                 if isinstance(look_at(self._probe_here(trial.peer_address)), Running):
                     return True
-                time.sleep(_POLL_S)
+                time.sleep(POLL_S)
         return False
 
     def _make_room(self, others: list[etcd.Member], through: Probe) -> bool:
@@ -341,7 +270,7 @@ class Membership:
         for url in strangers:
             address = url.partition("//")[2]
             if against or not files or Probe(address).listens():
-                self._say(
+                self._turn.say(
                     f"etcd waits, as {address} is a member that {self._config} doesn't list: if"
                     " this machine replaces it, stop it, and copy the other members' folders to"
                     " them. Otherwise this folder is out of date"
@@ -349,26 +278,18 @@ class Membership:
                 return False
             etcd.remove_member(listed[url], through)
         if against:
-            self._say(f"etcd waits, as the cluster.toml of {against[0]} doesn't list this member")
+            self._turn.say(
+                f"etcd waits, as the cluster.toml of {against[0]} doesn't list this member"
+            )
         return not against
 
     def _announced_by(self, other: etcd.Member, through: Probe) -> set[str]:
         """The peer URLs of the members in its cluster.toml."""
-        reply = through.ask_json("/v3/kv/range", {"key": _encode(_LISTS + other.address)})
+        reply = through.ask_json("/v3/kv/range", {"key": etcd.encode(_LISTS + other.address)})
         values = (base64.b64decode(it["value"]) for it in reply.get("kvs", []))
         return {url for value in values for url in value.decode(errors="replace").split()}
 
     # Asking.
-
-    def _read_config(self) -> tuple[Cluster, list[etcd.Member]]:
-        cluster = load_cluster(self._config)
-        if self._own.address not in cluster.etcd:
-            raise BadConfig(f"{self._config} no longer lists {self._own.address}")
-        return cluster, [
-            replace(self._own, name=address, address=address, peer_address=peer_address(address))
-            for address in cluster.etcd
-            if address != self._own.address
-        ]
 
     def _members(self, listed: list[dict[str, Any]]) -> list[etcd.Member]:
         peers = {it["peerURLs"][0].partition("//")[2]: it.get("name") for it in listed}
@@ -376,44 +297,13 @@ class Membership:
 
     def _listed_by(self, other: etcd.Member) -> list[dict[str, Any]]:
         with contextlib.suppress(Unavailable, ValueError):
-            return list(json.loads(self._probe(other.peer_address).ask("/members", None, ASK_S)))
+            return list(
+                json.loads(self._turn.probe(other.peer_address).ask("/members", None, ASK_S))
+            )
         return []
-
-    def _probe(self, address: str) -> Probe:
-        return Probe(address, self._tls(ssl.PROTOCOL_TLS_CLIENT))
 
     def _probe_here(self, address: str) -> Probe:
         """Behind NAT, this member listens at an address that its certificate doesn't name."""
-        context = self._tls(ssl.PROTOCOL_TLS_CLIENT)
-        context.check_hostname = False
+        if context := self._turn.tls(ssl.PROTOCOL_TLS_CLIENT):
+            context.check_hostname = False
         return Probe(join_address(self._ip, split_address(address)[1]), context)
-
-    def _tls(self, protocol: int) -> ssl.SSLContext:
-        """The files are read for each use, since keys may be rotated while a member waits."""
-        keys = self._keys
-        try:
-            context = tls_context(protocol, keys / "etcd/tls.pem", keys / "trust/etcd-ca.pem")
-        except OSError as error:
-            raise BadConfig(
-                f"can't load {keys}/{{trust,etcd}} ({error}): copy them from where `init` ran"
-            ) from None
-        context.verify_mode = ssl.CERT_REQUIRED
-        return context
-
-    def _say(self, text: str) -> None:
-        if text != self._said:
-            self._said = text
-            logger.info(text)
-
-
-def _recall_logs(peers: dict[str, Peer], lasts: dict[str, tuple[int, int]]) -> None:
-    """A member that runs doesn't show its log, so `lasts` keeps what it showed while it waited."""
-    for address, peer in peers.items():
-        if isinstance(peer, Waiting):
-            lasts[address] = peer.disk.last if peer.disk else (0, 0)
-        elif isinstance(peer, Running) and address in lasts:
-            peers[address] = Running(peer.cluster_id, peer.voters, lasts[address])
-
-
-def _encode(text: str) -> str:
-    return base64.b64encode(text.encode()).decode()

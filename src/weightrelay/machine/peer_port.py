@@ -41,7 +41,7 @@ def look_at(probe: Probe) -> Peer:
 
 @contextlib.contextmanager
 def showing(
-    state: Callable[[], Waiting], ip: str, port: int, tls: Callable[[int], ssl.SSLContext]
+    state: Callable[[], Waiting], ip: str, port: int, tls: Callable[[int], ssl.SSLContext | None]
 ) -> Iterator[None]:
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
@@ -61,11 +61,11 @@ def showing(
 
         def finish_request(self, request: Any, client_address: Any) -> None:
             request.settimeout(ASK_S)
-            with (
-                contextlib.suppress(OSError, BadConfig),
-                tls(ssl.PROTOCOL_TLS_SERVER).wrap_socket(request, server_side=True) as secure,
-            ):
-                super().finish_request(secure, client_address)
+            with contextlib.suppress(OSError, BadConfig):
+                if context := tls(ssl.PROTOCOL_TLS_SERVER):
+                    request = context.wrap_socket(request, server_side=True)
+                with request:
+                    super().finish_request(request, client_address)
 
     with Server((ip, port), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()

@@ -1,0 +1,55 @@
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from weightrelay.cli.options import Config
+from weightrelay.config import join_address, load_cluster, split_address
+from weightrelay.errors import BadConfig
+from weightrelay.local import etcd
+from weightrelay.machine.peers import Waiting
+from weightrelay.machine.turn import Turn
+from weightrelay.machine.wal import read_disk
+from weightrelay.runtime.logging import start_logging
+from weightrelay.runtime.writing import sync_folder
+
+PARSING = {
+    "allow_extra_args": True,
+    "ignore_unknown_options": True,
+    "help_option_names": ["--help"],  # -h would be found in a flag of etcd's that has one dash.
+}
+
+
+def run(
+    data_dir: Annotated[Path, typer.Argument(help="The member's. etcd's flags may follow.")],
+    advertise_client_urls: Annotated[
+        str, typer.Option(envvar="ETCD_ADVERTISE_CLIENT_URLS", help="As etcd has them.")
+    ],
+    listen_peer_urls: Annotated[
+        str, typer.Option(envvar="ETCD_LISTEN_PEER_URLS", help="As etcd has them.")
+    ],
+    config: Config = Path("/etc/weightrelay/cluster.toml"),
+) -> None:
+    """Wait until a member of your own etcd may start from its disk. etcd-guard calls this."""
+    start_logging("guard")
+    cluster = load_cluster(config)
+    address = next((it for it in _addresses(advertise_client_urls) if it in cluster.etcd), None)
+    if address is None:
+        raise BadConfig(
+            f"{config} lists no member at {advertise_client_urls}: advertise that address"
+        )
+    ip, port = split_address(_addresses(listen_peer_urls)[0])
+    peer_address = join_address(split_address(address)[0], port)
+    own = etcd.Member(address, address, peer_address, data_dir, cluster.keys_dir, ip)
+    permit = data_dir.with_name(f"{data_dir.name}.accept-loss")
+    turn, state = (
+        Turn(config, own, permit),
+        Waiting(None, sorted(cluster.etcd), read_disk(data_dir)),
+    )
+    turn.wait(lambda: state, lambda look: look.through or turn.has_come(look.peers, state))
+    permit.unlink(missing_ok=True)
+    sync_folder(permit.parent)
+
+
+def _addresses(urls: str) -> list[str]:
+    return [url.strip().partition("//")[2] for url in urls.split(",")]
