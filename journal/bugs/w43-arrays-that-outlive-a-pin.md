@@ -16,9 +16,33 @@ If the copy would take over half of the free memory, leaving the block raises `N
 | Make the pages unreadable | The program dies. |
 | Hold the pin until the views are gone, and copy only when it is revoked | A forgotten variable would delay each version by `drain_s`, and a paused reader can't copy. |
 
-**What is left.** Arrays of a pin that was revoked may change, which `PinRevoked` says. A mapping that a program makes of `weights.path` by itself is not copied: an independent test saw a model from `from_pretrained(weights.folder)` turn into a later version
-(`test_a_program_s_own_mapping_of_a_pin_s_file_keeps_its_values`, expected to fail). Copying it in place was not built, since its owner may unmap it meanwhile.
+**What is left.** Arrays of a pin that was revoked may change, which `PinRevoked` says.
 
 **Tests.** `test_arrays_that_outlive_their_pin_keep_their_values`, `test_a_model_that_was_assigned_a_pin_s_tensors_keeps_that_version`, `test_only_what_outlives_a_pin_is_copied_and_only_if_there_is_room`.
 
 **Cost.** A program pays time and memory for each whole tensor of which it keeps anything, and maps the buffer afresh for each version. One that keeps nothing pays some microseconds for each tensor that it asks for.
+
+## A mapping that the program made by itself
+
+**Found by** an independent test of that fix. A model from `from_pretrained(weights.folder)` turned into a later version.
+
+**Cause.** safetensors maps the file, and the model's tensors are views of that mapping. No weak reference of ours sees them.
+
+**Fix.** A pin that has told its path looks, as it ends, in `/proc/self/maps` and `/proc/self/fd` (`worker/handles.py`). Each mapping of the buffer's files is replaced by a copy at the same addresses,
+and each descriptor by one of a copy under the same number. That also frees the worker's memory, which such a program used to keep (K68).
+
+Replacing a mapping is unsafe if its owner is about to unmap it, and the copy may not fit. So beside another pin that has the path, or without room, the reader *reserves* the buffer by a lock, until the last such mapping has gone.
+A worker never writes, shrinks or takes up a reserved buffer, also after a crash. It unlinks it and makes another.
+
+| Other designs, judged on paper | Why not |
+|---|---|
+| Only reserve | Shared memory has room for two buffers. A program that kept a mapping until its next pin would leave the worker too far behind to grant that pin. |
+| `MADV_POPULATE_WRITE`, which can't race | It copies only private, writable mappings, and the kernel drops those copies when the file shrinks. |
+| The worker asks the kernel who has the file, by a lease | Its own engine and every idle reader have it too. |
+
+**What is left.** Another process that was given the path is not seen (`test_another_process_s_mapping_of_a_pin_s_file_keeps_its_values`, expected to fail), nor is a file that is first opened after the block.
+A thread outside any pin that unmaps the file just as the pin ends is noticed by a last look before the replacement. Linux has no call that does both, so some microseconds remain.
+
+**Tests.** `tests/cluster/test_handles.py`, and `test_a_model_that_was_assigned_a_pin_s_tensors_keeps_that_version[True]`.
+
+**Cost.** A program that keeps one tensor of such a mapping pays for a copy of all of it. One that asks for the path pays for two listings in `/proc` for each pin.

@@ -1,7 +1,8 @@
 """Known issues of workers and replicas. Each test is expected to fail."""
 
 import asyncio
-import mmap
+import subprocess
+import sys
 
 import pytest
 
@@ -57,20 +58,27 @@ def test_no_pin_reads_rot_before_the_scrub(launch: Launch, train: Train) -> None
         flip_byte(weights.path, weights.path.stat().st_size - 1)
 
 
-@known("W43: a mapping that the program has made by itself is not copied")
-def test_a_program_s_own_mapping_of_a_pin_s_file_keeps_its_values(
+_KEEP_OPEN = """import sys
+file = open(sys.argv[1], "rb", buffering=0)
+pinned = file.read()
+print(file.seek(0), flush=True)
+input()
+print(file.read() == pinned)
+"""
+
+
+@known("W43: only the process that has the pin is searched for what it keeps")
+def test_another_process_s_mapping_of_a_pin_s_file_keeps_its_values(
     launch: Launch, train: Train
 ) -> None:
-    """`from_pretrained(weights.folder)` makes one."""
-    local = launch(settings=Settings(cutoff_s=6.0))
-    trainer = train(local)
+    trainer = train(local := launch(settings=Settings(cutoff_s=6.0)))
     local.wait_for_version(trainer.publish().number)
-    reader = weightrelay.attach(local.config_path, "us-worker-1")
-    with reader.pin() as weights, weights.path.open("rb") as file:
-        own = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
-        pinned = own[:]
-    with own:
-        local.wait_for_version(trainer.publish().number)
-        local.wait_for_version(trainer.publish().number)
-        if own[:] != pinned:
+    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+        command, pipe = [sys.executable, "-c", _KEEP_OPEN, str(weights.path)], subprocess.PIPE
+        other = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+        assert other.stdout and other.stdout.readline() == "0\n"
+    with other:
+        for _ in range(2):
+            local.wait_for_version(trainer.publish().number)
+        if other.communicate("\n")[0] == "False\n":
             pytest.fail("it has turned into a later version")

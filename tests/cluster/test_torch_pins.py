@@ -17,6 +17,7 @@ from weightrelay.worker.attachment import Weights
 
 pytest.importorskip("torch")
 import torch
+from safetensors.torch import load_file
 
 NAMES = [*filter(None, (it.array_name for it in DTYPES.values())), "float4_e2m1fn_x2"]
 
@@ -90,12 +91,20 @@ def test_a_write_reaches_neither_the_worker_nor_another_pin(launch: Launch) -> N
             kept.fill_(7)  # Nor does a late one kill the program.
 
 
-def test_a_model_that_was_assigned_a_pin_s_tensors_keeps_that_version(launch: Launch) -> None:
+@pytest.mark.parametrize("from_file", [False, True])
+def test_a_model_that_was_assigned_a_pin_s_tensors_keeps_that_version(
+    launch: Launch, from_file: bool
+) -> None:
     local, served = launch(), torch.nn.Linear(300, 200)
     states = [torch.nn.Linear(300, 200).state_dict() for _ in range(3)]
     with weightrelay.Publisher(local.config_path) as publisher:
         with pinned(local, publisher.publish(states[0]).number) as weights:
-            served.load_state_dict(weights.torch_tensors, assign=True)
+            served.load_state_dict(
+                load_file(weights.folder / "model.safetensors")
+                if from_file
+                else weights.torch_tensors,
+                assign=True,
+            )
         for state in states[1:]:
             local.wait_for_version(publisher.publish(state).number)
     assert described(served.state_dict()) == described(states[0])

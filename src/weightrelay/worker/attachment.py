@@ -3,7 +3,7 @@
 Mapping a buffer is slow, so a process keeps its mappings between pins. But a mapping keeps a
 deleted buffer's memory, which the worker needs for the next buffer, after a restart or for other
 tensors. So a thread unmaps each buffer once its file is gone, even if the program never pins again.
-Tensors that the program has kept are copies by then (see `views`).
+Tensors that the program has kept are copies by then (see `views` and `handles`).
 """
 
 import contextlib
@@ -23,7 +23,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from pathlib import Path
-from typing import Any, SupportsIndex
+from typing import Any, BinaryIO, SupportsIndex
 
 import msgspec
 import numpy.typing as npt
@@ -39,9 +39,10 @@ from weightrelay.weights.header import Header, decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.weights.torch_views import as_torch
 from weightrelay.worker.grants import SOUND, Exactly, Grant, Greeting, socket_path
-from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
+from weightrelay.worker.handles import Handles
+from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading, reserve
 from weightrelay.worker.unlisted import default_name
-from weightrelay.worker.views import Copies, Views, copy_what_is_kept
+from weightrelay.worker.views import Copies, Views, check_room, copy_what_is_kept
 
 Tensors = Mapping[str, npt.NDArray[Any]]
 
@@ -59,13 +60,20 @@ class Weights:
         self.version = grant.version
         self.hash = grant.hash
         self.labels = grant.labels  # as they were published, with the step as "step"
-        self.path = path  # a safetensors file that any engine can map
+        self._path, self._openers = path, buffer.openers
         self._views = [Views(buffer.file, buffer.header, as_array)]
         self.tensors: Tensors = self._views[0]  # read-only views of that file
         self._folder = path.with_suffix("")
         self._file_names = grant.file_names
         self._header, self._link = buffer.header, link
         buffer.pins[link] = self._views
+
+    @property
+    def path(self) -> Path:
+        """A safetensors file that any engine can map. Open it while it is pinned."""
+        if not self.revoked:
+            self._openers.add(self._link)
+        return self._path
 
     @cached_property
     def torch_tensors(self) -> Mapping[str, Any]:
@@ -77,7 +85,7 @@ class Weights:
         if self.revoked:
             raise PinRevoked(f"the pin on version {self.version} has ended: take a new pin")
         with self._opening():
-            views = Views(MappedFile.open_private(self.path), self._header, as_torch)
+            views = Views(MappedFile.open_private(self._path), self._header, as_torch)
         self._views.append(views)
         return views
 
@@ -89,7 +97,7 @@ class Weights:
         that has a copy of the adapter, and it lasts as long as this object.
         """
         if CONFIG_TENSOR not in self.tensors:
-            return self._folder
+            return self.path.with_suffix("")
         folder = Path(tempfile.mkdtemp(prefix="weightrelay-"))
         weakref.finalize(self, shutil.rmtree, folder, ignore_errors=True)
         (folder / WEIGHTS_FILE).symlink_to(self.path)
@@ -132,6 +140,7 @@ class _MappedBuffer:
     header: Header
     # By each pin's link: its views of this mapping, and then those of its private ones.
     pins: dict[socket.socket, list[Views]] = field(default_factory=dict)
+    openers: set[socket.socket] = field(default_factory=set)  # the pins that have told its path
     kept: list[Views] = field(default_factory=list)  # that have outlived their pins
     copied_version: int | None = None  # whose bytes they keep, so that it can show no other
     copying: threading.Lock = field(default_factory=threading.Lock)
@@ -151,6 +160,7 @@ class _MappedBuffers:
     def __init__(self) -> None:
         self._buffers: list[_MappedBuffer] = []  # Only the last of each path gets new pins.
         self._copies: list[Copies] = []
+        self._reserved: dict[Path, BinaryIO] = {}
         self._reset()
         os.register_at_fork(after_in_child=self._reset)
 
@@ -159,8 +169,12 @@ class _MappedBuffers:
         self._lock = threading.Lock()
         for buffer in self._buffers:
             buffer.copying = threading.Lock()
-        if self._buffers or self._copies:
+        if self._needs_thread:
             self._start_thread()
+
+    @property
+    def _needs_thread(self) -> bool:
+        return bool(self._buffers or self._copies or self._reserved)
 
     @contextlib.contextmanager
     def held(self, path: Path, grant: Grant, link: socket.socket) -> Iterator[_MappedBuffer]:
@@ -169,7 +183,7 @@ class _MappedBuffers:
             buffer = self._newest().get(path)
             if buffer is None or buffer.copied_version not in (None, grant.version):
                 buffer = _map_buffer(path, grant.header_hash)
-                if not (self._buffers or self._copies):
+                if not self._needs_thread:
                     self._start_thread()
                 self._buffers.append(buffer)
             buffer.pins[link] = []
@@ -178,10 +192,11 @@ class _MappedBuffers:
         finally:
             with self._lock:
                 views = buffer.pins.pop(link)
+                buffer.openers.discard(link)
             for private in views[1:]:
                 private.file.release()
                 with self._lock:
-                    if not (self._buffers or self._copies):
+                    if not self._needs_thread:
                         self._start_thread()
                     self._copies.append(Copies([private]))
 
@@ -193,10 +208,29 @@ class _MappedBuffers:
             with self._lock:  # First, or a pin on a later version might be given this mapping.
                 buffer.copied_version = version
                 buffer.kept.append(views[0])
+        if link in buffer.openers:
+            with buffer.copying:
+                buffer.openers.remove(link)
+                if not _has_ended(link):
+                    self._end_handles(buffer)
         if any(each.is_in_use for each in views):
             with buffer.copying:
                 if not _has_ended(link):
                     copy_what_is_kept(views)
+
+    def _end_handles(self, buffer: _MappedBuffer) -> None:
+        if not Handles(path := buffer.path):
+            return
+        if not buffer.openers:  # Otherwise some may be another pin's, which is about to close them.
+            with contextlib.suppress(MemoryError, OSError):
+                check_room(lambda: Handles(path).size_bytes)
+                Handles(path).move_to_copies()
+        # A buffer that has lost a file is replaced anyway.
+        with self._lock, contextlib.suppress(FileNotFoundError):
+            if path not in self._reserved and Handles(path):
+                if not self._needs_thread:
+                    self._start_thread()
+                self._reserved[path] = reserve(path)
 
     def _newest(self) -> dict[Path, _MappedBuffer]:
         return {buffer.path: buffer for buffer in self._buffers}
@@ -211,6 +245,8 @@ class _MappedBuffers:
             deleted = [path for path in self._newest() if not os.access(path, os.F_OK)]
             with self._lock:
                 self._copies = [it for it in self._copies if it.trim()]
+                for path in [it for it in self._reserved if not Handles(it)]:
+                    self._reserved.pop(path).close()
                 newest, files = self._newest(), list[MappedFile]()
                 for it in list(self._buffers):
                     if it.is_spent(it.path in deleted or it is not newest[it.path]):
@@ -218,7 +254,7 @@ class _MappedBuffers:
                         self._copies += [Copies(it.kept)] if it.kept else []
                         files += [each.file for views in it.pins.values() for each in views[1:]]
                         files.append(it.file)  # Last, since the worker waits for its lock.
-                is_needed = bool(self._buffers or self._copies)
+                is_needed = self._needs_thread
             for file in files:
                 file.release()
 

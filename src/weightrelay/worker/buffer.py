@@ -18,7 +18,7 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, Layout
 from weightrelay.weights.parts import Selection
 from weightrelay.worker.contents import Contents
-from weightrelay.worker.mapping import MappedFile, delete_mapped, pins_file
+from weightrelay.worker.mapping import MappedFile, delete_mapped, is_reserved, pins_file
 from weightrelay.worker.room import advice, header_of
 
 if TYPE_CHECKING:
@@ -126,6 +126,10 @@ class Buffer:
         self.is_deleted |= not all(map(Path.exists, (self.path, pins_file(self.path), *in_folder)))
         self.is_deleted |= self.look_for_edits()
         return not self.is_deleted
+
+    def can_be_reused(self) -> bool:
+        """Once it has no pins. If not, it must be replaced."""
+        return self.look_for_files() and not is_reserved(self.path)
 
     def look_for_edits(self) -> bool:
         """Whether a reader may have found, under one of its names, other bytes than it maps."""

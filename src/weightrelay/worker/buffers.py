@@ -10,7 +10,8 @@ Readers in other processes notice that its file is gone and unmap it too (see `a
 
 A cleaner may delete a buffer's files. Its bytes stay, but no reader can open them, and Linux can't
 give them a name again. So that buffer is replaced in the same way, once it is the standby one.
-So is one with a file that someone has replaced or resized, which no check of the mapping can see.
+So is one with a file that someone has replaced or resized, which no check of the mapping can see,
+and one that a reader has reserved (see `handles`).
 """
 
 import asyncio
@@ -203,8 +204,7 @@ class Buffers:
         if not (standby and active and standby.layout.weights == active.layout.weights):
             return None
         await self.changes.until(lambda: not standby.pins)
-        is_there = standby.look_for_files()
-        return await self.claim_standby(active.selection.whole) if is_there else None
+        return await self.claim_standby(active.selection.whole) if standby.can_be_reused() else None
 
     def unseal_standby(self) -> Buffer | None:
         """It has been drained, and may be written from now on."""
@@ -225,14 +225,14 @@ class Buffers:
             self.part,
             whole,
         )
-        if standby and is_placed and self.manifest and standby.look_for_files():
+        if standby and is_placed and self.manifest and standby.can_be_reused():
             return standby
         selection = await self.select(whole)
         if self.manifest is None:
             await self._make_second(selection)
         if not standby:
             return await self._allocate_standby(selection)
-        if standby.layout.weights != selection.layout.weights or not standby.look_for_files():
+        if standby.layout.weights != selection.layout.weights or not standby.can_be_reused():
             return await self._replace_standby(standby, selection)
         if standby.layout != selection.layout:
             return await self._allocate_standby(selection)

@@ -18,7 +18,7 @@ from weightrelay.errors import Corrupt
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.header import LENGTH_BYTES, guess_tensors, header_size_bytes
 from weightrelay.weights.layout import FILE_PREFIX, Layout, Tensor
-from weightrelay.worker.mapping import delete_mapped, pins_file, spares_in
+from weightrelay.worker.mapping import delete_mapped, is_reserved, pins_file, spares_in
 from weightrelay.worker.room import file_bytes
 
 _NEWEST = "newest"
@@ -47,7 +47,7 @@ def find_leftovers(folder: Path) -> list[Leftover]:
     newest, found = (folder / _NEWEST).resolve().stem, []
     for path in sorted(folder.glob("*.safetensors"), key=lambda it: (it.stem != newest, it)):
         with contextlib.suppress(Corrupt, OSError):
-            if _is_plain_file(path) and _is_plain_file(pins_file(path)):
+            if _is_plain_file(path) and _is_plain_file(pins_file(path)) and not is_reserved(path):
                 found.append(_read(path, layout_of))
     return found[:2]
 

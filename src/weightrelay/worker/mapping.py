@@ -33,7 +33,9 @@ import mmap
 import os
 import re
 import select
+import struct
 import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -43,6 +45,7 @@ _UNMAP_S = 3 * LOOK_FOR_DELETED_S
 _UNMAP_BYTES_PER_S = 12e9  # For a file that could be kept, it pays to wait until a reader is done.
 _SPARE = "-spare.buffer"
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+_WHOLE_FILE_LOCK = struct.Struct("h30x")  # the type in Linux's `flock`, whose other fields are zero
 _SLICE_BYTES = 4 << 20
 _KEPT_SLICES = 16  # in one call: pages that exist are mapped sooner than the GIL is won back
 _HUGE_PAGE_BYTES = 2 << 20
@@ -66,6 +69,8 @@ _libc.mprotect.argtypes = _libc.madvise.argtypes
 _libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 _libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 
+_own_addresses: dict[object, range] = {}
+
 
 class MappedFile:
     def __init__(self, fd: int, *, writable: bool, sharing: int = mmap.MAP_SHARED) -> None:
@@ -76,6 +81,8 @@ class MappedFile:
         addresses = mmap.mmap(-1, self._length_bytes + _HUGE_PAGE_BYTES, _BLANK)
         lowest = ctypes.addressof(ctypes.c_char.from_buffer(addresses))
         self._address = lowest + -lowest % _HUGE_PAGE_BYTES
+        _own_addresses[key := object()] = range(lowest, lowest + len(addresses))
+        weakref.finalize(addresses, _own_addresses.pop, key).atexit = False
         self._is_taken = bytearray(-(-self._size_bytes // _SLICE_BYTES))  # for each slice
         self._kept_bytes = 0  # of the spare that it was made out of
         self._is_copied = bytearray(-(-self._length_bytes // _BLOCK_BYTES))  # for each block
@@ -195,14 +202,8 @@ class MappedFile:
         """One of `uncopied`. Its views keep their bytes from now on, whatever becomes of the file.
         Other threads may read them meanwhile."""
         at, size_bytes = self._address + run.start, len(run)
-        copy = _libc.mmap(None, size_bytes, mmap.PROT_READ | mmap.PROT_WRITE, _BLANK, -1, 0)
-        if copy == ctypes.c_void_p(-1).value:
-            raise MemoryError
-        ctypes.memmove(copy, at, size_bytes)
-        _libc.mprotect(copy, size_bytes, self._protection_without_file)
-        if _libc.mremap(copy, size_bytes, size_bytes, _MOVE_MAPPING, at) != at:
-            _libc.munmap(copy, size_bytes)
-            raise MemoryError
+        with replacing_pages(range(at, at + size_bytes), self._protection_without_file) as copy:
+            ctypes.memmove(copy, at, size_bytes)
         first, stop = run.start // _BLOCK_BYTES, -(-run.stop // _BLOCK_BYTES)
         self._is_copied[first:stop] = b"\1" * (stop - first)
 
@@ -239,8 +240,7 @@ class MappedFile:
     def _map(self, protection: int, flags: int, fd: int, run: range | None = None) -> None:
         run = run or range(self._length_bytes)
         at = self._address + run.start
-        if _libc.mmap(at, len(run), protection, flags | _MAP_FIXED, fd, 0) != at:
-            raise OSError(code := ctypes.get_errno(), os.strerror(code))
+        map_over(range(at, at + len(run)), protection, flags, fd)
 
     def _move_pages_from(self, other: "MappedFile", fd: int) -> int:
         """From another mapping of the same file. Returns how many bytes now need no page fault."""
@@ -268,6 +268,34 @@ class MappedFile:
             raise OSError(code, os.strerror(code))
 
 
+def own_addresses() -> list[range]:
+    """Of every `MappedFile` in this process."""
+    return list(_own_addresses.copy().values())
+
+
+def map_over(addresses: range, protection: int, flags: int, fd: int, offset_bytes: int = 0) -> None:
+    at = addresses.start
+    if _libc.mmap(at, len(addresses), protection, flags | _MAP_FIXED, fd, offset_bytes) != at:
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+
+
+@contextlib.contextmanager
+def replacing_pages(addresses: range, protection: int) -> Iterator["ctypes.Array[ctypes.c_char]"]:
+    """Gives new memory to fill, which then takes the place of these addresses' in one step."""
+    at, size_bytes = addresses.start, len(addresses)
+    new = _libc.mmap(None, size_bytes, mmap.PROT_READ | mmap.PROT_WRITE, _BLANK, -1, 0)
+    if new == ctypes.c_void_p(-1).value:
+        raise MemoryError
+    try:
+        yield (ctypes.c_char * size_bytes).from_address(new)
+        _libc.mprotect(new, size_bytes, protection)
+        if _libc.mremap(new, size_bytes, size_bytes, _MOVE_MAPPING, at) != at:
+            raise MemoryError
+    except BaseException:
+        _libc.munmap(new, size_bytes)
+        raise
+
+
 def _slices(start_bytes: int, stop_bytes: int) -> tuple[int, int]:
     return start_bytes // _SLICE_BYTES, -(-stop_bytes // _SLICE_BYTES)
 
@@ -289,6 +317,21 @@ def reading(path: Path) -> Iterator[None]:
             fcntl.flock(pins, fcntl.LOCK_UN)  # A forked child may share the descriptor.
 
 
+def reserve(path: Path) -> BinaryIO:
+    """While it is pinned. Until the result is closed, no worker writes this buffer's files or takes
+    their memory. It unlinks them, and makes others."""
+    pins = pins_file(path).open("rb")
+    fcntl.fcntl(pins, fcntl.F_OFD_SETLK, _WHOLE_FILE_LOCK.pack(fcntl.F_RDLCK))
+    return pins
+
+
+def is_reserved(path: Path) -> bool:
+    with contextlib.suppress(OSError), pins_file(path).open("rb") as pins:
+        found = fcntl.fcntl(pins, fcntl.F_OFD_GETLK, _WHOLE_FILE_LOCK.pack(fcntl.F_WRLCK))
+        return _WHOLE_FILE_LOCK.unpack(found) != (fcntl.F_UNLCK,)
+    return False
+
+
 def delete_mapped(paths: Iterable[Path], keep_bytes: int = 0) -> None:
     """Readers get a moment to unmap these files. Then the memory is taken from idle ones, and a
     file that is still being read stays as a spare. So do the first `keep_bytes` of one that
@@ -296,6 +339,9 @@ def delete_mapped(paths: Iterable[Path], keep_bytes: int = 0) -> None:
     with contextlib.ExitStack() as stack:
         opened: list[tuple[Path, BinaryIO, BinaryIO]] = []
         for path in paths:
+            if is_reserved(path):
+                _unlink(path)
+                continue
             try:
                 file: BinaryIO = stack.enter_context(path.open("r+b"))
                 pins: BinaryIO = stack.enter_context(pins_file(path).open("rb"))

@@ -7,7 +7,6 @@ copies nothing. See journal/bugs/w43-arrays-that-outlive-a-pin.md.
 """
 
 import gc
-import math
 import re
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -90,13 +89,8 @@ def copy_what_is_kept(views: Sequence[Views]) -> None:
     def size_bytes() -> int:
         return sum(len(run) for it in views for run in it.exposed())
 
-    room_bytes = math.inf
-    if size_bytes() > _LARGE_BYTES:
-        gc.collect()
-        room_bytes = max(_free_bytes() / 2, _LARGE_BYTES)
     try:
-        if size_bytes() > room_bytes:
-            raise MemoryError
+        check_room(size_bytes)
         for it in views:
             for run in it.exposed():
                 it.file.copy_in_place(run)
@@ -105,6 +99,14 @@ def copy_what_is_kept(views: Sequence[Views]) -> None:
             f"tensors of {size_bytes() // 10**6:,} MB outlive their pin, and there is no room to"
             " copy them, so they will change: drop them before the block ends"
         ) from None
+
+
+def check_room(size_bytes: Callable[[], int]) -> None:
+    """For a copy of what is not garbage. Raises MemoryError."""
+    if size_bytes() > _LARGE_BYTES:
+        gc.collect()
+        if size_bytes() > max(_free_bytes() / 2, _LARGE_BYTES):
+            raise MemoryError
 
 
 def _free_bytes() -> int:

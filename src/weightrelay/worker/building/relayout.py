@@ -18,6 +18,7 @@ from weightrelay.weights.layout import Column, Layout
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.passes import Passes
+from weightrelay.worker.mapping import is_reserved
 from weightrelay.worker.room import header_of
 
 
@@ -43,7 +44,7 @@ async def claim_with_chunks(buffers: Buffers, passes: Passes, whole: Layout) -> 
     """As `Buffers.claim_standby`. It costs a pass over the buffer, which is wasted if the active
     one holds a later version."""
     old = buffers.unseal_standby()
-    if old is None:
+    if old is None or is_reserved(old.path):
         return await buffers.claim_standby(whole)
     layout = (await buffers.select(whole)).layout
     if old.layout == layout:
