@@ -304,3 +304,5 @@
 - [f12-rollback-drill](f12-rollback-drill.md): F12 (J68), the drill of a rollback failed on slow cores
 - [l26-memory-snapshots](l26-memory-snapshots.md): L26 (K3), members of etcd that are resumed from snapshots of their memory lose commits
 - [l26-own-etcd-on-an-old-disk](l26-own-etcd-on-an-old-disk.md): L26 (K4), in an etcd that a lab runs, a member on an old disk voted at once
+- [x-leftover-permit](x-leftover-permit.md): An `accept-loss` that came too late let an old disk vote at a later start
+- [x-unreadable-wal](x-unreadable-wal.md): A member of etcd whose log file gave EIO never joined again

@@ -283,8 +283,12 @@ async def run_rejoins(r):
     first, second, _ = r.rng.sample(STORES, 3)
     start = await end(r, second)
     [member] = r.c.data_dir(first).glob("weightrelay/*/etcd-*")
+    asks = r.c.log_path(first).read_text().count("accept-loss")
+    restarting = r.spawn(restart(r, first))
+    while r.c.log_path(first).read_text().count("accept-loss") == asks:
+        await sleep(0.1)
     (member / "accept-loss").touch()  # Without the operator's word, it would wait for the second.
-    await restart(r, first)
+    await restarting
     before, joining = len(r.c.log_path(second).read_text()), r.spawn(start())
     while "joins the others" not in r.c.log_path(second).read_text()[before:]:
         await sleep(0.02)

@@ -1,13 +1,16 @@
 """Whose turn it is to start, when the members of etcd have no majority."""
 
 from itertools import product
+from pathlib import Path
 
 import pytest
 
 from tests.machine.kit import Site
+from weightrelay.local.etcd import Member
 from weightrelay.machine.membership import Membership
 from weightrelay.machine.peers import Peer, Running, Waiting, unheard, why_not_next
-from weightrelay.machine.wal import Disk
+from weightrelay.machine.turn import Look, Turn
+from weightrelay.machine.wal import Disk, read_disk
 
 LOG, SEAT = 7, 1
 RUNNING = Running(LOG, frozenset([SEAT]))
@@ -68,3 +71,24 @@ def test_the_operator_can_pass_over_a_member_that_is_ahead_and_cannot_start(site
     assert not member._turn._is_next(peers)
     (site.folder / "accept-loss").touch()
     assert member._turn._is_next(peers)
+
+
+def test_a_permit_from_before_a_wait_does_not_count(site: Site) -> None:
+    """It came too late for an earlier one, or came back with an old disk."""
+    a, b, c = site.hosts[:3]
+    site.init("--name=lab", f"--etcd={a},{b},{c}", f"--store={a},{b}", f"--relay=eu={c}")
+    (permit := site.folder / "accept-loss").touch()
+    own = Member("a", f"{a}:2379", f"{a}:2380", site.folder / "data", None)
+    turn, state = Turn(site.lab / "cluster.toml", own, permit), waiting((2, 5))
+    peers: dict[str, Peer] = {f"{b}:2380": RUNNING, f"{c}:2380": None}
+
+    def ask_often(_: Look) -> set[bool]:
+        return {turn.has_come(peers, state) for _ in range(20)}
+
+    assert turn.wait(lambda: state, ask_often) == {False}
+
+
+def test_a_file_that_the_disk_cannot_read_is_damage(tmp_path: Path) -> None:
+    (wal := tmp_path / "member/wal").mkdir(parents=True)
+    (wal / "0.wal").symlink_to("/proc/self/mem")  # Its first byte gives EIO.
+    assert read_disk(tmp_path) == Disk(0, 0, (0, 0))

@@ -11,7 +11,6 @@ from weightrelay.machine.peers import Waiting
 from weightrelay.machine.turn import Turn
 from weightrelay.machine.wal import read_disk
 from weightrelay.runtime.logging import start_logging
-from weightrelay.runtime.writing import sync_folder
 
 PARSING = {
     "allow_extra_args": True,
@@ -47,8 +46,6 @@ def run(
         Waiting(None, sorted(cluster.etcd), read_disk(data_dir)),
     )
     turn.wait(lambda: state, lambda look: look.through or turn.has_come(look.peers, state))
-    permit.unlink(missing_ok=True)
-    sync_folder(permit.parent)
 
 
 def _addresses(urls: str) -> list[str]:

@@ -55,13 +55,13 @@ class Membership:
         self, config: Path, address: str, listen_ip: str, folder: Path, flags: list[str]
     ) -> None:
         self._config, self._folder, self._ip, self._flags = config, folder, listen_ip, flags
-        self._ticket_path, self._permit_path = folder / "ticket", folder / "accept-loss"
+        self._ticket_path = folder / "ticket"
         if (keys := load_cluster(config).keys_dir) is None:
             raise BadConfig(f"`run` starts etcd only with keys: set keys_dir in {config}")
         self._own = etcd.Member(
             folder.name, address, peer_address(address), folder / "data", keys, listen_ip
         )
-        self._turn = Turn(config, self._own, self._permit_path)
+        self._turn = Turn(config, self._own, folder / "accept-loss")
         self._failures = 0
         self._has_passed_trial = False  # before its last start
         self._announced: list[str] | None = None  # by the etcd that runs now
@@ -78,7 +78,6 @@ class Membership:
             command = self._wait()
         make_folder(self._own.data_dir, 0o700)  # etcd syncs neither of these names.
         make_folder(self._own.data_dir / "member", 0o700)
-        self._spend(self._permit_path)
         return [*command, *self._flags]
 
     def has_started(self) -> bool:

@@ -42,6 +42,7 @@ class Turn:
     def wait(self, state: Callable[[], Waiting], start: Callable[[Look], T | None]) -> T:
         """Shows `state` to the others, and looks at them until `start` gives something."""
         self._said, self._polls_as_next, lasts = "", 0, dict[str, tuple[int, int]]()
+        self._permit_path.unlink(missing_ok=True)  # It was for another wait.
         host, port = split_address(self._own.peer_address)
         with showing(state, self._own.listen_ip or host, port, self.tls):
             while True:
@@ -49,6 +50,7 @@ class Turn:
                 peers = {it.peer_address: look_at(self.probe(it.peer_address)) for it in others}
                 _recall_logs(peers, lasts)
                 if result := start(Look(cluster, others, peers, self._in_majority(others, peers))):
+                    self._permit_path.unlink(missing_ok=True)
                     return result
                 time.sleep(POLL_S)
 

@@ -41,7 +41,12 @@ def read_disk(data_dir: Path) -> Disk:
 
 
 def _records(path: Path) -> Iterator[tuple[int, dict[int, int]]]:
-    stream = BytesIO(path.read_bytes())
+    try:
+        stream = BytesIO(path.read_bytes())
+    except PermissionError:  # That says nothing against the disk.
+        raise
+    except OSError:
+        return
     while size_bytes := int.from_bytes(stream.read(7), "little"):
         padding_bytes = stream.read(1)[0] & 7
         numbers, blobs = _fields(stream.read(size_bytes))
