@@ -4,10 +4,10 @@
 
 **Cause.** The worker asked only `/model_info`, which the API process answers alone.
 
-**Fix.** It also keeps one call to `/server_info` open, which the schedulers answer between steps. As with vLLM, it refuses new requests after 15 s of silence, and fails the running ones after `step_timeout_s`.
+**Fix.** It also keeps one call to `/server_info` open, which the schedulers answer between steps. A hook sends that answer by way of the detokenizer, so its hang shows too. As with vLLM, it refuses new requests after 15 s of silence, and fails the running ones after `step_timeout_s`.
 
-**Test.** `test_a_scheduler_that_hangs_does_not_pass_for_ready`.
+**Test.** `test_a_process_that_hangs_does_not_pass_for_ready`.
 
 **Cost.** One such call a second. A server whose steps take over a minute needs a higher `step_timeout_s`.
 
-**Left.** A detokenizer that hangs alone is not seen. Neither a pipeline's frozen rank nor a core that freezes in a drain is noticed sooner than before.
+**Left.** Neither a pipeline's frozen rank nor a core that freezes in a drain is noticed sooner than before.

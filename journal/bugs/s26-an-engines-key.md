@@ -10,4 +10,7 @@
 
 **Cost.** The protocol between the worker and a vLLM that you start is now 2, so that server must be restarted with the upgrade.
 
-**Still open.** Whoever has SGLang's key can read its label and load other weights under that. Nothing of ours runs in that server.
+**SGLang** told its label to whoever had its key, who could then load other weights under it. Our launcher now puts a door behind its check of the key (`sglang/door.py`).
+The server takes only a hash of a label or of an adapter's name, a load drops the old label before it begins, and every other route that could change the model is shut.
+The tests are `test_its_key_cannot_load_other_weights_under_a_tag`, `test_nor_can_it_by_a_load_that_fails_or_by_another_route` and `test_nor_can_it_put_another_adapter_under_the_name_of_a_versions`.
+It costs one more call to the schedulers in each load, and `--grpc-port` and `--enable-custom-logit-processor` are refused.

@@ -20,7 +20,7 @@ vLLM's median token may be five times as far from the first as the second is, an
 
 The lists stay, since 48 tokens don't show what begins at a greater length. The finds about lengths have one rule (`integrations/rotary_lengths.py`).
 A trainer rotates all of a sequence otherwise once it is long, which no engine can know at the first token. So the context must end there, and a worker's vLLM gets that limit by default.
-SGLang scales dynamically at any context, so there the setting is refused. Its window for Ministral and Cohere2 is not the trainer's, so there too the context must end at it.
+SGLang's window for Ministral and Cohere2 is not the trainer's, so there too the context must end at it.
 `--hf-overrides` and `--json-model-override-args` changed the model under the version's tag, and are refused (`test_no_engine_may_override_the_versions_configuration`).
 
 **Test.** `test_a_model_that_ignores_a_setting_on_no_list_is_refused`, `test_its_context_ends_where_the_trainers_rotary_frequencies_change` and `test_rotary_frequencies_must_be_the_trainers_at_every_length`.
@@ -29,6 +29,6 @@ SGLang scales dynamically at any context, so there the setting is refused. Its w
 
 **Not taken.** A tiny model of the same configuration needs one more start of vLLM, and a rule for shrinking each architecture, which is a list again.
 
-**Still open.** OLMo 3 is refused on SGLang, and not served rightly. Nothing compares a vLLM that you start, a pipeline, an adapter, quantized weights, or a model with over 8 GiB of experts, which transformers would copy.
+**Still open.** Nothing compares a vLLM that you start, a pipeline, an adapter, quantized weights, or a model with over 8 GiB of experts, which transformers would copy.
 
 **A first try** took the dtype of the largest tensor, so a BF16 model with an FP32 head seemed to have no rounding, and was refused. An independent test of the fix found it (`test_the_reference_rounds_as_most_weights_do_beside_a_wider_head`).

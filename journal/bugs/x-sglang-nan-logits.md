@@ -28,8 +28,6 @@ The tester also found the tests that these fixes replaced to be as strict as the
 The worker now adds the echo itself, unless the client wants those scores, and an echo is checked like any other request (`test_a_sound_echo_may_have_a_token_as_likely_as_an_even_draw`).
 None of 24 was refused, at temperatures of 1 to 100. An echo of token ids costs one more request to SGLang for each prompt, and `echo` must be a boolean.
 
-**Still open**, where no logprob tells.
+**One logit that is NaN or +inf** for only some prompts left no such trace, since SGLang replaces it before it takes logprobs. Our hook in its sampler now gives that step an even draw's logprobs (`test_one_logit_that_overflows_for_only_some_prompts_fails_those`).
 
-- A server with neither a tool nor a reasoning parser streams a chat without the logprobs of tokens that have no text. If all its random tokens are such, it seems to have ended soundly
-  (`test_logits_that_are_nan_fail_a_chat_though_its_random_tokens_have_no_text`). Asking for chats whole shows them, and is done for grammars. For every chat it would end streaming.
-- A server that refuses logprobs, as one kind of speculative decoding does, is not asked for them.
+**A server that gives no logprobs** (J5) can't hide it either: every request asks for them, whole, and a reply without them is refused (`test_a_reply_without_logprobs_is_not_taken_for_sound`).

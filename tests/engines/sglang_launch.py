@@ -1,5 +1,6 @@
-"""Starts SGLang as it comes. Its subprocesses import this module too."""
+"""Starts SGLang on a CPU, by our launcher. Its subprocesses import this module too."""
 
+import importlib
 import os
 import sys
 from collections.abc import Callable
@@ -26,8 +27,7 @@ if "USED_WEIGHTS" in os.environ:
 
     put_in_sglang()
 
-if __name__ == "__main__":
-    from sglang.launch_server import run_server
-    from sglang.srt.server_args import prepare_server_args
+launch = importlib.import_module("weightrelay.integrations.sglang.launch")
 
-    run_server(prepare_server_args(sys.argv[1:]))
+if __name__ == "__main__":
+    launch.main()

@@ -11,6 +11,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 from tests.ports import reserved_port
 from tests.waiting import wait_until
 
@@ -69,15 +71,19 @@ class Server:
         self.post("/update_weight_version", {"new_version": "default"})
 
     @contextlib.contextmanager
-    def without_progress(self) -> Iterator[None]:
-        """Only the process that has its API goes on."""
+    def frozen(self, part: str) -> Iterator[None]:
+        """The others go on."""
         assert self._process is not None
-        os.killpg(self._process.pid, signal.SIGSTOP)
+        children = psutil.Process(self._process.pid).children()
+        [process] = [it for it in children if f"sglang::{part}" in it.cmdline()[0]]
+        process.suspend()
         try:
-            self._process.send_signal(signal.SIGCONT)
             yield
         finally:
-            os.killpg(self._process.pid, signal.SIGCONT)
+            process.resume()
+
+    def log(self) -> str:
+        return self._log_path.read_text()
 
     def running(self) -> int:
         """How many sequences it is generating."""

@@ -67,7 +67,7 @@ def test_the_bits_are_those_of_vllm_s_quantiser(kind: str, config: Any, tmp_path
 
 
 @pytest.fixture
-def options(engine: str, tmp_path: Path) -> Iterator[Any]:
+def options(engine: str, kind: str, tmp_path: Path) -> Iterator[Any]:
     environment = {"USED_WEIGHTS": str(used := tmp_path / "used")}
     used.mkdir()
     if engine == "vllm":
@@ -75,7 +75,7 @@ def options(engine: str, tmp_path: Path) -> Iterator[Any]:
         environment |= kit.ENVIRONMENT | {"PYTHONPATH": path}
         yield kit.options("--enforce-eager") | {"environment": environment}
     elif engine == "sglang":
-        plain = models.save(models.tiny_model(0), tmp_path / "0")
+        plain = models.save(models.tiny_model(0, kind), tmp_path / "0")
         folder = models.edited(plain, tmp_path / "0-fp8", partial(quantize_as_vllm, kept=(KEPT,)))
         with TensorFiles(folder) as weights:
             files = with_quantization(read_files(folder), weights.layout)
@@ -91,7 +91,8 @@ def options(engine: str, tmp_path: Path) -> Iterator[Any]:
     [
         ("transformers", "qwen3_moe", EXPERTS | RAGGED),
         ("vllm", "llama", RAGGED),
-        ("sglang", "qwen2", {}),  # Its Llama drops the scales of any checkpoint in this layout.
+        ("sglang", "qwen2", {}),
+        ("sglang", "llama", {}),
     ],
 )
 def test_replies_come_from_each_version_s_fp8(

@@ -10,6 +10,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
 
 import openai
 import peft
@@ -41,7 +42,7 @@ from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.adapter import CONFIG_TENSOR, padded
-from weightrelay.worker.engine import CheckingEngine, Json, Load, MeteredEngine, Setup
+from weightrelay.worker.engine import CheckingEngine, Json, Load, Setup
 from weightrelay.worker.passing import Call
 
 HELLO = [{"role": "user", "content": "hello"}]
@@ -240,21 +241,22 @@ class TestSglang(Contract):
             told = [it[0] for it in said["meta_info"]["output_token_logprobs"]]
             assert told == pytest.approx(logprobs_by(model, own, said["output_ids"]), abs=1e-3)
 
-    def test_a_biased_reply_is_scored_at_a_cut_and_at_the_contexts_end(
+    def test_a_biased_reply_has_its_logprobs_at_a_cut_and_at_the_contexts_end(
         self, driver: Driver
     ) -> None:
         version = driver.subject.versions[0]
         model = transformers.AutoModelForCausalLM.from_pretrained(version)
         asked: Json = {"logprobs": 0, "logit_bias": {"40": 5}}
         cut = driver.cut_midway(version, "completions", **asked)
-        full = driver.ask(driver.load(version), prompt=[50] * 2030, max_tokens=None, **asked)
+        full = driver.ask(driver.load(version), prompt=[50] * 2030, max_tokens=17, **asked)
         assert choices(full)[0]["finish_reason"] == "length"
         for reply in cut, full:
             expected = logprobs_by(model, prompt_ids(reply), ids(reply))
             assert logprobs_of(reply) == pytest.approx(expected, abs=1e-3)
 
-    def test_a_scheduler_that_hangs_does_not_pass_for_ready(
-        self, driver: Driver, server: Server, root: Path
+    @pytest.mark.parametrize("part", ["scheduler", "detokenizer"])
+    def test_a_process_that_hangs_does_not_pass_for_ready(
+        self, driver: Driver, server: Server, root: Path, part: str
     ) -> None:
         async def make() -> SglangEngine:
             options = options_for(server, root / "0") | {"step_timeout_s": 3}
@@ -263,13 +265,12 @@ class TestSglang(Contract):
         engine, load = driver.run(make()), driver.offer(driver.subject.versions[0])
         try:
             driver.run(engine.load(load))
-            with server.without_progress():
+            with server.frozen(part):
                 wait_until(lambda: not driver.run(engine.holds(load.token)), "it to be given up")
             wait_until(lambda: driver.run(engine.holds(load.token)), "it to be back")
         finally:
             driver.run(engine.close())
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="S26: it tells its label")
     def test_its_key_cannot_load_other_weights_under_a_tag(
         self, driver: Driver, server: Server
     ) -> None:
@@ -280,33 +281,63 @@ class TestSglang(Contract):
         )
         assert not driver.run(driver.engine.holds(load.token))
 
-    def test_scoring_counts_as_work_so_that_a_swap_waits_for_it(self, driver: Driver) -> None:
-        load, engine = driver.load(driver.subject.versions[0]), driver.engine
-        assert isinstance(engine, MeteredEngine)
-        before_s = engine.worked_s()
-        driver.ask(load, logprobs=0)
-        assert engine.worked_s() == before_s
-        driver.ask(load, logprobs=0, repetition_penalty=1.1)
-        assert engine.worked_s() > before_s
-
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W36: it is scored again")
-    def test_a_cut_reply_with_a_penalty_needs_no_pass_that_a_swap_could_outrun(
-        self, driver: Driver
+    def test_nor_can_it_by_a_load_that_fails_or_by_another_route(
+        self, driver: Driver, server: Server, tmp_path: Path
     ) -> None:
-        load, engine = driver.load(driver.subject.versions[0]), driver.engine
-        assert isinstance(engine, MeteredEngine)
-        before_s = engine.worked_s()
-        request = driver.request(load, max_tokens=600, logprobs=0, repetition_penalty=1.1)
+        first, second = driver.subject.versions
+        load = driver.load(first)
+        for route, body in (
+            ("/weights_checker", {"action": "reset_tensors"}),
+            ("/update_weights_from_disk", {"model_path": str(second)}),
+            ("/pause_generation", {}),
+        ):
+            with pytest.raises(HTTPError, match=r"40[03]"):
+                server.post(route, body)
+        driver.assert_serves(load, first)
+        with pytest.raises(HTTPError):
+            server.post(
+                "/update_weights_from_disk", {"model_path": str(tmp_path), "weight_version": "a"}
+            )
+        driver.assert_refuses(load)
 
-        async def cut_once_it_runs() -> None:
-            running = asyncio.create_task(driver.collect(request))
-            for _ in range(2):  # It makes tokens beside these.
-                await driver.collect(driver.request(load))
-            request.cut.set()
-            await running
+    def test_nor_can_it_put_another_adapter_under_the_name_of_a_versions(
+        self, driver: Driver, server: Server, tmp_path: Path
+    ) -> None:
+        base = driver.subject.versions[0]
+        load = driver.load(adapted(base, tmp_path / "1", 1, target_modules="all-linear")[1])
+        adapted(base, tmp_path / "2", 2, target_modules="all-linear")
+        named = {"lora_name": server.get("/v1/models")["data"][1]["id"]}
+        server.post("/unload_lora_adapter", named)
+        server.post("/load_lora_adapter", named | {"lora_path": str(tmp_path / "2" / "saved")})
+        with pytest.raises(Unavailable):
+            driver.ask(load)
 
-        driver.run(cut_once_it_runs())
-        assert engine.worked_s() == before_s
+    def test_a_cut_reply_with_a_penalty_needs_no_pass_that_a_swap_could_outrun(
+        self, driver: Driver, server: Server
+    ) -> None:
+        version = driver.subject.versions[0]
+        driver.load(version)  # The first has the self-check.
+        before = server.log().count("POST /generate")
+        cut = driver.cut_midway(version, "completions", logprobs=0, repetition_penalty=1.1)
+        assert len(logprobs_of(cut)) == len(ids(cut)) > 0
+        assert server.log().count("POST /generate") == before > 0
+
+    def test_one_logit_that_overflows_for_only_some_prompts_fails_those(
+        self, driver: Driver, tmp_path: Path
+    ) -> None:
+        def overflow(tensors: dict[str, Any]) -> None:
+            """Only token 280 has a first feature, by which the logit of 290 overflows."""
+            for name, tensor in tensors.items():
+                if name.endswith(("o_proj.weight", "down_proj.weight")):
+                    tensor[0] = 0
+            embedding = tensors["model.embed_tokens.weight"]  # The head is tied.
+            embedding[:, 0], embedding[280, 0], embedding[290, 0] = 0, 1e3, 3e38
+
+        load = driver.load(edited(driver.subject.versions[0], tmp_path / "inf", overflow))
+        assert ids(driver.ask(load, prompt=[279], max_tokens=1))
+        for temperature in 0, 1:
+            with pytest.raises(Rejected, match="NaN"):
+                driver.ask(load, prompt=[280], max_tokens=1, temperature=temperature)
 
     def test_an_empty_prompt_is_rejected_and_harms_nothing(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])
@@ -728,6 +759,28 @@ def test_a_model_that_ignores_a_setting_on_no_list_is_refused(tmp_path: Path) ->
         with pytest.raises(BadConfig, match="otherwise than transformers"):
             driver.run(driver.engine.load(load := driver.offer(folder)))
         driver.assert_refuses(load)
+
+
+YARN = {"rope_type": "yarn", "factor": 8.0, "original_max_position_embeddings": 256}
+OLMO3: Json = {
+    "layer_types": ["sliding_attention", "full_attention"],
+    "sliding_window": 64,
+    "rope_parameters": {
+        "sliding_attention": {"rope_type": "default", "rope_theta": 5e5},
+        "full_attention": YARN | {"rope_theta": 1e5},
+    },
+}
+DYNAMIC = {"rope_parameters": {"rope_type": "dynamic", "factor": 4.0, "rope_theta": 1e4}}
+
+
+@pytest.mark.parametrize(("kind", "config"), [("olmo3", OLMO3), ("llama", DYNAMIC)])
+def test_rotary_settings_that_sglang_would_mistake_are_the_trainers(
+    tmp_path: Path, kind: str, config: Json
+) -> None:
+    folder = save(tiny_model(1, kind, **config).float(), tmp_path / "model")
+    model = transformers.AutoModelForCausalLM.from_pretrained(folder)
+    with driving(folder, "--dtype=float32", "--context-length=2048") as driver:
+        assert_has_logprobs_of(model, driver, driver.load(folder))
 
 
 class TestRelease:

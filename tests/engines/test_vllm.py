@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import copy
 import json
 import math
 import os
@@ -25,7 +26,7 @@ from safetensors.torch import load_file, save_file
 from tests.engines import models
 from tests.engines import vllm_kit as kit
 from tests.engines.adapters import PROMPT, error_across, logprobs_of
-from tests.engines.contract import HI, MODEL, Contract, Driver, Subject, choices, ids
+from tests.engines.contract import HI, MODEL, Contract, Driver, Subject, choices, ids, text_of
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.vllm import engine as vllm_engine
@@ -109,6 +110,24 @@ def call(driver: Driver, load: Load, path: str, **body: object) -> Any:
         return [it async for it in engine.pass_on(Call(load.token, path, body, asyncio.Event()))]
 
     return driver.run(collect())[0]
+
+
+def assert_grammar_changes_no_logprob(driver: Driver) -> None:
+    """Beside a request that has none."""
+    load, model = driver.load(driver.subject.versions[0]), models.tiny_model(1).float()
+    asked: Json = {"prompt": PROMPT, "logprobs": 3, "return_tokens_as_token_ids": True}
+
+    async def ask_both() -> list[list[Json]]:
+        grammars = {"regex": "[ab]{20}"}, None
+        requests = (driver.request(load, structured_outputs=it, **asked) for it in grammars)
+        return await asyncio.gather(*map(driver.collect, requests))
+
+    replies = driver.run(ask_both())
+    assert set(text_of(replies[0])) <= set("ab")
+    for made, told in map(answer_of, replies):
+        assert told == pytest.approx(logprobs_of(model, made).tolist(), abs=1e-3)
+    bound, free = (choices(it)[0]["logprobs"]["top_logprobs"][0] for it in replies)
+    assert {it: bound.get(it) for it in free} == pytest.approx(free, abs=1e-3)
 
 
 class TestContract(Contract):
@@ -199,15 +218,38 @@ class TestContract(Contract):
         assert [(it["index"], it["text"]) for it in said["choices"]] == [(0, "a"), (1, "b")]
         assert (said["usage"]["prompt_tokens"], said["usage"]["total_tokens"]) == (7, 9)
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W36: vLLM masks logits first")
     def test_logprobs_under_a_grammar_are_the_models_own(self, driver: Driver) -> None:
+        assert_grammar_changes_no_logprob(driver)
+
+    def test_a_long_decoding_holds_up_no_rollout(self, driver: Driver) -> None:
+        """Each of these bytes begins a character, so vLLM decodes all of them again for each."""
+        load, engine = driver.load(driver.subject.versions[0]), driver.engine
+        assert isinstance(engine, VllmEngine)
+        driver.ask(load, prompt="hi")
+        long = [{"index": at, "token_ids": [160] * 2000} for at in range(32)]
+        body = {"generate_responses": [{"choices": long}]}
+
+        async def count_rollouts() -> int:
+            asked = Call(load.token, "/v1/completions/derender", body, asyncio.Event())
+            decoding, count = asyncio.ensure_future(anext(engine.pass_on(asked))), 0
+            while count < 4 and not decoding.done():
+                await driver.collect(driver.request(load, prompt="hi", max_tokens=1))
+                count += 1
+            await decoding
+            return count
+
+        assert driver.run(count_rollouts()) == 4
+
+    @pytest.mark.parametrize(
+        "more", [{"top_logprobs": 5}, {}, {"top_logprobs": 2, "return_tokens_as_token_ids": True}]
+    )
+    def test_a_long_chats_logprobs_are_as_vllm_writes_a_short_ones(
+        self, driver: Driver, more: Json
+    ) -> None:
         load = driver.load(driver.subject.versions[0])
-        grammar = {"regex": "[ab]{20}"}
-        made, told = answer_of(
-            driver.ask(load, prompt=PROMPT, logprobs=0, structured_outputs=grammar)
-        )
-        right = logprobs_of(models.tiny_model(1).float(), made)
-        assert told == pytest.approx(right.tolist(), abs=1e-3)
+        ask = partial(driver.ask, load, "chat/completions", messages=HI, logprobs=True, **more)
+        own, ours = (choices(ask(max_tokens=it))[0]["logprobs"]["content"] for it in (7, 40))
+        assert len(ours) == 40 and ours[:7] == own
 
     def test_a_grammars_dead_end_does_not_pass_for_a_cut(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])
@@ -596,6 +638,20 @@ def test_a_rollout_whose_image_was_cached_goes_on_across_versions(tmp_path: Path
             (tmp_path / "lose_media").touch()
             assert len(ids(driver.ask(second, stream=stream, **chat))) == 8
             assert not (tmp_path / "lose_media").exists()
+        assert_a_rendered_image_is_the_chats(driver, version, chat["messages"])
+
+
+def assert_a_rendered_image_is_the_chats(driver: Driver, version: Path, messages: object) -> None:
+    """Only some of this model's placeholder tokens take an embedding."""
+    asked: Json = {"messages": messages, "max_tokens": 8, "temperature": 0, "ignore_eos": True}
+    expected = ids(driver.ask(driver.load(version), "chat/completions", **asked))
+    ask = partial(call, driver, driver.load(version))
+    rendered = ask("/v1/chat/completions/render", **asked)
+    edited = copy.deepcopy(rendered)
+    edited["features"]["mm_placeholders"]["image"][0]["length"] += 3
+    with pytest.raises(Rejected, match="as a worker's /render gave it"):
+        ask("/generate", **edited)
+    assert ask("/generate", **rendered)["choices"][0]["token_ids"] == expected
 
 
 def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:

@@ -20,8 +20,8 @@ from unittest.mock import patch
 from aiohttp import web
 
 from weightrelay.errors import Rejected
+from weightrelay.integrations.asgi import Message, Receive, Send, body_of, reply
 from weightrelay.integrations.vllm import gate
-from weightrelay.integrations.vllm.asgi import Message, Receive, Send, body_of, reply
 from weightrelay.integrations.vllm.attached import AttachedVllm
 from weightrelay.integrations.vllm.description import PROTOCOL, Description
 from weightrelay.integrations.vllm.door import Door

@@ -15,7 +15,8 @@ from aiohttp import web
 
 from tests.waiting import wait_until
 from weightrelay.errors import Rejected, Unavailable
-from weightrelay.integrations.vllm import asgi, connection, gate
+from weightrelay.integrations import asgi
+from weightrelay.integrations.vllm import connection, gate
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm import server as vllm_server
 from weightrelay.integrations.vllm.answers import Exchange

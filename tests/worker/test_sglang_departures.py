@@ -40,8 +40,10 @@ def test_a_window_that_is_off_or_applied_is_no_fault(config: Json) -> None:
 
 @pytest.mark.parametrize("name", ["rope_scaling", "rope_parameters"])
 def test_rotary_frequencies_must_be_the_trainers_at_every_length(name: str) -> None:
-    with pytest.raises(BadConfig, match="dynamic rotary"):
-        check_computes_as_configured({name: {"type": "dynamic", "factor": 4}}, 16)
+    dynamic = {name: {"type": "dynamic", "factor": 4}, "max_position_embeddings": 16}
+    check_computes_as_configured(dynamic, 16)
+    with pytest.raises(BadConfig, match="--context-length 16"):
+        check_computes_as_configured(dynamic, 17)
     check_computes_as_configured({name: {"type": "dynamic", "alpha": 1000}}, 16)
     long: Json = {"rope_type": "longrope", "short_factor": [1], "long_factor": [2]}
     check_computes_as_configured(phi := {name: long, "original_max_position_embeddings": 16}, 16)

@@ -12,7 +12,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.integrations.sglang.server import Server
-from weightrelay.integrations.sglang.settings import Settings
+from weightrelay.integrations.sglang.settings import PROTOCOL, PROTOCOL_KEY, Settings
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json, Setup
@@ -23,7 +23,8 @@ VARIABLES = {
     "SGLANG_RETURN_ORIGINAL_LOGPROB": "true",
     "SGLANG_FORCE_STREAM_INTERVAL": "1000000000",
 }
-SOUND: Json = {"sampling_defaults": "openai", "internal_states": [{"env_vars": VARIABLES}]}
+STATE: Json = {"env_vars": VARIABLES, PROTOCOL_KEY: PROTOCOL}
+SOUND: Json = {"sampling_defaults": "openai", "internal_states": [STATE]}
 
 
 def check_server(folder: Path, told: Json, key: str | None) -> None:
@@ -49,7 +50,8 @@ def test_one_message_lists_all_that_a_stock_server_lacks(tmp_path: Path) -> None
     with pytest.raises(BadConfig) as refusal:
         check_server(tmp_path, {"sampling_defaults": "model", "enable_lmcache": True}, None)
     assert str(refusal.value).endswith(
-        "start it with SGLANG_EXPOSE_OWN_ENV_VARS=1 SGLANG_RETURN_ORIGINAL_LOGPROB=1"
+        "start it with `python -m weightrelay.integrations.sglang.launch`"
+        " SGLANG_EXPOSE_OWN_ENV_VARS=1 SGLANG_RETURN_ORIGINAL_LOGPROB=1"
         " SGLANG_FORCE_STREAM_INTERVAL=1000000000 --sampling-defaults openai --api-key,"
         " and without --enable-lmcache"
     )
@@ -81,7 +83,7 @@ def test_a_setting_that_could_give_wrong_answers_is_named(name: str, value: obje
 
 
 def test_a_server_that_decodes_a_reply_in_steps_is_refused() -> None:
-    states = [{"env_vars": VARIABLES | {"SGLANG_FORCE_STREAM_INTERVAL": "4096"}}]
+    states = [STATE | {"env_vars": VARIABLES | {"SGLANG_FORCE_STREAM_INTERVAL": "4096"}}]
     with pytest.raises(BadConfig, match="with SGLANG_FORCE_STREAM_INTERVAL"):
         Settings(SOUND | {"internal_states": states}).check(is_quantized=False)
 

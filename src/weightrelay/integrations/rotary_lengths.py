@@ -8,10 +8,6 @@ only in a context within that length.
 from weightrelay.worker.engine import Json
 
 
-def is_dynamic(config: Json) -> bool:
-    return any(_is_dynamic(it) for it in _scalings(_text(config)))
-
-
 def steady_length(config: Json) -> int | None:
     """None if the frequencies are the same at every length."""
     text, name = _text(config), "original_max_position_embeddings"

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.factors import in_dtype, terms_in
+from weightrelay.integrations.sglang.door import NAME_PREFIX
 from weightrelay.integrations.sglang.scratch import scratch_in, write_tensors
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import Settings
@@ -42,13 +43,12 @@ _GROUPS = {
 }
 _GROUP_OF = {it: group for group, members in _GROUPS.items() for it in (group, *members)}
 _LAYER = re.compile(rf"(model\.layers\.\d+\.(\w+))\.({'|'.join(_GROUP_OF)})")
-_NAME_PREFIX = "weightrelay-"
 _MERGE = "use another engine, or publish with merge_lora=True and the dtype float32"
 
 
 @dataclass(frozen=True, slots=True)
 class Lora:
-    name: str  # on the server. No other load's has it, so a request that names it gets no other.
+    name: str  # No other load's has it, so a request for its `public_name` gets no other.
     config: Json
     layout: Layout
     data: dict[str, memoryview]  # of those that aren't all zeros
@@ -75,7 +75,7 @@ class Lora:
         _check_server(settings, rank, targets)
         config = {"peft_type": "LORA", "r": rank, "lora_alpha": scale * rank}
         layout, data = _filled(adapter, load.layout, paths, rank)
-        return cls(_NAME_PREFIX + load.token, config | {"target_modules": targets}, layout, data)
+        return cls(load.token, config | {"target_modules": targets}, layout, data)
 
     async def load_into(self, server: Server, scratch_dir: Path) -> None:
         with scratch_in(scratch_dir) as folder:
@@ -88,7 +88,7 @@ class Lora:
 async def unload_adapters(server: Server) -> None:
     """Those of earlier loads, also by a worker that has since been restarted."""
     for model in (await server.get("/v1/models"))["data"]:
-        if model.get("parent") and model["id"].startswith(_NAME_PREFIX):
+        if model.get("parent") and model["id"].startswith(NAME_PREFIX):
             await server.post("/unload_lora_adapter", {"lora_name": model["id"]})
 
 

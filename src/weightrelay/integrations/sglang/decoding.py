@@ -28,8 +28,8 @@ async def has_built_in_template(server: Server) -> bool:
     return False
 
 
-async def prompts_of(server: Server, request: Request) -> list[list[int]]:
-    """The token ids of each, without those of images. SGLang dies of a prompt that has none."""
+async def check_no_prompt_is_empty(server: Server, request: Request) -> None:
+    """SGLang dies of a prompt that has no token."""
     body = request.body
     given = body.get("input_ids" if request.is_chat else "prompt")
     if request.is_chat and given is None:
@@ -40,7 +40,6 @@ async def prompts_of(server: Server, request: Request) -> list[list[int]]:
     prompts: list[Any] = given if given and isinstance(given[0], list) else [given]
     if not all(prompts):
         raise Rejected("a prompt is empty: give each at least one token")
-    return prompts
 
 
 async def check_prompts_end_whole(server: Server, request: Request) -> None:

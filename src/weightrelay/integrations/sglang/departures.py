@@ -4,7 +4,7 @@ No tensor shows these, so `probe` can't find them. They are those of SGLang 0.5.
 """
 
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.rotary_lengths import is_dynamic, unsteady_context
+from weightrelay.integrations.rotary_lengths import unsteady_context
 from weightrelay.worker.engine import Json
 
 # The models that it runs with no sliding window, or one that is a token too wide, and the window
@@ -20,11 +20,6 @@ def check_computes_as_configured(config: Json, context_length: int) -> None:
         raise BadConfig(
             "SGLang doesn't keep to this model's sliding_window, and would give other logits after"
             f" {window} tokens: start it with --context-length {window}, or use another engine"
-        )
-    if is_dynamic(config):
-        raise BadConfig(
-            "SGLang applies dynamic rotary scaling at every length, and the trainer only beyond"
-            " max_position_embeddings: take that scaling out of config.json, or use another engine"
         )
     if why := unsteady_context(config, context_length, "--context-length"):
         raise BadConfig(f"SGLang could give wrong answers, since {why}")

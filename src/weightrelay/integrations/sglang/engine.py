@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import sys
 from collections import defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -21,15 +21,16 @@ from weightrelay.config import Seconds
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.fit import Fit, fit_in, shapes_in
 from weightrelay.integrations.precision import dtype_for
-from weightrelay.integrations.sglang import decoding, logprobs, scoring
+from weightrelay.integrations.sglang import decoding, logprobs
 from weightrelay.integrations.sglang.adapter import Lora, unload_adapters
 from weightrelay.integrations.sglang.departures import check_computes_as_configured
+from weightrelay.integrations.sglang.door import BEFORE_HASH, public_name
 from weightrelay.integrations.sglang.endings import heed_endings
 from weightrelay.integrations.sglang.fitness import Fitness
 from weightrelay.integrations.sglang.folder import Folder, check_unchanged
 from weightrelay.integrations.sglang.native import OTHER_ROUTES, Generate, choice_of
 from weightrelay.integrations.sglang.probe import Findings, Probe
-from weightrelay.integrations.sglang.requests import changes_logits, check_request, has_media
+from weightrelay.integrations.sglang.requests import check_gives_own_logprobs, check_request
 from weightrelay.integrations.sglang.scratch import scratch_in, write_part
 from weightrelay.integrations.sglang.self_check import SelfCheck
 from weightrelay.integrations.sglang.server import Server
@@ -44,10 +45,6 @@ from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.passing import Call, Event
 
 _IDLE_WAIT_S = 30
-_POLL_S = 0.02
-_SCORED_AT_ONCE = 8  # requests, after a cut
-_COMPLETION_TOKENS = 16  # by default
-_BEFORE_HASH = "+folder-"  # in a label, after the token
 _WHOLE: Json = {"stream": False, "stream_options": None, "return_token_ids": True}
 _TRIAL: Json = {"prompt": "Hello, and how are you?", "max_tokens": 1, "temperature": 0}
 
@@ -75,7 +72,7 @@ class _Plan:
     scratch_dir: Path
 
     def label(self, token: str) -> str:
-        return f"{token}{_BEFORE_HASH}{self.folder_hash}"
+        return f"{token}{BEFORE_HASH}{self.folder_hash}"
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,10 +103,6 @@ class SglangEngine:
         self._comparer = Comparer(self._options.python, heeds_all=True)
         self._held: _Held | None = None
         self._silence_s = 0.0
-        # In one step for all of a cut's replies, none would be done when the swap can wait no more.
-        self._few = asyncio.Semaphore(_SCORED_AT_ONCE)
-        self._scoring = scoring.BusyTime()
-        self._cuts: list[asyncio.Event] = []  # of the requests that it is generating
         self._self_check = SelfCheck(self._options.python, setup.data_dir / "sglang" / "checked")
         self._update: asyncio.Task[_Held] | None = None
         self._abort: asyncio.Task[None] | None = None
@@ -142,35 +135,17 @@ class SglangEngine:
             return is_held and self._silence_s < self._options.step_timeout_s
         return False
 
-    def worked_s(self) -> float:
-        """Scoring the replies that a swap has cut is work, though no answer shows it yet."""
-        return self._scoring.total_s()
-
     def is_stalled(self) -> bool:
         return self._silence_s >= stall_s(self._options.step_timeout_s)
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         held = self._holding(request.token)
-        prompts, body = await self._checked_prompts(held, request), request.body
-        wants_logprobs = (
-            body.get("logprobs") if request.is_chat else body.get("logprobs") is not None
-        )
-        if is_scored := wants_logprobs and changes_logits(body, held.settings):
-            request = replace(request, body=body | _scorable_limit(request, prompts, held))
-        async with self._generating(request):
+        wanted = request.body.get("logprobs")
+        if wanted if request.is_chat else wanted is not None:
+            check_gives_own_logprobs(request.body, held.settings)
+        await self._check_request(held, request)
+        async with aborting(request, self._abort_all):
             reply = await self._ask(held, request)
-        if is_scored:
-            count = int(body.get("top_logprobs" if request.is_chat else "logprobs") or 0)
-            choices, scorer = (
-                reply["choices"],
-                scoring.Scorer(partial(self._score, held, cut=request.cut), count),
-            )
-            every = await scorer.scores(
-                [it["prompt_token_ids"] for it in choices], [it["token_ids"] for it in choices]
-            )
-            spelled = await scoring.spellings(self._server, every)
-            for choice, scores in zip(choices, every, strict=True):
-                scoring.put_in_choice(choice, scores, spelled)
         yield _with_ids_as_asked(reply, request)
 
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
@@ -195,11 +170,11 @@ class SglangEngine:
             return
         asked = Generate.of(call.body)
         request = Request(call.token, "completions", asked.as_completion(), cut=call.cut)
-        prompts, limit = await self._checked_prompts(held, request), None
-        if is_scored := asked.return_logprob and changes_logits(request.body, held.settings):
-            limit = _scorable_limit(request, prompts, held)["max_tokens"]
-        async with self._generating(request):
-            said = await self._post(held, call.path, asked.for_server(limit))
+        if asked.return_logprob:
+            check_gives_own_logprobs(request.body, held.settings)
+        await self._check_request(held, request)
+        async with aborting(request, self._abort_all):
+            said = await self._post(held, call.path, asked.for_server())
         for reply in (replies := said if isinstance(said, list) else [said]):
             _check_label(reply["meta_info"].pop("weight_version"), held)
             reply["meta_info"].pop("weight_versions", None)
@@ -207,14 +182,6 @@ class SglangEngine:
             logprobs.check_draws(choice, len(choice["token_ids"]), held.vocabulary_size)
             await heed_endings(self._server, [choice], request.body, held.ends)
             asked.finish(reply, choice)
-        if is_scored:
-            wanted = asked.top_logprobs_num, asked.return_text_in_logprobs
-            every = await scoring.Scorer(partial(self._score, held, cut=call.cut), *wanted).scores(
-                [it for it in prompts for _ in range(len(replies) // len(prompts))],
-                [it.get("output_ids", []) for it in replies],
-            )
-            for reply, scores in zip(replies, every, strict=True):
-                scoring.put_in_meta_info(reply["meta_info"], scores)
         for index, reply in enumerate(replies if asked.stream else ()):
             yield Event(None, reply | ({} if reply is said else {"index": index}))
         yield Event(None, None) if asked.stream else said
@@ -238,7 +205,7 @@ class SglangEngine:
         settings.check(is_quantized=bool(folder.quantized_by))
         await in_thread(None, folder.check_is_the_servers, settings.told)
         check_computes_as_configured(folder.config, await self._server.context_length())
-        last_hash = (await self._server.label()).partition(_BEFORE_HASH)[2]
+        last_hash = (await self._server.label()).partition(BEFORE_HASH)[2]
         folder_hash = await in_thread(
             None, check_unchanged, folder.path, folder.files, last_hash, settings.told
         )
@@ -286,7 +253,7 @@ class SglangEngine:
             load.token,
             label,
             own_hash,
-            plan.lora.name if plan.lora else None,
+            public_name(plan.lora.name) if plan.lora else None,
             plan.settings,
             folder.vocabulary_size,
             folder.end_tokens(),
@@ -313,18 +280,17 @@ class SglangEngine:
                 await in_thread(None, write_part, folder / "model.safetensors", handed, load)
                 await self._server.update(folder, label)
         if plan.lora:
-            return label, await in_thread(None, base_hash_of_data, load.layout, load.data)
-        return label, None
+            own_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
+            return public_name(label), own_hash
+        return public_name(label), None
 
     async def _try(self, held: _Held, plan: _Plan) -> None:
         try:
             # Another server dies of logits that are NaN, or fails the request.
             if held.settings.is_on(SANITIZE):
                 await self._ask(held, Request(held.token, "completions", _TRIAL))
-                # Its sampler hides a NaN or an infinity in one logit, and its scoring doesn't.
-                await scoring.Scorer(partial(self._score, held), 0).scores([[0]], [[1]])
             if self._options.self_check:
-                base = scoring.Scorer(partial(self._score, replace(held, adapter=None)), 0)
+                base = partial(self._score, replace(held, adapter=None))
                 setup, fitness = (*plan.settings.launch, plan.folder_hash), plan.fitness
                 await self._self_check.run(
                     setup, fitness.folder.config, fitness.load, base, held.longest_prompt
@@ -345,10 +311,10 @@ class SglangEngine:
             raise Unavailable("SGLang does not hold that version")
         return self._held
 
-    async def _checked_prompts(self, held: _Held, request: Request) -> list[list[int]]:
+    async def _check_request(self, held: _Held, request: Request) -> None:
         check_request(request.body, held.settings, held.vocabulary_size, held.sees)
         await decoding.check_prompts_end_whole(self._server, request)
-        return await decoding.prompts_of(self._server, request)
+        await decoding.check_no_prompt_is_empty(self._server, request)
 
     async def _ask(self, held: _Held, request: Request) -> Json:
         route, body = request.route, request.body
@@ -363,17 +329,18 @@ class SglangEngine:
         await heed_endings(self._server, reply["choices"], body, held.ends)
         return reply | {"model": body.get("model")}
 
-    async def _score(self, held: _Held, body: Json, cut: asyncio.Event | None = None) -> list[Json]:
-        with self._scoring.counted():
-            while any(it.is_set() for it in self._cuts):  # Their aborts would end this too.
-                await asyncio.sleep(_POLL_S)
-            if self._abort:
-                await asyncio.wait([self._abort])
-            async with self._few if cut and cut.is_set() else contextlib.nullcontext():
-                replies: list[Json] = await self._post(held, "/generate", body)
-        for reply in replies:
-            _check_label(reply["meta_info"]["weight_version"], held)
-        return replies
+    async def _score(self, held: _Held, tokens: list[int]) -> list[float]:
+        """The logprob of each after the first."""
+        body: Json = {"input_ids": tokens, "return_logprob": True, "logprob_start_len": 0}
+        body["sampling_params"] = {"max_new_tokens": 0, "temperature": 0}
+        told = (await self._post(held, "/generate", body))["meta_info"]
+        _check_label(told["weight_version"], held)
+        found = [it[0] for it in told.get("input_token_logprobs") or ()][1:]
+        if len(found) != len(tokens) - 1:
+            raise Unavailable("SGLang did not score a prompt")
+        if None in found:  # as JSON spells NaN
+            raise logprobs.NoTokenToPick
+        return found
 
     async def _post(self, held: _Held, path: str, body: Json) -> Any:
         try:
@@ -385,15 +352,6 @@ class SglangEngine:
                 raise Unavailable("SGLang has lost that version's adapter") from None
             raise
 
-    @contextlib.asynccontextmanager
-    async def _generating(self, request: Request) -> AsyncIterator[None]:
-        self._cuts.append(request.cut)
-        try:
-            async with aborting(request, self._abort_all):
-                yield
-        finally:
-            self._cuts.remove(request.cut)
-
     async def _abort_all(self) -> None:
         """A cut reaches every request at once, and they share one call."""
         if self._abort is None or self._abort.done():
@@ -404,20 +362,6 @@ class SglangEngine:
 def _check_label(label: str, held: _Held) -> None:
     if label != held.label:
         raise Unavailable("SGLang has been restarted, and has lost that version")
-
-
-def _scorable_limit(request: Request, prompts: list[list[int]], held: _Held) -> Json:
-    body = request.body
-    if has_media(body):
-        raise Rejected(
-            "SGLang's logprobs would come after this request's penalties, bias, min_tokens or"
-            " grammar, and it can't score a reply again beside images or sounds: leave those"
-            " options out"
-        )
-    is_newer = request.is_chat and body.get("max_completion_tokens")
-    name = "max_completion_tokens" if is_newer else "max_tokens"
-    limit = body.get(name, None if request.is_chat else _COMPLETION_TOKENS)
-    return {name: scoring.scorable(limit, max(map(len, prompts)), held.longest_prompt)}
 
 
 def _with_ids_as_asked(reply: Json, request: Request) -> Json:

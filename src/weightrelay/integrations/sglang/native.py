@@ -81,12 +81,9 @@ class Generate(_Strict):
         prompt = self.input_ids if self.text is None else self.text
         return body | {"prompt": prompt, "logprobs": self.top_logprobs_num}
 
-    def for_server(self, limit: int | None = None) -> Json:
-        """For a whole reply, with what `logprobs` needs, and with any other limit of tokens."""
-        more: Json = {"stream": False, "return_logprob": True}
-        if limit is not None:
-            sampling = msgspec.to_builtins(self.sampling_params or {})
-            more["sampling_params"] = sampling | {"max_new_tokens": limit}
+    def for_server(self) -> Json:
+        """For a whole reply, with what `logprobs` needs."""
+        more = {"stream": False, "return_logprob": True}
         return {**msgspec.to_builtins(self), **more, "top_logprobs_num": self.top_logprobs_num or 1}
 
     def finish(self, reply: Json, choice: Json) -> None:

@@ -20,6 +20,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from weightrelay.errors import Unavailable
+from weightrelay.integrations.sglang.door import public_name
 from weightrelay.integrations.sglang.scratch import scratch_in, write_tensors
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.runtime.threads import in_thread
@@ -98,7 +99,7 @@ class Probe:
         told = await self.server.post(
             "/weights_checker", {"action": "checksum", "selector": "target"}
         )
-        if await self.server.label() != label:
+        if await self.server.label() != public_name(label):
             raise Unavailable("SGLang has been restarted")
         ranks = enumerate(it["checksums"] for it in told["ranks"])
         return {(rank, name): it for rank, checksums in ranks for name, it in checksums.items()}

@@ -18,6 +18,8 @@ _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bo
 _HARMFUL = ("stop_regex", "rid")
 _GRAMMARS = ("regex", "ebnf", "json_schema")
 _ADJUSTMENTS = ("presence_penalty", "frequency_penalty", "logit_bias", "min_tokens")
+# Its other ways to speculate change the logits where `sampling` has no hook.
+_HOOKED_ALGORITHMS = (None, "EAGLE", "EAGLE3", "NEXTN", "STANDALONE", "NGRAM")
 # These only parse text. Others also go by ids or by the request, or bring a grammar of their own.
 PLAIN_CALL_PARSERS = (
     *("deepseekv3", "deepseekv31", "glm", "glm45", "hermes", "llama3", "mistral", "pythonic"),
@@ -79,8 +81,16 @@ def check_request(body: Json, settings: Settings, vocabulary_size: float, sees: 
         )
 
 
-def changes_logits(body: Json, settings: Settings) -> bool:
-    """Whether it may do so before SGLang takes their logprobs."""
+def check_gives_own_logprobs(body: Json, settings: Settings) -> None:
+    algorithm = settings.get("speculative_algorithm")
+    if algorithm not in _HOOKED_ALGORITHMS and _changes_logits(body, settings):
+        raise Rejected(
+            f"with {algorithm}, SGLang's logprobs come after penalties, biases, min_tokens and"
+            " grammars: leave those out, or start it with another --speculative-algorithm"
+        )
+
+
+def _changes_logits(body: Json, settings: Settings) -> bool:
     is_plain = body.get("response_format") in (None, {"type": "text"})
     return bool(
         any(map(body.get, (*_GRAMMARS, *_ADJUSTMENTS)))

@@ -1,17 +1,18 @@
 """Compares SGLang with transformers, once on this host for each folder and way to start it."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 from weightrelay.errors import BadConfig
 from weightrelay.integrations.reference import reference_in
-from weightrelay.integrations.sglang.scoring import Scorer
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json, Load
 
 _TOKENS = list(range(10, 58))
+
+Score = Callable[[list[int]], Awaitable[list[float]]]
 
 
 class SelfCheck:
@@ -21,20 +22,20 @@ class SelfCheck:
         self._failure: tuple[object, str] = None, ""  # the last: of what, and why
 
     async def run(
-        self, setup: Sequence[str], config: Json, load: Load, scorer: Scorer, longest_prompt: int
+        self, setup: Sequence[str], config: Json, load: Load, score: Score, longest_prompt: int
     ) -> None:
-        """`scorer` asks for that version's base, without any adapter."""
+        """`score` asks for that version's base, without any adapter."""
         mark = self._folder / hash_chunk("\n".join(setup).encode()).hex()
         if mark == self._passed or mark.exists():
             return
         if self._failure[0] == (mark, load.hash):
             raise BadConfig(self._failure[1])
         tokens = _TOKENS[:longest_prompt]
-        [scores] = await scorer.scores([tokens[:1]], [tokens[1:]])
+        scores = await score(tokens)
         reference = await reference_in(self._python, {}, config, load.path, tokens)
         if reference.unknown:
             logger.warning("SGLang can't be compared with transformers: %s", reference.unknown)
-        if how := reference.departure(scores.own):
+        if how := reference.departure(scores):
             why = (
                 f"SGLang computes this model otherwise than transformers: {how}. Use another"
                 " engine. If your trainer agrees with SGLang, set self_check = false"

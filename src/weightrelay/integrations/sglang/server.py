@@ -37,8 +37,8 @@ class Server:
         self._pinged_at_s = 0.0
 
     def silence_s(self) -> float:
-        """How long its schedulers have owed an answer. Its API goes on answering while they hang,
-        but they give a part of /server_info, between two steps."""
+        """How long its schedulers or its detokenizer have owed an answer. Its API goes on
+        answering while they hang, but a part of /server_info passes through them."""
 
         async def ping() -> None:
             with contextlib.suppress(WeightRelayError):  # A dead server fails `label` too.

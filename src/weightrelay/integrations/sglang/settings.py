@@ -9,6 +9,8 @@ from weightrelay.errors import BadConfig
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.worker.engine import Json
 
+# A scheduler that `launch` has started tells this. A server may outlive an upgrade of its worker.
+PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 1
 SANITIZE = "SGLANG_SANITIZE_NAN_LOGITS"
 MEDIA_CACHE = "SGLANG_VLM_CACHE_SIZE_MB"
 _EXPOSE = "SGLANG_EXPOSE_OWN_ENV_VARS"
@@ -30,6 +32,9 @@ _UNWANTED: Json = {
     "speculative_accept_threshold_acc": 1.0,
     # The model would not be the version's.
     "json_model_override_args": "{}",
+    # With these, whoever has its key could get round `door`.
+    "grpc_port": None,
+    "enable_custom_logit_processor": False,
     # These round the weights.
     "modelopt_quant": None,
     "torchao_config": None,
@@ -91,6 +96,8 @@ class Settings:
         return "bfloat16" if named == "bfloat16" or (named == "float32" and is_gemma) else "float16"
 
     def _missing(self) -> Iterator[str]:
+        if {it.get(PROTOCOL_KEY) for it in self.get("internal_states") or ()} != {PROTOCOL}:
+            yield "`python -m weightrelay.integrations.sglang.launch`"
         yield from (f"{name}=1" for name in (_EXPOSE, _ORIGINAL_LOGPROBS) if not self.is_on(name))
         interval = self.variable(_DECODE_INTERVAL)
         if not interval.isdecimal() or int(interval) < _NEVER // 100:

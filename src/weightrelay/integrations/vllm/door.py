@@ -19,11 +19,15 @@ from typing import Any
 
 import msgspec
 
-from weightrelay.integrations.vllm.asgi import Message, Receive, Send, again, body_of, reply
+from weightrelay.integrations.asgi import Message, Receive, Send, again, body_of, reply
+from weightrelay.integrations.vllm.byte_fallback import keep_invalid_bytes
+from weightrelay.integrations.vllm.chat_logprobs import ChatLogprobs, take_over_logprobs
 from weightrelay.integrations.vllm.description import RANK, Description, Start, keys_of
 from weightrelay.integrations.vllm.failures import Failures
+from weightrelay.integrations.vllm.features import render_masks
 from weightrelay.integrations.vllm.gate import LOAD, Gate, public_name
 from weightrelay.integrations.vllm.generations import Generations
+from weightrelay.integrations.vllm.queues import Queues, use_queues
 from weightrelay.integrations.vllm.routes import READS
 from weightrelay.integrations.vllm.short_prompts import ShortPrompts
 
@@ -47,7 +51,7 @@ _READS = frozenset([*READS, "/v1/models"])
 
 class Door:
     def __init__(self, app: Callable[[Message, Receive, Send], Awaitable[None]]) -> None:
-        self._app, self._gate = app, Gate(Failures(ShortPrompts(app)))
+        self._app, self._gate = app, Gate(Failures(ShortPrompts(Queues(ChatLogprobs(app)))))
         self._epoch = secrets.token_hex(16)
         self._start: Start | None = None
         self._worker, self._heard_at_s = "", -math.inf
@@ -60,6 +64,7 @@ class Door:
         if scope["type"] == "lifespan":
             self._start = await asyncio.to_thread(Start, scope["app"].state)
             self._gate.generations = Generations(scope["app"].state)
+            _correct(scope["app"].state)
             await self._app(scope, receive, send)
         elif scope["type"] != "http":
             await send({"type": "websocket.close"})
@@ -169,6 +174,15 @@ _CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
     UNTESTED: Door._untested,
     CHECKED: Door._note_checked,
 }
+
+
+def _correct(state: Any) -> None:
+    """vLLM has no hooks for these."""
+    keep_invalid_bytes()
+    render_masks()
+    use_queues(state.engine_client.renderer)
+    if chats := getattr(state, "openai_serving_chat", None):
+        take_over_logprobs(chats)
 
 
 def _engine(scope: Message) -> Any:

@@ -7,7 +7,7 @@ then the worker may have sent another client's request on it.
 import logging
 from typing import Any
 
-from weightrelay.integrations.vllm.asgi import Message, Receive, Send, reply
+from weightrelay.integrations.asgi import Message, Receive, Send, reply
 
 log = logging.getLogger(__name__)
 

@@ -19,8 +19,8 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
+from weightrelay.integrations.asgi import Message, Receive, Send, body_of, reply
 from weightrelay.integrations.streams import stall_s
-from weightrelay.integrations.vllm.asgi import Message, Receive, Send, body_of, reply
 from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.routes import ROUTES
 from weightrelay.integrations.vllm.spans import has_spans, sending_spans

@@ -12,6 +12,7 @@ import math
 from collections.abc import AsyncGenerator
 from typing import Any
 
+from weightrelay.integrations.vllm.features import restore_masks
 from weightrelay.integrations.vllm.spans import reply_across_versions
 
 NO_NUMBERS = "its logits are not numbers: roll this version back"
@@ -42,6 +43,8 @@ class Generations:
 
     def generate(self, prompt: Any, sampling: Any, request_id: str, **options: Any) -> Any:
         reply, sampling = reply_across_versions(), copy.copy(sampling)
+        if _has_media(prompt):
+            restore_masks(prompt)
         if reply and _has_media(prompt):
             sampling.skip_reading_prefix_cache = True
         outputs = self._checked(prompt, sampling, request_id, bool(reply), options)

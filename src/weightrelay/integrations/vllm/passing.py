@@ -8,7 +8,7 @@ import msgspec
 
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.streams import aborting, posting, read_events
-from weightrelay.integrations.vllm import limits
+from weightrelay.integrations.vllm import features, limits
 from weightrelay.integrations.vllm.answers import Exchange, check_options
 from weightrelay.integrations.vllm.gate import ABORT, TOKEN_HEADER
 from weightrelay.integrations.vllm.routes import ROUTES, TOKENS
@@ -32,6 +32,8 @@ async def pass_on(
         await _check(session, call, path)
     if path == TOKENS and isinstance(sampling := body.get("sampling_params"), dict):
         body["sampling_params"] = limits.for_core(sampling)
+    if path == TOKENS and body.get("features") is not None:
+        features.check_are_as_rendered(body["features"])
     if path == "/v1/responses":
         body |= {"store": False, "request_id": f"resp_{call_id}"}
     if ROUTES[path] == "reading":
@@ -62,6 +64,10 @@ async def _read(session: aiohttp.ClientSession, path: str, body: Json, headers: 
     for part in limits.derenderings(body) if path.endswith("/derender") else [body]:
         async with posting("vLLM", session, path, part, headers) as reply:
             said.append(await limits.read_limited(reply))
+    if path.endswith("/render"):
+        for rendered in said[0] if isinstance(said[0], list) else said:
+            if rendered.get("features"):
+                features.add_checksums(rendered["features"])
     return limits.joined(said)
 
 

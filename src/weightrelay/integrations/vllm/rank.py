@@ -52,6 +52,7 @@ from weightrelay.integrations.vllm.adapter_rank import (
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.defaults import Defaults
 from weightrelay.integrations.vllm.foreign import described, foreign_setting
+from weightrelay.integrations.vllm.grammars import unmask_logprobs
 from weightrelay.integrations.vllm.leftovers import Leftovers, Unmoved
 from weightrelay.integrations.vllm.mapped import mapped, tensors_in
 from weightrelay.integrations.vllm.reads import Reads, Watch
@@ -79,7 +80,7 @@ class Rank:
 
     weightrelay_reloader: "_Reloader | None" = None
     weightrelay_start: Unmoved | None = None  # if that was on real weights
-    weightrelay_is_broken = False
+    weightrelay_is_broken = weightrelay_has_begun = False
 
     def weightrelay_weights(self: Any) -> str:
         """For `Description.weights`."""
@@ -112,6 +113,9 @@ class Rank:
 
     def weightrelay_begin(self: Any) -> int:
         """Before its first load. Returns its process's number."""
+        if not self.weightrelay_has_begun:
+            unmask_logprobs(self.model_runner)
+        self.weightrelay_has_begun = True
         if heartbeat.FOLDER in os.environ:
             heartbeat.start()
         # A later stage makes the buffers for its inputs as it warms up. An eager server on a CPU

@@ -7,7 +7,7 @@ token of all prompts, and the server dies with every rollout in it.
 import json
 from typing import Any
 
-from weightrelay.integrations.vllm.asgi import again, body_of, reply
+from weightrelay.integrations.asgi import again, body_of, reply
 from weightrelay.integrations.vllm.routes import TOKENS
 
 _REFUSAL = "on a CPU, vLLM dies of a prompt of one token with this model: give it two or more"

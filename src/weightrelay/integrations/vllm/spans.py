@@ -11,7 +11,7 @@ from collections.abc import AsyncGenerator, Iterator
 from contextvars import ContextVar
 from typing import Any
 
-from weightrelay.integrations.vllm.asgi import Message, Send
+from weightrelay.integrations.asgi import Message, Send
 
 # Each choice's spans, by its index. It is a field of a whole reply. In a stream it is an event of
 # its own, which comes before the last chunk of those choices.

@@ -1,0 +1,13 @@
+# A rendered chat with an image killed vLLM at `/generate`
+
+**How it showed.** What `/v1/chat/completions/render` gave, sent on unchanged, killed the server and everyone's rollouts. So did a wrong `length`. Found by an independent test of the clients.
+
+**Cause.** `/render` leaves out which of a placeholder's tokens take an embedding, and `/generate` takes `features` on trust.
+
+**Fix.** That mask travels behind the item's hash, and is put back. The worker adds a checksum of the item, and refuses one that has changed (`vllm/features.py`).
+
+**Test.** The end of `test_a_rollout_whose_image_was_cached_goes_on_across_versions`.
+
+**Cost.** `features` from a vLLM with no worker before it are a 400.
+
+**Left.** The checksum has no key, since any worker must take what another has rendered, and an engine has no secret that they share. So a client that forges it can still kill the server.

@@ -1,0 +1,61 @@
+"""Starts SGLang as `python -m sglang.launch_server` does, with our hooks in each of its processes.
+
+SGLang's plugin framework applies them. They are no installed plugin, since that would also change
+every other SGLang in the same environment.
+"""
+
+import pkgutil
+import runpy
+from collections.abc import Callable
+from typing import Any
+
+from sglang.srt.managers.io_struct import GetInternalStateReqOutput
+from sglang.srt.plugins import load_plugins
+from sglang.srt.plugins.hook_registry import HookRegistry, HookType
+from sglang.utils import TypeBasedDispatcher
+
+from weightrelay.integrations.sglang import corrections, door, sampling
+from weightrelay.integrations.sglang.settings import PROTOCOL, PROTOCOL_KEY
+
+
+def _tell_state(send: Callable[..., None], scheduler: Any, output: Any, *more: Any) -> None:
+    """A scheduler's part of /server_info goes by way of the detokenizer, as every reply does. So
+    the worker notices if either hangs."""
+    if isinstance(output, GetInternalStateReqOutput) and scheduler.rust_server is None:
+        output.internal_state[PROTOCOL_KEY] = PROTOCOL
+        scheduler.ipc_channels.send_to_detokenizer.send_output(output, *more)
+    else:
+        send(scheduler, output, *more)
+
+
+def _pass_on_states(make_dispatcher: Callable[[Any], None], detokenizer: Any) -> None:
+    make_dispatcher(detokenizer)
+    passing = TypeBasedDispatcher([(GetInternalStateReqOutput, lambda it: it)])
+    detokenizer._request_dispatcher += passing
+
+
+_HOOKS: dict[str, Callable[..., Any]] = {
+    "managers.scheduler.Scheduler.send_control_output": _tell_state,
+    "managers.detokenizer_manager.DetokenizerManager.init_request_dispatcher": _pass_on_states,
+    **corrections.HOOKS,
+    **door.HOOKS,
+    **sampling.HOOKS,
+}
+
+
+def _install() -> None:
+    load_plugins()
+    for name, hook in _HOOKS.items():
+        pkgutil.resolve_name(target := f"sglang.srt.{name}")  # SGLang only logs one that it lacks.
+        HookRegistry.register(target, hook, HookType.AROUND)
+    HookRegistry.apply_hooks()
+
+
+def main() -> None:
+    runpy.run_module("sglang.launch_server", run_name="__main__")
+
+
+_install()  # Each process that SGLang spawns begins by importing this module.
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,102 @@
+"""What our code changes inside vLLM, on vLLM's own classes and with no server."""
+
+import asyncio
+import json
+import random
+from types import SimpleNamespace
+from typing import Any
+from unittest.mock import Mock, patch
+
+import pytest
+import tokenizers
+import torch
+import transformers
+from vllm import SamplingParams
+from vllm.entrypoints.openai.chat_completion import serving
+from vllm.logprobs import Logprob
+from vllm.v1.engine import detokenizer
+from vllm.v1.outputs import LogprobsTensors
+
+from weightrelay.integrations.vllm.byte_fallback import keep_invalid_bytes
+from weightrelay.integrations.vllm.chat_logprobs import ChatLogprobs, take_over_logprobs
+from weightrelay.integrations.vllm.grammars import unmask_logprobs
+
+
+def test_an_uncut_text_has_the_invalid_bytes_that_a_cut_ones_has() -> None:
+    """A cut rollout's text comes from /derender, which decodes as the slow detokenizer does."""
+    pieces = [*(f"<0x{it:02X}>" for it in range(256)), "\u2581a", "b", "\u2581"]
+    inner = tokenizers.Tokenizer(
+        tokenizers.models.BPE({it: at for at, it in enumerate(pieces)}, [], byte_fallback=True)
+    )
+    steps = tokenizers.decoders
+    inner.decoder = steps.Sequence(
+        [steps.Replace("\u2581", " "), steps.ByteFallback(), steps.Fuse(), steps.Strip(" ", 1)]
+    )
+    tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_object=inner)
+    request = Mock(
+        prompt_token_ids=[256, 257], prompt_embeds=None, sampling_params=SamplingParams()
+    )
+
+    def text_by(kind: Any, tokens: list[int]) -> str:
+        (stream := kind(tokenizer, request)).update(tokens, False)
+        return str(stream.output_text)
+
+    parts, rng = [[256], [257], [258], list("€".encode()), [0xE2], [0xFF], [0x41]], random.Random(1)
+    with patch.dict(vars(detokenizer)):
+        keep_invalid_bytes()
+        for _ in range(300):
+            tokens = [it for part in rng.choices(parts, k=8) for it in part]
+            uncut = text_by(detokenizer.FastIncrementalDetokenizer, tokens)
+            assert uncut == text_by(detokenizer.SlowIncrementalDetokenizer, tokens), tokens
+
+
+def test_a_whole_chats_logprobs_need_no_object_for_each_token() -> None:
+    chats = object.__new__(serving.OpenAIServingChat)
+    chats.return_tokens_as_token_ids = False
+    row = {3: Logprob(-0.1, 1, '"}'), 4: Logprob(-float("inf"), 2, "€"), 5: Logprob(-3, 3, "c")}
+    given = {"token_ids": [3] * 100, "top_logprobs": [row] * 100, "tokenizer": None}
+    given |= {"num_output_top_logprobs": 2, "return_as_token_id": None}
+    expected, sent = chats._create_chat_logprobs(**given).model_dump(), list[Any]()
+    take_over_logprobs(chats)
+
+    async def app(_scope: object, _receive: object, send: Any) -> None:
+        made = chats._create_chat_logprobs(**given)
+        assert len(made.content) == 1
+        await send({"body": made.model_dump_json().encode()})
+
+    async def send(message: Any) -> None:
+        sent.append(json.loads(message["body"]))
+
+    asyncio.run(ChatLogprobs(app)({}, Mock(), send))
+    assert sent == [expected]
+
+
+@pytest.mark.parametrize("drafts", [0, 2])
+def test_the_runner_for_gpus_takes_its_logprobs_from_before_a_grammar(drafts: int) -> None:
+    """Its own step runs, with stand-ins for the kernels that need a GPU."""
+    from vllm.v1.worker.gpu import model_runner
+
+    def sample(logits: Any, *_: object) -> Any:
+        logprobs, likeliest = logits.log_softmax(-1).topk(2)
+        found = likeliest[:, [0, 0, 1]], logprobs[:, [0, 0, 1]], torch.ones(3).long()
+        return Mock(logprobs_tensors=LogprobsTensors(*found))
+
+    runner = object.__new__(model_runner.GPUModelRunner)
+    vars(runner).update(
+        model=SimpleNamespace(compute_logits=torch.clone),
+        model_config=SimpleNamespace(logprobs_mode="raw_logprobs"),
+        structured_outputs_worker=SimpleNamespace(
+            apply_grammar_bitmask=lambda logits, *_: logits[:, 2:].fill_(-torch.inf)
+        ),
+        **{"sampler": sample, "rejection_sampler": sample},
+        **{"batch_sharder": None, "speculator": Mock()},
+    )
+    unmask_logprobs(runner)
+    logits = torch.arange(5.0) * torch.tensor([[1], [2], [3]])
+    batch = Mock(logits_indices=slice(None), num_draft_tokens=drafts)
+    with patch.object(model_runner, "grammar_invalid_drafts"):
+        found = runner.sample(logits, batch, Mock())[0].logprobs_tensors
+    assert found.logprob_token_ids.tolist() == [[1, 4, 3]] * 3
+    assert found.logprobs.equal(logits.log_softmax(-1)[:, [1, 4, 3]])
+    assert found.selected_token_ranks.tolist() == [4] * 3
+    assert runner.sampler is runner.rejection_sampler is sample
