@@ -618,9 +618,11 @@ def test_a_rollout_whose_image_was_cached_goes_on_across_versions(tmp_path: Path
     url = f"data:image/x-portable-pixmap;base64,{image}"
     parts = [{"type": "image_url", "image_url": {"url": url}}, {"type": "text", "text": "a" * 200}]
     chat: Json = {"route": "chat/completions", "messages": [{"role": "user", "content": parts}]}
-    options = kit.options("--enforce-eager", sabotage=tmp_path)
+    options = kit.options("--enforce-eager", "--enable-prompt-tokens-details", sabotage=tmp_path)
     with driving(subject_in(tmp_path, options), tmp_path) as driver:
         driver.ask(first := driver.load(version), **chat)
+        # vLLM may preempt any request, which must then bring its image.
+        assert not driver.ask(first, **chat)[0]["usage"]["prompt_tokens_details"]["cached_tokens"]
         second = replace(driver.offer(version), follows=first.token)
         long = driver.request(first, max_tokens=1700, stream=True, **chat)
 

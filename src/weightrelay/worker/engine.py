@@ -150,7 +150,7 @@ class Engine(Protocol):
         OpenAI's chunks, or one whole reply all the same, which the worker sends as a chunk.
         If the body says `return_token_ids`, choices have `token_ids` and, as in vLLM, a chat or
         a completion's choice has `prompt_token_ids`. Logprobs are the model's own, before
-        temperature and every option but a grammar, and only the body may shape the sampling.
+        temperature and every other option, and only the body may shape the sampling.
 
         Once `request.cut` is set, which may be before the first token, the engine has 3 s to end
         the answer by itself. Each choice that was still running then has the `finish_reason`

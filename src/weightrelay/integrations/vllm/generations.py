@@ -2,9 +2,9 @@
 
 - vLLM picks a token even from logits that are NaN or +inf, and says nothing. That token's logprob
   is NaN, so every generation gets logprobs, and fails at such a one.
-- vLLM sends its ranks no image or sound that the prefix cache covers. A load drops that cache, and
-  a rank that must then read the prompt again dies. So a generation with media reads that cache only
-  if the next load will end it.
+- vLLM sends its ranks no image or sound that the prefix cache covers. A load or a lack of memory
+  drops that cache, and a rank that must then read the prompt again dies. So a generation with media
+  doesn't read that cache.
 """
 
 import copy
@@ -45,7 +45,6 @@ class Generations:
         reply, sampling = reply_across_versions(), copy.copy(sampling)
         if _has_media(prompt):
             restore_masks(prompt)
-        if reply and _has_media(prompt):
             sampling.skip_reading_prefix_cache = True
         outputs = self._checked(prompt, sampling, request_id, bool(reply), options)
         return reply.follow(outputs, sampling.n) if reply else outputs
