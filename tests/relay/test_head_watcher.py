@@ -25,8 +25,8 @@ def test_a_relay_whose_store_has_died_looks_for_another_before_its_next_read_is_
         watcher = HeadWatcher(
             cluster, relay, cast(Any, SimpleNamespace(cluster=cluster, request=request))
         )
-        watcher._read_at_s, watcher._all_due_at_s = now_s(), now_s() + 3600  # It has just read.
-        for step in (watcher._listen("/notifications/0"), watcher.read_once()):
+        watcher._read_at_s = now_s()  # It has just read.
+        for step in (watcher._listen("/notifications/0"), watcher.read_in_a_hurry()):
             with pytest.raises(Unavailable):
                 await asyncio.wait_for(step, 30)
 

@@ -256,7 +256,6 @@ def test_a_lease_of_half_a_second_outlasts_a_frozen_relay() -> None:
     assert not _apart(_is_ever_cut_off, 0.5, True)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T8: reads don't overlap")
 def test_a_lease_of_0_3_s_never_runs_out_with_no_fault() -> None:
     if _apart(_is_ever_cut_off, 0.3, False):
         raise TimeoutError("a lease ran out")

@@ -52,8 +52,7 @@ class HeadWatcher:
         self._notified: list[HeadQuery] = []
         self._untaken: dict[bytes, HeadAnswer] = {}  # of the last read's answers, by nonce
         self._hurried = False
-        self._all_due_at_s = math.inf
-        self._read_at_s = self._may_hurry_at_s = -math.inf
+        self._read_at_s = self._turn_ended_at_s = self._may_hurry_at_s = -math.inf
         self._trouble = "the log has not been read yet"
         self._notification: HeadAnswer | None = None  # that shows `state`
         self._round_trips_s = deque([self._timeout_s], maxlen=8)
@@ -104,8 +103,25 @@ class HeadWatcher:
         if not self.is_current:
             raise Unavailable(f"cut off from the stores: {self._trouble}")
 
-    async def read_once(self) -> None:
-        for_all = await self._until_read_is_due()
+    async def read_in_turn(self) -> None:
+        """The periodic read, which answers all. A period counts from the end of the last one."""
+        period_s = self._period_s
+        wait_s = max(_MIN_GAP_S, self._turn_ended_at_s + period_s - now_s())
+        if self.has_read:  # The relay is of no use until it has read the log.
+            await self.changes.until(lambda: self._period_s < period_s, wait_s)
+        try:
+            await self._read(for_all=True)
+        finally:
+            self._turn_ended_at_s = now_s()
+
+    async def read_in_a_hurry(self) -> None:
+        """It doesn't wait for the periodic read, which may be the very one that is held up."""
+        await asyncio.sleep(max(_MIN_GAP_S, self._may_hurry_at_s - now_s()))
+        await self.changes.until(lambda: self._hurried and self.has_read)
+        self._may_hurry_at_s = now_s() + min(_HURRIED_GAP_S, self._period_s / 4)
+        await self._read(for_all=False)
+
+    async def _read(self, *, for_all: bool) -> None:
         waiting, self._hurried = dict(self._waiting), False
         own = secrets.token_bytes(NONCE_BYTES)  # so that no store can answer with an old read
         queries = {query.nonce: query for query in (*self._notified, *waiting.values())}
@@ -120,8 +136,6 @@ class HeadWatcher:
                 if not answer.done():
                     answer.set_exception(error)
             raise
-        finally:
-            self._all_due_at_s = min(self._all_due_at_s, now_s() + self._period_s)
         if not self.has_read:
             self.first_version = state.version
         elif now_s() - self._read_at_s > self._period_s + TIMING.link_deadline_s:
@@ -137,7 +151,6 @@ class HeadWatcher:
             }
         )
         self._learn(state, batch.notification(head))
-        self._all_due_at_s = min(self._all_due_at_s, now_s() + self._period_s)  # It may be shorter.
 
     async def await_notification(self) -> None:
         await self.changes.until(lambda: self._notification)
@@ -178,20 +191,6 @@ class HeadWatcher:
         if not self._hurried:
             self._hurried = True
             self.changes.announce()
-
-    async def _until_read_is_due(self) -> bool:
-        """Whether it is the periodic read, which answers all. Otherwise it is a hurried one."""
-        if not self.has_read:  # The relay is of no use until it has read the log.
-            self._all_due_at_s = math.inf
-            return True
-        earliest_s = min(self._may_hurry_at_s, self._all_due_at_s)
-        await asyncio.sleep(max(_MIN_GAP_S, earliest_s - now_s()))
-        await self.changes.until(lambda: self._hurried, self._all_due_at_s - now_s())
-        if self._hurried and now_s() < self._all_due_at_s:
-            self._may_hurry_at_s = now_s() + min(_HURRIED_GAP_S, self._period_s / 4)
-            return False
-        self._all_due_at_s = math.inf  # The next period counts from the end of this read.
-        return True
 
     async def _ask(self, store: str, root: bytes) -> tuple[SignedHead, LogState]:
         before, asked_at_s = self.state, now_s()

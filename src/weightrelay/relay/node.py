@@ -112,7 +112,8 @@ class Relay:
 
     async def run(self) -> None:
         await gather_or_cancel(
-            forever("read the head", self._watcher.read_once),
+            forever("read the head", self._watcher.read_in_turn),
+            forever("confirm the head", self._watcher.read_in_a_hurry),
             forever("wait for a commit notification", self._watcher.await_notification),
             self._link.run(),
             forever("announce to relays", self._for_siblings.send_announcements),

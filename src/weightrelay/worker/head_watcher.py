@@ -67,6 +67,7 @@ class HeadWatcher:
         self._own_lease_s = cluster.settings.lease_s
         self._wanted = False  # A rollout is waiting for a newer read.
         self._unanswered: _Question | None = None
+        self._asked_at_s = -math.inf  # of the newest question
         # Both stay None until a read issued by this process returns, whatever is on its disk.
         self.read: Read | None = None
         self.state: LogState | None = None
@@ -107,14 +108,17 @@ class HeadWatcher:
             await first_of(self._read(urgent=False), self.changes.until(lambda: self.read))
 
     async def read_when_wanted(self) -> None:
-        await self.changes.until(lambda: self._wanted, None if self.read else _FIRST_READ_S)
-        if self.read and not self._wanted:
+        """By a rollout, or since the last question is so old that its answer will soon run out."""
+        asked_at_s, overdue_s = self._asked_at_s, self._lease_s / MAX_BEHIND
+        left_s = overdue_s if self.is_cut_off else asked_at_s + overdue_s - now_s()
+        await self.changes.until(lambda: self._wanted, left_s if self.read else _FIRST_READ_S)
+        if self.read and not self._wanted and (self._asked_at_s > asked_at_s or self.is_cut_off):
             return
-        self._wanted = False
+        was_wanted, self._wanted = self._wanted or not self.read, False
         try:
             await self._read(urgent=True)
         except WeightRelayError:
-            self._wanted = True
+            self._wanted |= was_wanted
             raise
 
     async def refresh(self, after_s: float, timeout_s: float) -> None:
@@ -152,6 +156,8 @@ class HeadWatcher:
 
     async def _read(self, *, urgent: bool) -> None:
         first = self._relays.addresses[0]
+        if urgent or not self._unanswered:
+            self._asked_at_s = now_s()
 
         async def ask(relay: str) -> _Reply:
             if urgent or relay != first:

@@ -18,7 +18,7 @@ from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.replica import Replica
 from weightrelay.worker.serving.wanted import ANY, Wanted
 
-_PROBE_PATIENCE_S = 0.8  # Health checks commonly give up after a second.
+_PROBE_PATIENCE_S = 3.0  # A read behind pieces on a full link can take over a second.
 
 
 @contextlib.contextmanager
