@@ -21,4 +21,5 @@ Once the cores are full, each hop waits its turn behind all the others. The firs
 **What failed.** We guessed that hedging prolongs it: when every store is slow, a relay asks all three, and each of those asks all of etcd. So relays and stores were made to wait for twice their last answer's time before hedging.
 One cluster on one core had 18, 32 and 3 violations without that, and 12, 4 and 12 with it, side by side. That is no cure, and it would slow a failover, so it was left out. Both had the two changes above.
 
-**Left to try.** Reads that overlap would need a lease of one slow read, and not two. That is also the cause of T8 and T30.
+**Reads that overlap** ([T8](t8-short-lease.md)) are no cure either. One cluster on one core had 40 and 28 violations without them, and 45 and 38 with them, side by side.
+While a worker and its server were starting, no store answered a read within 3 s.

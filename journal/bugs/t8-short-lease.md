@@ -31,7 +31,9 @@ The floor is `LEAST_INTERVAL_S`, and its test is `test_a_frozen_relay_is_replace
 **Leases under 1 s** still ran out for a moment, as a worker waited at least 0.3 s before it asked its other relay. It now waits only for what the lease leaves beyond 0.6 s. With eight seeds each, leases of 0.5 and 0.6 s
 ran out in all runs before, and none from 0.5 to 1 s does now (`test_a_lease_of_half_a_second_outlasts_a_frozen_relay`). The cost is that under a lease of about 0.8 s or less, each worker asks all of its relays for most reads.
 
-**Still open.** A lease of 0.4 s runs out now and then with no fault. It counts from the asking of one read to the answer of the next, and neither a worker's reads nor a relay's overlap. We have not tried overlapping them.
+**A lease of 0.3 or 0.4 s** ran out now and then with no fault. It counted from the asking of one read to the answer of the next, as neither a worker's reads nor a relay's overlapped.
+Now a worker asks a second question once its last is a third of a lease old, and a relay's hurried read doesn't wait for its periodic one. So a lease need only outlast one and a half reads.
+`test_a_lease_of_0_3_s_never_runs_out_with_no_fault` was an expected failure, and passes. The cost is that each node has two reads out while reads are slow.
 
 **What is impossible** is only a lease that is shorter than a read of the head takes.
 

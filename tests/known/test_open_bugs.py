@@ -47,7 +47,7 @@ BUGS = [
     bug("T22", "deltas_cross_a_very_slow_link_twice", always_shows=False, needs_root=True),
     # The case that first showed T22, which is fixed.
     pytest.param("deltas_cross_a_very_slow_link_twice --300", marks=NEEDS_ROOT),
-    bug("T30", "a_full_link_makes_reads_of_the_head_too_slow", always_shows=False, needs_root=True),
+    pytest.param("a_full_link_makes_reads_of_the_head_too_slow", marks=NEEDS_ROOT),
     bug("T30", "a_full_link_makes_reads_of_the_head_too_slow --short-lease", needs_root=True),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
 ]
