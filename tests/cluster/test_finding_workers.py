@@ -142,3 +142,35 @@ def test_a_wrong_model_is_told_though_a_later_host_is_never_asked(
     workers = Workers(local.config_path, patience_s=30)
     with pytest.raises(BadConfig, match="check the API key"):
         workers.generate(["a"], min_version=1, max_tokens=2, model="neither")
+
+
+@pytest.mark.parametrize(
+    "end",
+    [
+        LocalCluster.stop,
+        pytest.param(
+            LocalCluster.kill,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="a reply is not streamed"
+            ),
+        ),
+    ],
+)
+def test_a_rollout_keeps_the_tokens_that_it_had_when_its_worker_ended(
+    launch: Launch, train: Train, end: Any
+) -> None:
+    """Drawing it again would favour short replies. Its first tokens are known by their version."""
+    local = launch(engine=STANDIN, settings=Settings(stop_timeout_s=3))
+    local.wait_for_version((trainer := train(local)).publish().number)
+    workers = Workers(local.config_path, patience_s=120)
+    slow: dict[str, Any] = {"max_tokens": 150, "token_interval_s": 0.1}
+    with ThreadPoolExecutor() as pool:
+        batch = pool.submit(workers.generate, ["a"], min_version=1, **slow)
+        wait_for_a_rollout(local)
+        end(local, WORKER)
+        trainer.publish()
+        local.start(WORKER)
+    [made] = batch.result()
+    assert len(made.token_ids) == 150
+    if [it.version for it in made.segments] != [1, 2]:
+        pytest.fail("it was drawn again")

@@ -82,15 +82,12 @@ def _make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
 
 
 class Gateway:
-    """As much of OpenAI's client as `segments` uses, so that a trainer needn't install that."""
+    """A trainer needn't install OpenAI's client for this."""
 
     def __init__(self, session: aiohttp.ClientSession, credentials: Credentials, url: str) -> None:
         self._session, self._credentials, self._url = session, credentials, url
 
-    def with_options(self, **_: object) -> None:
-        raise BadConfig("Workers takes no timeout, extra_query or extra_headers: leave them out")
-
-    async def post(self, route: str, *, body: object, cast_to: object) -> object:
+    async def post(self, route: str, body: object) -> object:
         status, text = await self._request("POST", f"/v1{route}", body)
         if status == 200:
             try:

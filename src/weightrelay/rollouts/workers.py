@@ -2,7 +2,7 @@
 failure. See journal/task-pages.md."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
@@ -67,6 +67,33 @@ class Workers:
             return await _Batch(client, session, options, self._patience_s).run(list(prompts))
 
 
+class _Requests:
+    """Those of one rollout, as much of OpenAI's client as `segments` uses.
+
+    Each that fails is sent to another worker, so a rollout that was cut keeps its tokens. Starting
+    it again would favour short replies, as they are cut less often.
+    """
+
+    def __init__(
+        self, send: Callable[["_Requests", str, object], Awaitable[object]], patience_s: float
+    ) -> None:
+        self._send, self._patience_s = send, patience_s
+        self.worker: str | None = None  # the last one, which has the tokens in its cache
+        self.failure, self.deadline_s = "", now_s() + patience_s
+
+    def with_options(self, **_: object) -> None:
+        raise BadConfig("Workers takes no timeout, extra_query or extra_headers: leave them out")
+
+    async def post(self, route: str, *, body: object, cast_to: object) -> object:
+        return await self._send(self, route, body)
+
+    def note_failure(self, failure: str) -> None:
+        """Patience begins anew at the first, which may come late in a long rollout."""
+        if not self.failure:
+            self.deadline_s = now_s() + self._patience_s
+        self.failure, self.worker = failure, None
+
+
 class _Batch:
     def __init__(
         self,
@@ -119,30 +146,46 @@ class _Batch:
             self._balancer.note_running(worker, now_s())
 
     async def _finish(self, prompt: Prompt, options: dict[str, Any]) -> Rollout:
-        """Patience begins anew at the first failure, which may come late in a long rollout."""
-        balancer, failure, deadline_s = self._balancer, "", now_s() + self._patience_s
+        given: Any = prompt
+        if given and isinstance(given[0], dict):
+            roll_out = partial(segments.chat, messages=given, logprobs=True)
+        else:
+            roll_out = partial(segments.complete, prompt=given, logprobs=0)
+        requests: Any = _Requests(self._send, self._patience_s)
+        while (rollout := await roll_out(requests, **options)).finish_reason == "abort":
+            self._balancer.rest(requests.worker, now_s(), is_misconfigured=False)
+            requests.note_failure(f"{requests.worker}: it has cut the rollout short")
+            await self._pause(requests)
+        return rollout
+
+    async def _send(self, requests: _Requests, route: str, body: object) -> object:
+        balancer = self._balancer
         while True:
-            if worker := balancer.choose(now_s()):
+            if worker := requests.worker or balancer.choose(now_s()):
+                requests.worker = worker
                 balancer.running[worker] += 1
                 try:
-                    return await first_of(self._ask(worker, prompt, options), self._loss_of(worker))
+                    reply = self._gateway(worker).post(route, body)
+                    return await first_of(reply, self._loss_of(worker))
                 except Unavailable as error:
                     is_misconfigured = isinstance(error, Misconfigured)
                     balancer.rest(worker, now_s(), is_misconfigured=is_misconfigured)
                     if is_misconfigured and self._is_hopeless():
                         raise BadConfig(f"{worker}: {error}") from None
-                    deadline_s = deadline_s if failure else now_s() + self._patience_s
-                    failure = f"{worker}: {error}"
+                    requests.note_failure(f"{worker}: {error}")
                 finally:
                     balancer.running[worker] -= 1
-            if now_s() > deadline_s:
-                raise Unavailable(
-                    f"no worker gave a rollout within {self._patience_s:g} s {self._why(failure)}"
-                )
-            if now_s() >= self._warn_at_s:
-                self._warn_at_s = now_s() + _WARN_EVERY_S
-                logger.warning("a rollout is waiting for a worker %s", self._why(failure))
-            await asyncio.sleep(_RETRY_S)
+            await self._pause(requests)
+
+    async def _pause(self, requests: _Requests) -> None:
+        """Before another try, if there is patience for one."""
+        if now_s() > requests.deadline_s:
+            why = self._why(requests.failure)
+            raise Unavailable(f"no worker gave a rollout within {self._patience_s:g} s {why}")
+        if now_s() >= self._warn_at_s:
+            self._warn_at_s = now_s() + _WARN_EVERY_S
+            logger.warning("a rollout is waiting for a worker %s", self._why(requests.failure))
+        await asyncio.sleep(_RETRY_S)
 
     def _is_hopeless(self) -> bool:
         """If no worker of any region knows the key or the model, the fault is the trainer's."""
@@ -153,18 +196,6 @@ class _Batch:
         errors = filter(None, map(self._relay_errors.get, self._relays()))
         reasons = [failure or self._balancer.why_none(now_s()), *errors]
         return f"({'; '.join(reasons[:3])}): see `weightrelay status --all`"
-
-    async def _ask(self, worker: str, prompt: Prompt, options: dict[str, Any]) -> Rollout:
-        gateway: Any = self._gateway(worker)
-        given: Any = prompt
-        if given and isinstance(given[0], dict):
-            roll_out = partial(segments.chat, messages=given, logprobs=True)
-        else:
-            roll_out = partial(segments.complete, prompt=given, logprobs=0)
-        rollout = await roll_out(gateway, **options)
-        if rollout.finish_reason == "abort":
-            raise Unavailable("it has cut the rollout short")
-        return rollout
 
     async def _loss_of(self, worker: str) -> NoReturn:
         while True:
