@@ -4,9 +4,9 @@
 
 **Cause.** `ep` was always taken for expert parallelism, and any `N_of_M` for a shard's number.
 
-**Fix.** `ep` counts only in a model with experts. A folder's name doesn't count if the shapes show a whole model. A count of steps, epochs or iterations numbers no shard.
+**Fix.** `ep` counts only in a model with experts. A folder's name doesn't count if the shapes show a whole model. A count of steps, epochs or iterations numbers no shard. Sibling folders such as `rank8` and `rank16` are a sweep, since a host's ranks leave no gaps.
 
-**Still open (K97).** A copy whose files came out of a save's order is refused. A finished `tar` and one that stopped half way over an older copy differ only in the gaps between times, and a wrong guess publishes a mixture. No fix was built.
+**Limit (K97).** A copy whose files came out of a save's order needs `--hash` or `touch`. Take a folder with the shards A and B. In one run, `tar -xm` brings the index, B and A, and is finished. In another it brings an older A, index and B, and a second `tar` is killed once it has replaced A. Each file is a new inode in both, born and written in the same order, and if the first run's source stalls before A, at the same times. So taking the first takes the mixture. `cp -r` into a new folder leaves what the first run does. Gaps in time would only be a guess, and a wrong one trades a refusal that one command lifts for a wrong answer.
 
 **Test.** The last tests of `tests/storage/test_checkpoint.py`.
 

@@ -372,3 +372,56 @@ def test_a_copy_that_its_adapter_has_yet_to_reach_is_refused(folder: Path) -> No
     names = "model.safetensors", adapter.ADAPTER_FILE, adapter.CONFIG_FILE
     with pytest.raises(WeightRelayError):
         read(copy(save(folder.parent / "source", *names), names[:1], folder))
+
+
+@pytest.mark.parametrize(
+    "names", [("rank8", "rank16"), ("rank1", "rank2", "rank4"), ("tp4", "tp8")]
+)
+def test_folders_of_a_sweep_are_no_ranks(tmp_path: Path, names: tuple[str, ...]) -> None:
+    for folder in [save(tmp_path / name, "model.safetensors") for name in names]:
+        assert read(folder) == ["model.safetensors"]
+
+
+@pytest.mark.parametrize(
+    "names", [("rank8", "rank9"), ("rank0", "rank4"), ("tp_rank_2", "tp_rank_4")]
+)
+def test_the_folders_of_some_of_the_ranks_are_refused(
+    tmp_path: Path, names: tuple[str, ...]
+) -> None:
+    for folder in [save(tmp_path / name, "model.safetensors") for name in names]:
+        with pytest.raises(BadConfig, match="by its name"):
+            read(folder)
+
+
+@pytest.mark.parametrize(("cut", "layers"), [(2, 2), (1, 1)], ids=["tensors", "pipeline"])
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("transformer.h", "attn.c_proj", "mlp.c_proj"),
+        ("gpt_neox.layers", "attention.dense", "mlp.dense_4h_to_h"),
+        ("model.decoder.layers", "self_attn.out_proj", "fc2"),
+    ],
+)
+def test_a_share_is_refused_under_other_names_than_llama_s(
+    folder: Path, names: tuple[str, str, str], cut: int, layers: int
+) -> None:
+    def save_share(cut: int, layers: int) -> Path:
+        (save(folder) / "config.json").write_text('{"n_embd": 8, "n_head": 2, "n_layer": 2}')
+        each = itertools.product(range(layers), zip(names[1:], (8, 32), strict=True))
+        tensors = {f"{names[0]}.{at}.{n}.weight": np.ones((it // cut, 8)) for at, (n, it) in each}
+        save_file(tensors, folder / "model.safetensors")
+        return folder
+
+    assert len(read(save_share(1, 2))) == 4
+    with pytest.raises(BadConfig, match="it has 1/2 of"):
+        read(save_share(cut, layers))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K19: its names are unknown")
+def test_a_share_of_a_model_without_attention_is_refused(folder: Path) -> None:
+    sizes = {"hidden_size": 8, "intermediate_size": 32, "num_hidden_layers": 1}
+    (save(folder) / "config.json").write_text(json.dumps(sizes | {"model_type": "mamba"}))
+    half = {"backbone.layers.0.mixer.out_proj.weight": np.ones((8, 16))}
+    save_file(half, folder / "model.safetensors")
+    with pytest.raises(BadConfig):
+        read(folder)

@@ -235,7 +235,15 @@ def _is_among_ranks(folder: Path) -> bool:
     """As with mp_rank_00 and mp_rank_01. A run's folder may well be called llama-tp8."""
     if not re.fullmatch(r"([tpem]p[-_]?)?rank[-_0-9]+|([tpem]p[-_]?[0-9]+[-_]?)+", folder.name):
         return False
-    return len(_matching(folder.parent, [re.sub("[0-9]+", "[0-9]*", folder.name)])) > 1
+    names = [it.name for it in _matching(folder.parent, [re.sub("[0-9]+", "[0-9]*", folder.name)])]
+    return len(names) > 1 and not _is_a_sweep(names)
+
+
+def _is_a_sweep(names: list[str]) -> bool:
+    """As over an adapter's rank, or a degree of parallelism. A host's ranks leave no gaps."""
+    found = [re.fullmatch(r"[a-z]+[-_]?([1-9][0-9]*)(\D.*)?", it) for it in names]
+    numbers = {int(it[1]) for it in found if it}
+    return all(found) and max(numbers) - min(numbers) >= len(numbers)
 
 
 def _target_of(path: Path) -> Path:

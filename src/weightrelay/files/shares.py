@@ -13,15 +13,28 @@ import msgspec
 
 from weightrelay.weights.layout import Layout
 
-_LAYER = re.compile(r"(?:model\.|language_model\.)*layers\.([0-9]+)\.(.+)")
+_LAYER = re.compile(
+    r"(?:(?:model|language_model|transformer|decoder|gpt_neox)\.)*(?:layers|h|blocks)\.([0-9]+)\.(.+)"
+)
 _EXPERT = re.compile(r"\.experts\.([0-9]+)\.")
+# The last matrix of each. Tensor parallelism cuts it where it isn't as wide as the model.
+_ATTENTION = re.compile(r"(self_)?att(n|ention)\.(o_proj|out_proj|c_proj|dense|wo)\.weight")
+_FEED_FORWARD = re.compile(
+    r"((mlp|ffn|feed_forward)\.)?(down_proj|c_proj|fc2|fc_out|dense_4h_to_h|w2)\.weight"
+)
+_OTHER_NAMES = {
+    **dict.fromkeys(["n_embd", "n_embed", "d_model"], "hidden_size"),
+    **dict.fromkeys(["n_inner", "ffn_dim", "ffn_hidden_size"], "intermediate_size"),
+    **dict.fromkeys(["n_head", "n_heads"], "num_attention_heads"),
+    **dict.fromkeys(["n_layer", "n_layers"], "num_hidden_layers"),
+}
 
 
 class _Sizes(msgspec.Struct):
     hidden_size: int
-    intermediate_size: int
     num_attention_heads: int
     num_hidden_layers: int
+    intermediate_size: int | None = None
     head_dim: int | None = None
     moe_intermediate_size: int | None = None
     num_experts: int | None = None
@@ -34,7 +47,8 @@ def count_shares(folder: Path, layout: Layout) -> int | None:
     if (sizes := _sizes_in(folder)) is None:
         return None
     heads = sizes.num_attention_heads * sizes.head_dim if sizes.head_dim else sizes.hidden_size
-    expert_width = sizes.moe_intermediate_size or sizes.intermediate_size
+    inner_width = sizes.intermediate_size or 4 * sizes.hidden_size
+    expert_width = sizes.moe_intermediate_size or inner_width
     layers, experts = set[str](), set[str]()
     attention, feed_forward = set[float](), set[float]()  # how many times too narrow they are
     for tensor in layout.tensors:
@@ -42,13 +56,14 @@ def count_shares(folder: Path, layout: Layout) -> int | None:
             continue
         layers.add(found[1])
         experts.update(expert := _EXPERT.findall(tensor.name))
-        if len(tensor.shape) != 2 or tensor.shape[0] != sizes.hidden_size:
+        if len(tensor.shape) != 2 or sizes.hidden_size not in tensor.shape:
             continue
-        width = tensor.shape[1] if tensor.dtype.exponent_bits else 0  # Integers may be packed.
-        if width and found[2] == "self_attn.o_proj.weight":
+        # Integers may be packed.
+        width = sum(tensor.shape) - sizes.hidden_size if tensor.dtype.exponent_bits else 0
+        if width and _ATTENTION.fullmatch(found[2]):
             attention.add(heads / width)
-        elif width and found[2] == "mlp.down_proj.weight":
-            feed_forward.add(sizes.intermediate_size / width)
+        elif width and _FEED_FORWARD.fullmatch(found[2]):
+            feed_forward.add(inner_width / width)
         elif width and expert and found[2].endswith((".down_proj.weight", ".w2.weight")):
             feed_forward.add(expert_width / width)
     # An unusual model may have one of the two narrower, but hardly both by the same factor.
@@ -56,6 +71,8 @@ def count_shares(folder: Path, layout: Layout) -> int | None:
         return None
     all_experts = sizes.num_experts or sizes.num_local_experts or sizes.n_routed_experts or 0
     has_all = (len(layers), len(experts)) == (sizes.num_hidden_layers, all_experts)
+    if len(layers) < sizes.num_hidden_layers:  # as a pipeline's stage has
+        return int(cut) * max(round(sizes.num_hidden_layers / len(layers)), 2)
     if experts and all_experts > len(experts) and all_experts % len(experts) == 0:
         return int(cut) * all_experts // len(experts)
     return int(cut) if cut > 1 or (cut == 1 and has_all) else None
@@ -65,5 +82,7 @@ def _sizes_in(folder: Path) -> _Sizes | None:
     with suppress(OSError, msgspec.DecodeError, UnicodeError, RecursionError):
         if (path := folder / "config.json").is_file():
             config = msgspec.json.decode(path.read_text("utf-8-sig"), type=dict[str, object])
-            return msgspec.convert(config.get("text_config") or config, _Sizes)
+            text = msgspec.convert(config.get("text_config") or config, dict[str, object])
+            renamed = {_OTHER_NAMES[key]: it for key, it in text.items() if key in _OTHER_NAMES}
+            return msgspec.convert(renamed | text, _Sizes)
     return None
