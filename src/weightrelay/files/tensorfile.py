@@ -108,7 +108,7 @@ class TensorFiles:
                 check_lists(checkpoint, self._places)
             _check_whole_tensors(checkpoint, opened)
             if checkpoint.adapter:
-                tensors += self._add_adapter(checkpoint.adapter, files)
+                tensors += self._add_adapter(checkpoint.adapter, Layout(tensors), files)
             self.layout = Layout(tensors)
             if not may_lack_shards:
                 check_is_no_share(checkpoint, self.layout)
@@ -205,7 +205,7 @@ class TensorFiles:
             )
         return opened
 
-    def _add_adapter(self, path: Path, files: ExitStack) -> list[Tensor]:
+    def _add_adapter(self, path: Path, base: Layout, files: ExitStack) -> list[Tensor]:
         """As `weights/adapter.py` lays it out, so a folder has the hash of the trainer's model."""
         self.paths.append(config_path := path.with_name(adapter.CONFIG_FILE))
         factors, config = (
@@ -217,9 +217,9 @@ class TensorFiles:
         tensors = self._add(factors).layout.tensors
         if not tensors or not all(adapter.is_adapter(it.name) for it in tensors):
             raise BadConfig(f"{path} is not as PEFT saves an adapter: save it again, or merge it")
-        for tensor in tensors:
-            self._places[adapter.name_in_version(tensor.name)] = self._places.pop(tensor.name)
-        renamed = [Tensor(adapter.name_in_version(it.name), it.dtype, it.shape) for it in tensors]
+        names = {it.name: adapter.name_in_version(base, it.name) for it in tensors}
+        self._places |= {new: self._places.pop(old) for old, new in names.items()}
+        renamed = [Tensor(names[it.name], it.dtype, it.shape) for it in tensors]
         return [*renamed, Tensor(adapter.CONFIG_TENSOR, DTYPES["U8"], (len(self._adapter_config),))]
 
     def _add(self, file: InputFile) -> Header:

@@ -6,6 +6,7 @@ It reads from the stores, or in a region from its relays.
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -124,7 +125,8 @@ def _open_outputs(
         raise BadConfig(f"can't make {path}: {error.strerror}; write elsewhere") from None
     if has_adapter(layout):
         places = _open_tensors(base := base_of(layout), path / WEIGHTS_FILE, outputs)
-        places |= _open_tensors(adapter_of(layout), path / ADAPTER_FILE, outputs, name_in_folder)
+        rename = partial(name_in_folder, layout)
+        places |= _open_tensors(adapter_of(layout), path / ADAPTER_FILE, outputs, rename)
         files.pop(FILE_PREFIX + CONFIG_FILE, None)  # The adapter's own is the one that counts.
         files[CONFIG_TENSOR] = path / CONFIG_FILE
         # Without an index, engines take every safetensors file for a part of the base.

@@ -13,7 +13,7 @@ import re
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Self
 
@@ -34,6 +34,7 @@ PARAMETERS_DTYPE = "target_parameters_dtype"
 
 _THREADS = 8
 _MAGNITUDES = ".lora_magnitude_vector"
+_OF_LAGUNA = ("shared_expert.up_proj.weight", "experts.e_score_correction_bias")
 _FACTOR = re.compile(rf"{re.escape(PREFIX)}(.+)\.lora_(?:[AB]\.weight|embedding_[AB])")
 # With any other, PEFT changes the base as it loads the adapter.
 _PLAIN_STARTS = (True, False, "gaussian", "eva", "orthogonal")
@@ -84,13 +85,24 @@ def adapter_of(layout: Layout) -> Layout:
     return Layout(it for it in layout.tensors if is_adapter(it.name) and it.name != CONFIG_TENSOR)
 
 
-def name_in_folder(name: str) -> str:
-    """PEFT saves DoRA's magnitudes under a name that transformers doesn't load. Both load this."""
+def name_in_folder(layout: Layout, name: str) -> str:
+    """PEFT saves some tensors under names that transformers doesn't load. Both load these.
+
+    They are DoRA's magnitudes, and the factors on Laguna's shared experts. `layout` has the base.
+    """
+    name = _renamed_in_laguna(layout, name, ".shared_experts.", ".shared_expert.")
     return f"{name}.weight" if name.endswith(_MAGNITUDES) else name
 
 
-def name_in_version(name: str) -> str:
+def name_in_version(layout: Layout, name: str) -> str:
+    name = _renamed_in_laguna(layout, name, ".shared_expert.", ".shared_experts.")
     return name.removesuffix(".weight") if name.endswith(f"{_MAGNITUDES}.weight") else name
+
+
+def _renamed_in_laguna(layout: Layout, name: str, old: str, new: str) -> str:
+    block = name.removeprefix(PREFIX).partition(old)[0]
+    is_lagunas = all(f"{block}.{it}" in layout.starts_bytes for it in _OF_LAGUNA)
+    return name.replace(old, new) if is_lagunas else name
 
 
 def padded(config: bytes) -> bytes:
@@ -196,7 +208,7 @@ class Adapter:
         """As PEFT would save it. The folder must exist."""
         (folder / CONFIG_FILE).write_bytes(msgspec.json.encode(self.config))
         with (folder / ADAPTER_FILE).open("wb") as file:
-            file.write(encode_header(self.layout, name_in_folder))
+            file.write(encode_header(self.layout, partial(name_in_folder, self.base)))
             file.writelines(self.data[tensor.name] for tensor in self.layout.tensors)
 
 
