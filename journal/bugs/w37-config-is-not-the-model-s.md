@@ -8,8 +8,14 @@ A model that was loaded with YaRN and published with `files=` was served without
 
 The first fix believed `model.config`. An independent test then edited it after loading, which most layers never see, and logprobs were off by up to 1.9. So where the two differ, a blank model is built with each value, and the one whose layers are more like the live ones counts. A key that the file lacks counts only if the layers show it, since a library's note made SGLang skip the version.
 
-**Still open.** Without `files=`, the callback has only `model.config`, and publishes such an edit. And a late edit that layers copy but a mask reads anew, as of Gemma 3's `sliding_window`, is left out though it takes effect.
+That left two faults. Without `files=` no file had the old value. And an edit that layers copy but a mask reads anew, as of Gemma 3's `sliding_window`, was undone though it takes effect.
 
-**Test.** `test_a_version_has_the_live_model_s_settings_whatever_its_files_say`, `test_a_version_s_configuration_names_no_file_of_weights`.
+So old values are now also guessed: from the live layers' attributes and frequencies, the folder that the model was loaded from, and the class's defaults. Sharding changes attributes too, so a guess counts only if it mends a difference and makes none. Then a blank model is put through the same edits, and its forward pass is recorded without values. An edit that changes the record is published. FlashAttention takes its window from the layer, so there the old value stays. A model that no settings describe is refused: if its scaled frequencies are in no file, or only a part of it heeds an edit.
 
-**Cost.** Rank 0 walks a transformers model's modules once more at each publish. Not measured.
+A sweep edited each fraction, activation, window and rotary base of 137 tiny architectures that were made in memory, and compared logits. Before the defaults were among the guesses, 3 edits were published wrongly and 5 were refused.
+
+**Still open.** A layer may keep only a value that it derived from a setting. If that setting was neither its default nor in a file, nothing suggests the old value.
+
+**Test.** `test_a_version_has_the_live_model_s_settings_whatever_its_files_say`, `test_a_version_s_configuration_names_no_file_of_weights`, `test_late_edits_need_no_file_with_the_old_values`, `test_a_late_edit_that_only_the_mask_heeds_is_published`.
+
+**Cost.** Rank 0 walks a transformers model's modules once more at each publish, and builds a blank model once for each configuration. Not measured.

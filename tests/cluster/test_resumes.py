@@ -1,6 +1,7 @@
 """A trainer that goes back is noticed, however it counts its steps."""
 
 from typing import Any
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import Missing
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher import resuming
+from weightrelay.publisher.session import Session
 
 REPEATED = 3 + MAX_BEHIND + 1  # the first version under which no worker serves version 3
 
@@ -95,6 +97,45 @@ def test_a_head_whose_manifest_is_lost_may_be_abandoned(
         assert publisher.publish(weights_of(1), step=1).number == REPEATED
 
 
+@pytest.mark.parametrize(("weights", "number"), [(1, REPEATED), (4, 5)])
+def test_a_resume_without_a_step_finishes_the_repeats_of_one_that_died(
+    launch: Launch, weights: int, number: int
+) -> None:
+    config = launch(regions=0, settings=QUICK).config_path
+    with weightrelay.Publisher(config) as publisher:
+        for each in 1, 2, 3, weights:
+            publisher.publish(weights_of(each))
+    with weightrelay.Publisher(config) as publisher:
+        assert publisher.publish(weights_of(weights)).number == number
+
+
+def model_of(step: int) -> Any:
+    model = torch.nn.Module()
+    model.register_buffer("w", torch.from_numpy(weights_of(step)["w"]))
+    return model
+
+
+@pytest.mark.parametrize("step", [None, 50])
+def test_a_model_from_any_checkpoint_begins_a_run_once(launch: Launch, step: int | None) -> None:
+    config, model = launch(regions=0, settings=QUICK).config_path, model_of(0)
+    numbers = []
+    for each, at in (model_of(9), 1), (model, step), (model, step and step + 1):
+        each.w += 1
+        with weightrelay.Publisher(config) as publisher:
+            numbers.append(publisher.publish(each, step=at).number)
+    assert numbers == [1, 2 + MAX_BEHIND, 3 + MAX_BEHIND]
+
+
+@pytest.mark.parametrize(("checkpoint", "number"), [(2, REPEATED), (3, 4)])
+def test_a_model_that_has_trained_on_from_before_the_head_begins_a_run(
+    launch: Launch, checkpoint: int, number: int
+) -> None:
+    with after_three_steps(launch) as publisher:
+        publisher.resume(model := model_of(checkpoint))
+        model.w += 10
+        assert publisher.publish(model, step=4).number == number
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K11: it looks like the next step")
 def test_a_resume_without_a_step_from_weights_that_were_never_published_is_noticed(
     launch: Launch,
@@ -110,3 +151,21 @@ def test_ranks_that_count_their_own_calls_cannot_mix_two_steps(launch: Launch) -
         return type(publisher.submit(weights, step=1).exception())
 
     assert on_two_ranks(launch(regions=0, settings=QUICK), train) == [weightrelay.BadWeights] * 2
+
+
+def test_weights_are_not_confirmed_in_an_outage_that_began_in_a_later_commit(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    finish = Session.finish
+
+    async def commit_unheard(*given: Any) -> None:
+        await finish(*given)
+        monkeypatch.setattr(Session, "begin", AsyncMock(side_effect=weightrelay.Unavailable("out")))
+        raise weightrelay.Uncertain("the stores are out")
+
+    with weightrelay.Publisher(launch(regions=0, settings=QUICK).config_path) as publisher:
+        publisher.publish(weights_of(1))
+        monkeypatch.setattr(Session, "finish", commit_unheard)
+        assert isinstance(publisher.submit(weights_of(2)).exception(), weightrelay.Uncertain)
+        with pytest.raises(weightrelay.Unavailable):
+            publisher.submit(weights_of(1), if_changed=True).result()

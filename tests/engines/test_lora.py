@@ -352,18 +352,33 @@ def test_transformers_loads_dora_s_magnitudes_from_a_folder(launch: Launch, tmp_
         assert_loads_as(weights.folder, model)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W49: transformers garbles its names")
 def test_transformers_loads_lora_on_laguna_from_a_folder(launch: Launch, tmp_path: Path) -> None:
     sizes = {"num_experts": 2, "num_experts_per_tok": 1, "moe_intermediate_size": 64}
     files = save(base := base_model("laguna", **sizes), tmp_path / "start")
     model = with_lora(base, 0.05, target_modules=r".*shared_experts\.up_proj")
-    assert_loads_as(exported(launch, model, files)[1], model)
+    config, folder, hash_ = exported(launch, model, files)
+    assert_loads_as(folder, model)
+    assert hash_files(folder) == hash_
+    by_peft = peft.PeftModel.from_pretrained(base_model("laguna", **sizes), folder)
+    torch.testing.assert_close(logprobs_of(by_peft, PROMPT), logprobs_of(model, PROMPT))
+    with weightrelay.attach(config, "us-worker-1").pin() as weights:
+        assert_loads_as(weights.folder, model)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K21: BF16 can't hold the sum")
 def test_a_small_update_outlasts_a_merge_into_bf16() -> None:
     model = with_lora(with_parameters_in(torch.bfloat16, base_model()), 0.0)
     layer = train(model, 1e-4).get_submodule(Q_PROJ)
     kind, _, data = published(model, merge_lora=True)[f"{Q_PROJ.removeprefix(PREFIX)}.weight"]
     merged = torch.frombuffer(bytearray(data), dtype=getattr(torch, kind))
     assert (merged != layer.weight.flatten()).float().mean() > 0.9
+
+
+@pytest.mark.parametrize("kind", ["jamba", "longcat_flash"])
+def test_a_merge_leaves_out_lora_that_the_model_never_calls(tmp_path: Path, kind: str) -> None:
+    sizes: dict[str, Any] = {"num_experts": 2, "attn_layer_period": 2, "attn_layer_offset": 1}
+    if kind == "longcat_flash":
+        sizes = dict.fromkeys(["ffn_hidden_size", "expert_ffn_hidden_size", "q_lora_rank"], 32)
+        sizes |= dict.fromkeys(["n_routed_experts", "zero_expert_num", "moe_topk"], 2)
+    base = training.tiny_model(kind, num_key_value_heads=4, **sizes)
+    model = with_lora(base, 0.2, target_modules=r".*\.(dt_proj|x_proj|classifier|o_proj)")
+    assert_loads_as(version_of(model, tmp_path, merge_lora=True), model)

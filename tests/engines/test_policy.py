@@ -13,6 +13,9 @@ from safetensors.torch import load_file, save_file
 from torch.nn.utils import parametrizations, prune
 from transformers.core_model_loading import Chunk, Concatenate, WeightConverter, WeightRenaming
 
+import weightrelay
+from tests.cluster.test_trainers import on_two_ranks
+from tests.conftest import Launch
 from tests.engines import models
 from tests.engines.training import seeing_experts, tiny_experts, tiny_model, with_lora
 from tests.publisher.reading import Bits, bits_of, published
@@ -328,7 +331,6 @@ def test_a_wrapper_is_refused_only_if_it_changes_the_logits() -> None:
         assert published(Changing(model, keep)) == published(model)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: no logits come out")
 def test_a_wrapper_that_changes_the_logits_and_gives_only_a_loss_is_refused() -> None:
     with pytest.raises(BadWeights):
         published(Changing(tiny_model(), lambda it: it.tanh().log_softmax(-1)[..., 0].mean()))
@@ -376,9 +378,172 @@ def test_a_library_s_notes_on_the_configuration_change_no_file() -> None:
     assert corrector_for(model)(files) == files
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W37: the layers have the old value")
 def test_a_late_edit_that_only_the_mask_heeds_is_published() -> None:
     model = tiny_model("gemma3_text", sliding_window=8)
     files = {"config.json": model.config.to_json_string().encode()}
     model.config.sliding_window = 4
     assert json.loads(corrector_for(model)(files)["config.json"])["sliding_window"] == 4
+
+
+YARN = {"rope_type": "yarn", "rope_theta": 1e4, "factor": 4.0}
+
+
+def published_settings(model: Any) -> Json:
+    """From a file that was written after any edits, as the callback's is."""
+    files = {"config.json": model.config.to_json_string().encode()}
+    return dict(json.loads(corrector_for(model)(files)["config.json"]))
+
+
+@pytest.mark.parametrize(
+    ("kind", "edits"),
+    [
+        ("llama", {"rms_norm_eps": 0.1, "hidden_act": "relu", "rope_parameters": YARN}),
+        ("gemma2", {"sliding_window": 4, "attn_logit_softcapping": 0.01}),
+        ("gemma2", {"final_logit_softcapping": 0.1, "rms_norm_eps": 0.1}),
+        (
+            "gemma3_text",
+            {"rope_parameters": {"full_attention": YARN, "sliding_attention": YARN}},
+        ),
+    ],
+)
+def test_late_edits_need_no_file_with_the_old_values(kind: str, edits: Json) -> None:
+    model, ids = tiny_model(kind).eval(), torch.arange(3, 23)[None]
+    model.config.update(edits)
+    served = type(model)(type(model.config).from_dict(published_settings(model))).eval()
+    served.load_state_dict(model.state_dict())
+    assert torch.equal(served(ids).logits, model(ids).logits)
+
+
+def test_scaled_frequencies_are_found_where_the_model_was_loaded_from(tmp_path: Path) -> None:
+    (made := tiny_model(rope_parameters=dict(YARN))).save_pretrained(tmp_path)
+    again = transformers.AutoModelForCausalLM.from_pretrained(tmp_path)
+    for model in made, again:
+        model.config.rope_parameters["factor"] = 16.0
+    assert published_settings(again)["rope_parameters"]["factor"] == 4
+    with pytest.raises(BadWeights, match="rotary frequencies"):
+        published_settings(made)
+
+
+def loss_of(logits: Any, labels: Any) -> Any:
+    return torch.nn.functional.cross_entropy(logits.mT, labels)
+
+
+@pytest.mark.parametrize(
+    "forward",
+    [
+        lambda self, ids, labels: loss_of(self.model(ids).logits / self.heat, labels),
+        lambda self, batch: loss_of(self.model(**batch).logits / self.heat, batch["labels"]),
+        lambda self, batch: self.model(batch.ids.to(self.model.device))[0] / self.heat,
+        lambda self, ids, loss: loss((self.model(ids).logits / self.heat).logsumexp(-1)),
+        lambda self, ids: torch.dist(
+            self.ref(ids).logits.softmax(-1), (self.model(ids).logits / self.heat).softmax(-1)
+        ),
+    ],
+)
+def test_a_wrapper_is_judged_by_the_logits_that_its_loss_is_of(forward: Any) -> None:
+    kind = type("Wrapper", (torch.nn.ModuleDict,), {"forward": forward})
+    sound, hot = (kind({"model": tiny_model(), "ref": tiny_model()}) for _ in range(2))
+    sound.heat, hot.heat = 1.0, 2.0
+    with torch.no_grad():
+        assert published(sound) == published(sound.model)
+        with pytest.raises(BadWeights, match="changes the logits"):
+            published(hot)
+
+
+def test_a_pipeline_s_ranks_must_have_every_layer_between_them(launch: Launch) -> None:
+    stages = [tiny_model(num_hidden_layers=3) for _ in range(2)]
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> int:
+        stages[rank].model.layers[rank] = torch.nn.Identity()
+        version = publisher.publish(stages[rank], step=1)
+        del stages[rank].model.layers[2]
+        with pytest.raises(BadWeights, match=r"lacks model\.layers\.2"):
+            publisher.publish(stages[rank], step=2, new_layout=True)
+        return version.number
+
+    assert on_two_ranks(launch(regions=0), train) == [1, 1]
+
+
+def by_a_subclass(model: Any, heat: float) -> None:
+    class Heated(type(model)):  # type: ignore[misc]
+        def forward(self, *inputs: Any, **more: Any) -> Any:
+            made = super().forward(*inputs, **more)
+            made.logits = made.logits / heat
+            return made
+
+    model.__class__ = Heated
+
+
+@pytest.mark.parametrize(
+    "heat_up",
+    [
+        by_a_subclass,
+        lambda it, heat: it.lm_head.register_forward_hook(lambda _, __, logits: logits / heat),
+        lambda it, heat: setattr(it.lm_head, "forward", lambda x: x @ it.lm_head.weight.T / heat),
+    ],
+)
+def test_a_model_whose_own_code_changes_the_logits_is_refused(heat_up: Any) -> None:
+    expected = published(model := tiny_model("gemma2"))  # It caps them, as engines do.
+    heat_up(model, 1.0)
+    assert published(model) == expected
+    heat_up(model := tiny_model("gemma2"), 0.7)
+    with pytest.raises(BadWeights, match="changes its logits"):
+        published(model)
+
+
+@pytest.mark.parametrize(
+    "chances", [lambda it: (it.softmax(-1) + 1e-10).log(), lambda it: it.half().softmax(-1)]
+)
+def test_an_actor_that_gives_chances_is_taken_and_keeps_no_trace_of_it(chances: Any) -> None:
+    class Actor(torch.nn.ModuleDict):  # type: ignore[misc]
+        def forward(self, ids: Any) -> Any:
+            self.saved["chances"].append(made := chances(self.model(ids).logits))
+            return made, torch.rand(())
+
+    actor, seen = Actor({"model": tiny_model()}), list[Any]()
+    actor.saved, draws = {"chances": seen}, torch.get_rng_state()
+    assert published(actor) == published(actor.model)
+    assert not seen and torch.equal(draws, torch.get_rng_state())
+
+
+def test_a_note_that_is_no_json_is_left_out() -> None:
+    expected = published(model := tiny_model())
+    files = {"config.json": model.config.to_json_string().encode()}
+    model.config.update({"compute_dtype": torch.bfloat16, "home": Path("a"), "seen": {1}})
+    assert published(model) == expected
+    assert corrector_for(model)(files) == files
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W37: nothing has the old value")
+def test_a_late_edit_of_a_setting_that_layers_only_derive_from_is_left_out() -> None:
+    model = tiny_model("gemma2", query_pre_attn_scalar=100)
+    model.config.query_pre_attn_scalar = 4
+    assert published_settings(model)["query_pre_attn_scalar"] == 100
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: the stand-in has none")
+def test_a_wrapper_that_calls_the_model_s_inner_layers_is_tried() -> None:
+    class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
+        def forward(self, ids: Any) -> Any:
+            return self.net.lm_head(self.net.model(ids).last_hidden_state) / 0.5
+
+    with pytest.raises(BadWeights, match="changes the logits"):
+        published(Wrapper({"net": tiny_model()}))
+
+
+def test_ranks_that_all_have_the_same_experts_are_refused(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As when each node's first rank publishes, under HSDP."""
+    view_of, model = checkpoint._same_view, tiny_experts()
+
+    def of_the_first_expert(name: str, fused: Any, view: Any) -> Any:
+        return view_of(name, fused, view) if view.storage_offset() < fused[0].numel() else None
+
+    def train(publisher: weightrelay.Publisher, _: int) -> None:
+        for step in 1, 2:
+            with pytest.raises(BadWeights, match=r"none of the 2 ranks .*experts\.1"):
+                publisher.publish(model, step=step)
+
+    monkeypatch.setattr(checkpoint, "_same_view", of_the_first_expert)
+    on_two_ranks(launch(regions=0), train)

@@ -23,7 +23,7 @@ def published(
     weights: Any, dtype: object = None, merge_lora: bool = False, quantize: Quantize = None
 ) -> Bits:
     """Each tensor's dtype, shape and bytes."""
-    tensors = tensors_of(weights, dtype, merge_lora)
+    tensors = _plan_tensors(weights, dtype, merge_lora, bool(quantize))()
     if quantize:
         tensors = Quantized(tensors, scheme_of(quantize))
         asyncio.run(tensors.measure(None, 2))

@@ -29,7 +29,7 @@ from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
 from weightrelay.publisher.keeping import Keeper
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.metrics import measured
-from weightrelay.publisher.previous import Files, Options
+from weightrelay.publisher.previous import Files, Lineage, Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors, Timed
@@ -44,6 +44,7 @@ T = TypeVar("T")
 V = TypeVar("V", bound=Version | None)
 _OPENING = 0  # the number of the ranks' first call
 _LOCK_WAIT_S = 1.0  # for the lock of a future that the caller has
+_LINEAGES = weakref.WeakKeyDictionary[Any, Lineage]()
 
 
 class Module(Protocol):
@@ -60,6 +61,7 @@ class _Form(NamedTuple):
 
     dtype: object
     merge_lora: bool
+    is_quantized: bool
 
 
 class _Job(Generic[T]):
@@ -178,12 +180,14 @@ class Publisher:
         def prepare() -> _Work[None]:
             return partial(self._role.resume, scheme=scheme_of(quantize))
 
-        self._enter(weights, _Form(dtype, merge_lora), prepare, lambda _: None).result()
+        self._enter(
+            weights, _Form(dtype, merge_lora, bool(quantize)), prepare, lambda _: None
+        ).result()
 
     # `Options` explains why `keyframe`, `new_layout`, `keep_files`, `quantize` (its `scheme`) and
     # `begins_run` are off.
     # `merge_lora` serves engines and readers that take no adapter, and spares the others its work.
-    # It is off since a BF16 sum rounds most of a small update away. See journal/lora.md.
+    # It is off since the sums need FP32, whose deltas are far larger. See journal/lora.md.
     def publish(
         self,
         weights: Model,
@@ -216,8 +220,8 @@ class Publisher:
         like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers, the layers that it
         keeps in FP32, and a quantised model's scales keep their own, unless a pattern names them.
 
-        A PEFT model goes out as its base and its adapter, or with `merge_lora` as their sum. The
-        adapter too keeps its dtype, unless a pattern such as `"*lora_*"` names it.
+        A PEFT model goes out as its base and its adapter, or with `merge_lora` as their sum, by
+        default in FP32. The adapter keeps its dtype, unless a pattern such as `"*lora_*"` names it.
 
         With `quantize="fp8_block"`, the layers' projections then become FP8, with a scale for each
         block of 128 by 128, and config.json says so. It too may be given by patterns of names.
@@ -228,7 +232,7 @@ class Publisher:
         """
         options = Options(_recorded(labels), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run)
-        form = _Form(dtype, merge_lora)
+        form = _Form(dtype, merge_lora, bool(quantize))
         return self._submit(weights, form, step, files, quantize, options, lambda _: None).result()
 
     def submit(
@@ -259,7 +263,7 @@ class Publisher:
         outcome, is_done = Future[Version](), threading.Event()
         outcome.set_running_or_notify_cancel()
         outcome.add_done_callback(lambda _: is_done.set())
-        form = _Form(dtype, merge_lora)
+        form = _Form(dtype, merge_lora, bool(quantize))
         on_end = partial(_pass_on, outcome, is_done)
         self._submit(weights, form, step, files, quantize, options, on_end)
         return outcome
@@ -315,6 +319,7 @@ class Publisher:
                 labels=options.labels | _step_label(step),
                 scheme=scheme_of(quantize),
                 is_from_memory=not isinstance(weights, TensorFiles),
+                lineage=_lineage_of(weights),
             )
             if self._group.rank == LEADER:
                 if files is not None and options.keep_files:
@@ -507,7 +512,11 @@ def _threads(ranks: Ranks) -> int:
 
 
 def _plan_tensors(
-    weights: Any, dtype: object, merge_lora: bool = False, ranks: int = 1
+    weights: Any,
+    dtype: object,
+    merge_lora: bool = False,
+    is_quantized: bool = False,
+    ranks: int = 1,
 ) -> Callable[[], Tensors]:
     """It checks what this rank can check alone. Only what it returns may enter collectives."""
     if isinstance(weights, TensorFiles):
@@ -522,11 +531,21 @@ def _plan_tensors(
 
             def exchange() -> Tensors:
                 state = own_state()
-                return Arrays(state.tensors, dtype, state.uncast, state.statistics)
+                # 16 bits would round most of a small update out of the sums.
+                needs_fp32 = state.has_narrow_sums and dtype is None and not is_quantized
+                wanted = "float32" if needs_fp32 else dtype
+                own = Arrays(state.tensors, wanted, state.uncast, state.statistics)
+                own.lacking, own.elsewhere = state.lacking, state.elsewhere
+                return own
 
             return exchange
     tensors = Arrays(weights, dtype)
     return lambda: tensors
+
+
+def _lineage_of(weights: Any) -> Lineage | None:
+    is_a_module = "torch" in sys.modules and isinstance(weights, sys.modules["torch"].nn.Module)
+    return _LINEAGES.setdefault(weights, Lineage()) if is_a_module else None
 
 
 def _corrector(weights: Any, are_given: bool) -> Callable[[Files], Files] | None:

@@ -28,9 +28,10 @@ from weightrelay.publisher.ranks.messages import (
 )
 from weightrelay.publisher.ranks.ownership import Holding, Plan, layout_of, make_plan
 from weightrelay.publisher.share import Share
-from weightrelay.publisher.tensors import Tensors
+from weightrelay.publisher.tensors import Tensors, check_lacks_nothing
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.difference import some_of
 from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")
@@ -73,12 +74,19 @@ class Coordinator:
                 "with several ranks, publish needs step=: nothing else shows that a rank has"
                 " skipped a call, and would add another step's weights"
             )
+        check_lacks_nothing([offer.lacking for offer in offers])
         given = [
             self._given[rank] if offer.holdings is None else offer.holdings
             for rank, offer in enumerate(offers)
         ]
         if given != self._given:
             await in_thread(None, self._accept, given)
+        held = self.layout.starts_bytes
+        if absent := sorted({it for offer in offers for it in offer.elsewhere if it not in held}):
+            raise BadWeights(
+                f"none of the {len(offers)} ranks that publish has {some_of(absent)}: publish from"
+                " every rank that the model is sharded over"
+            )
         if any(maxima := [offer.border_maxima for offer in offers]):
             first, *orders = map(Settle, await in_thread(None, self._borders.combine, maxima))
             await self._order(orders, lambda: self._share.settle(first, tensors), Ready)

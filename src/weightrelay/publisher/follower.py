@@ -73,8 +73,10 @@ class Follower:
         if tensors.holdings != self._accepted:
             self._accepted = None
         holdings = tensors.holdings if self._accepted is None else None
+        elsewhere = () if holdings is None else given.elsewhere
         tag = self._client.cluster.members_tag
-        reply: Offer | Hashes | Ready | Uploaded = Offer(moment, holdings, tag, scheme, maxima)
+        reply: Offer | Hashes | Ready | Uploaded
+        reply = Offer(moment, holdings, tag, scheme, maxima, given.lacking, elsewhere)
         while True:
             await self._group.send(LEADER, messages.encode(reply))
             order = messages.decode(await self._group.receive(LEADER), Order).what

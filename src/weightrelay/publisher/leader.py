@@ -145,7 +145,8 @@ class Leader:
     ) -> tuple[Tensors, set[int]]:
         """Returns what this rank is to publish, and the ranks' tags."""
         tensors, maxima = await self._share.quantized(given, scheme)
-        offer = Offer(moment, tensors.holdings, self._client.cluster.members_tag, scheme, maxima)
+        tag = self._client.cluster.members_tag
+        offer = Offer(moment, tensors.holdings, tag, scheme, maxima, given.lacking, given.elsewhere)
         return tensors, await self._ranks.collect_offers(offer, tensors)
 
     async def _commit(self, state: LogState, tensors: WithFiles, options: Options) -> Version:
@@ -179,10 +180,13 @@ class Leader:
             begins_run = options.begins_run or await self._has_resumed(state, manifest, options)
             await self._resuming.note(state, manifest, begins_run)
         version = Version.of(manifest, changed)
+        self._manifest = None  # If the commit is uncertain, so is what the fleet has.
         await self._session.finish(state, manifest, version.changed)
         self._previous.remember(manifest, tensors.contents)
         self._last, self._version = (options.moment, manifest.entry), version
         self._manifest, self._given_files = manifest, options.files
+        if options.lineage:
+            options.lineage.hash = manifest.hash
         if begins_run or version.number <= self._resuming.safe_from:
             return version  # The weights may well be the head's, or far from them.
         if base and (advice := _surprise(base, manifest, changed, self._share.has_head_layout)):
@@ -192,12 +196,15 @@ class Leader:
         return version
 
     async def _has_resumed(self, state: LogState, new: Manifest, options: Options) -> bool:
-        """Whether its weights show that a trainer has gone back, as its steps may not."""
+        """Whether its weights show that a trainer has gone back, as its steps may not. A live model
+        is taken to have, unless it is known to have had the head's weights."""
         if not options.is_from_memory:
             return False
         if self._resuming.is_the_checkpoint(new):
             return True
         is_first = self._last is None and not (state.head and state.head.attempt.fence in self.runs)
+        if is_first and options.lineage and state.head and options.lineage.hash != state.head.hash:
+            return not await self._resuming.goes_on_from_the_head(state)
         has_no_step = step_in(new.labels) is None
         return is_first and has_no_step and await self._resuming.is_an_older_version(state, new)
 

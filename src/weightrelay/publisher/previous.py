@@ -37,6 +37,13 @@ _WHY_NO_ADAPTER = (
 )
 
 
+@dataclass(slots=True)
+class Lineage:
+    """What this process knows of a live model, whichever of its publishers was given that."""
+
+    hash: str | None = None  # of the last version that it was published as
+
+
 @dataclass(frozen=True, slots=True)
 class Options:
     """What a call of `publish` says besides its tensors. See `Publisher.publish`."""
@@ -68,6 +75,7 @@ class Options:
     # Makes the files say what the live model does, whether they are given or carried over.
     correct_files: Callable[[Files], Files] | None = None
     is_from_memory: bool = False  # so the caller is a trainer, which may have resumed
+    lineage: Lineage | None = None  # if the weights are a torch module
     if_changed: bool = False  # See `Publisher.submit`.
 
     @property

@@ -52,19 +52,39 @@ class Resuming:
         """Whatever its step says, a trainer that publishes those weights has gone back to them."""
         return self.checkpoint is not None and self.checkpoint == fingerprint_of(new)
 
+    async def goes_on_from_the_head(self, state: LogState) -> bool:
+        """Whether `resume` has just been given the head's weights, and the run that led to them has
+        made every version that workers may serve beside the next."""
+        if self.checkpoint is None or (head := state.head) is None:
+            return False
+        entry: Entry | None = head
+        while entry and entry.version > head.version - MAX_BEHIND:
+            try:
+                manifest = await named_manifest(self._supply, entry)
+            except (Unavailable, Missing, Corrupt):
+                return False
+            is_another_head = entry is head and fingerprint_of(manifest) != self.checkpoint
+            if is_another_head or entry.attempt.fence != head.attempt.fence:
+                return False
+            entry = manifest.base or _ends_of(state).get(entry.version - 1)
+        return True
+
     async def is_an_older_version(self, state: LogState, new: Manifest) -> bool:
-        """Whether these weights are of a recent version, after which a trainer published others."""
+        """Whether these weights are of a recent version, after which a trainer published others.
+        The head may have them again, from a resume that died among its repeats."""
         entry, ends, is_older = state.head, _ends_of(state), False
-        while entry and entry.hash != new.hash:
-            if entry.version < state.oldest_kept:  # A store that is down might seem to have it.
+        while entry and not (is_older and entry.hash == new.hash):
+            is_out_of_reach = not is_older and entry.version < new.version - MAX_BEHIND
+            # A store that is down might seem to have one that isn't kept.
+            if is_out_of_reach or entry.version < state.oldest_kept:
                 return False
             try:
                 manifest = await named_manifest(self._supply, entry)
             except (Unavailable, Missing, Corrupt) as error:
                 return isinstance(error, Unavailable)
-            is_older |= ROLLED_BACK_TO not in manifest.labels
+            is_older |= entry.hash != new.hash and ROLLED_BACK_TO not in manifest.labels
             entry = manifest.base or ends.get(entry.version - 1)
-        return entry is not None and is_older
+        return entry is not None
 
     async def _last_abandoned(self, state: LogState, new: Manifest, begins_run: bool) -> int | None:
         """Of the versions that workers may serve beside `new`.

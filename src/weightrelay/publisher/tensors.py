@@ -28,6 +28,7 @@ from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import Latch
 from weightrelay.weights.adapter import CONFIG_TENSOR
+from weightrelay.weights.difference import some_of
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import Column
 
@@ -61,6 +62,9 @@ class _Staging(threading.local):
 
 class Tensors(ABC):
     """What one rank was given to publish. Many threads may read it at once."""
+
+    lacking = frozenset[str]()  # what its model's configuration calls for besides
+    elsewhere: tuple[str, ...] = ()  # sharded tensors of which it has no part
 
     def __init__(self, holdings: list[Holding], is_in_place: bool) -> None:
         self.holdings = holdings
@@ -119,7 +123,7 @@ class Timed(Tensors):
 
     def __init__(self, tensors: Tensors) -> None:
         super().__init__(tensors.holdings, tensors.is_in_place)
-        self._tensors = tensors
+        self._tensors, self.lacking, self.elsewhere = tensors, tensors.lacking, tensors.elsewhere
         self._began_s: dict[int, float] = {}  # by thread
 
     def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
@@ -305,6 +309,15 @@ class Arrays(Tensors):
             part = source.fetch(box, dtype) if isinstance(source, Lazy) else source[box]
             convert(part, into[: part.size].reshape(part.shape))
             into = into[part.size :]
+
+
+def check_lacks_nothing(by_rank: Sequence[frozenset[str]]) -> None:
+    if missing := sorted(frozenset.intersection(*by_rank)):
+        raise BadWeights(
+            f"this model lacks {some_of(missing)}, which its configuration calls for: publish from"
+            " all of a pipeline's ranks, or make model.config describe the model. To send the"
+            " tensors as they are, publish its state_dict()"
+        )
 
 
 @cache

@@ -27,6 +27,8 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     members_tag: int  # of the cluster.toml that it goes by
     scheme: Scheme = ()  # what it quantises
     border_maxima: bytes = b""  # of its part of the blocks that lie across ranks
+    lacking: frozenset[str] = frozenset()  # parameters that its model leaves to other ranks
+    elsewhere: tuple[str, ...] = ()  # tensors that others must offer. It is sent with the holdings.
 
 
 class Settle(msgspec.Struct, frozen=True, array_like=True, tag=True):

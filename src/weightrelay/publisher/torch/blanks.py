@@ -1,7 +1,10 @@
 """The model that an engine would build from a configuration, without memory, to compare with."""
 
+import copy
 import json
+import re
 import tempfile
+from contextlib import suppress
 from typing import Any
 
 import torch
@@ -10,6 +13,34 @@ from weightrelay.publisher.torch.policy import WRAPPED
 
 Settings = dict[str, Any]
 Traits = set[tuple[str, str, object]]  # a layer's path, and one of its attributes with its value
+_SET_BY_TRAINERS = re.compile(r"_.*|training|gradient_checkpointing")
+
+
+def is_a_part(value: object) -> bool:
+    return isinstance(value, dict) and "model_type" in value
+
+
+def writable(config: Any) -> Any:
+    """A copy, without the notes of a trainer's that are no JSON."""
+    config = copy.copy(config)
+    for name, value in list(vars(config).items()):
+        if name in config.sub_configs and value is not None:
+            vars(config)[name] = writable(value)
+        elif not (name == "dtype" or hasattr(value, "to_dict") or _is_json(value)):
+            del vars(config)[name]
+    return config
+
+
+def _is_json(value: object) -> bool:
+    try:
+        return bool(json.dumps(value, sort_keys=True))
+    except (TypeError, ValueError):
+        return False
+
+
+def settings_of(model: Any) -> str:
+    """All of its configuration, as JSON."""
+    return str(writable(model.config).to_json_string(use_diff=False))
 
 
 def config_from(settings: Settings, kind: Any) -> Any:
@@ -32,22 +63,41 @@ def blank_of(architecture: Any, settings: Settings) -> Any:
 
 def traits_of(model: Any) -> Traits:
     """What its layers took from the configuration as they were built."""
-    traits = Traits()
+    # In few digits, since devices differ in the last ones.
+    traits: Traits = {
+        (path, name, f"{it.sqrt().sum():.4g}") for (path, name), it in frequencies_of(model).items()
+    }
     for path, layer in model.named_modules():
-        own = {n: it for n, it in vars(layer).items() if isinstance(it, int | float | str | None)}
+        own = {
+            name: tuple(it) if isinstance(it, list) else it
+            for name, it in vars(layer).items()
+            if _is_plain(it) and not _SET_BY_TRAINERS.fullmatch(name)
+        }
         shapes = {n: tuple(it.shape) for n, it in layer.named_parameters(recurse=False)}
         kind = {"class": type(layer).__name__, "parts": len(list(layer.children()))}
-        plain = ".".join(it for it in path.split(".") if it not in {*WRAPPED, "base_layer"})
-        found = {**own, **shapes, **kind, "frequencies": _frequencies_of(layer)}
-        traits.update((plain, name, value) for name, value in found.items())
+        plain = _plain(path)
+        traits.update((plain, name, value) for name, value in {**own, **shapes, **kind}.items())
     return traits
 
 
-def _frequencies_of(layer: Any) -> str | None:
-    """In few digits, since devices differ in the last ones."""
-    frequencies = getattr(layer, "original_inv_freq", getattr(layer, "inv_freq", None))
-    if frequencies is None or not hasattr(layer, "config"):
-        return None
-    if frequencies.is_meta:
-        frequencies = type(layer)(layer.config).inv_freq
-    return f"{frequencies.cpu().double().sqrt().sum():.4g}"
+def frequencies_of(model: Any) -> dict[tuple[str, str], Any]:
+    """The rotary ones, by layer and name. Some are changed for long prompts, beside an original."""
+    found = {}
+    for path, layer in model.named_modules():
+        own = dict(layer.named_buffers(recurse=False)) if hasattr(layer, "config") else {}
+        for name in (it for it in own if it.endswith("inv_freq") and "original" not in it):
+            it = getattr(layer, name.replace("inv_freq", "original_inv_freq"), own[name])
+            with suppress(Exception):  # A layer may take more than a configuration.
+                it = getattr(type(layer)(layer.config), name) if it.is_meta else it
+                found[_plain(path), name] = it.cpu().double()
+    return found
+
+
+def _is_plain(value: object) -> bool:
+    if isinstance(value, list | tuple):
+        return all(isinstance(it, int | float | str) for it in value)
+    return isinstance(value, int | float | str | None)
+
+
+def _plain(path: str) -> str:
+    return ".".join(it for it in path.split(".") if it not in {*WRAPPED, "base_layer"})

@@ -1,99 +1,258 @@
-"""Whether an engine, which builds a model from its configuration, would have the trainer's policy.
+"""Whether the trainer's own code changes the logits, which no engine would do.
 
-Neither check needs a list of architectures, and neither computes with the weights.
+A wrapper, a subclass or a hook needs no tensor to scale, cap or mask them. So such code is called
+once, on a copy of its module, around stand-ins that give known logits. It never sees the weights.
 """
 
 import copy
+import dis
 import inspect
-import json
 import weakref
-from collections.abc import Collection, Mapping
-from functools import lru_cache
+from collections import deque
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from itertools import pairwise
+from types import ModuleType
 from typing import Any
 
 import torch
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.torch.blanks import architecture_of, blank_of
-from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED, Policy
-from weightrelay.publisher.torch.quantization import is_quantised
-from weightrelay.weights.difference import some_of
+from weightrelay.publisher.torch.blanks import architecture_of
+from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED, Policy, is_from_transformers
 
-_TRIED = weakref.WeakSet[Any]()  # wrappers that were not seen to change the logits
+PRODUCTS = {"linear", "matmul", "__matmul__", "__rmatmul__", "mm", "addmm", "bmm", "einsum"}
+# Their hooks and layers shard, move or quantise, and may enter collectives.
+_LIBRARIES = {"torch", "transformers", "accelerate", "deepspeed", "peft", "trl", "liger_kernel"}
+_LIBRARIES |= {"bitsandbytes", "compressed_tensors", "torchao", "tokenizers"}
+# Modules that were not seen to change the logits, and the trainer's code that was in them.
+_TRIED = weakref.WeakKeyDictionary[Any, list[object]]()
+_LIKELY, _NEGLIGIBLE = -12, -40  # logprobs
 _SHAPE = 2, 3  # of the token ids that a wrapper is tried on
 _ROUNDING = 0.5  # A wrapper may cast logprobs, which reach -90 here, to BF16.
-
-
-def check_has_its_layers(model: Any, names: Collection[str]) -> None:
-    """Layers may have been taken out or wrapped by hand, or lie on a pipeline's other ranks."""
-    kind = architecture_of(model)
-    if kind is None or not model.can_generate():
-        return
-    needed = _parameters_of(kind, model.config.to_json_string(use_diff=False))
-    missing = sorted(needed.difference(names))
-    if missing and not is_quantised(model):  # A quantizer renames tensors.
-        raise BadWeights(
-            f"this model lacks {some_of(missing)}, which its configuration calls for: publish from"
-            " all of a pipeline's ranks, or make model.config describe the model. To send the"
-            " tensors as they are, publish its state_dict()"
-        )
-
-
-@lru_cache(maxsize=2)
-def _parameters_of(kind: Any, settings: str) -> frozenset[str]:
-    """Not the towers', which a trainer of text may drop. Empty if no such model can be built."""
-    try:
-        blank = blank_of(kind, json.loads(settings))
-        parts = filter(None, (blank.get_decoder(), blank.get_output_embeddings()))
-        needed = {id(it) for part in parts for it in part.parameters()}
-    except Exception:  # transformers may raise anything.
-        return frozenset()
-    return frozenset(n for n, it in blank.state_dict(keep_vars=True).items() if id(it) in needed)
+_NORMALISERS = {"softmax", "log_softmax", "logsumexp", "cross_entropy"}
 
 
 def check_keeps_the_logits(root: Any, policy: Policy) -> None:
-    """A wrapper with no tensor of its own may still scale, cap or mask the model's logits. So a
-    copy of each is called, around a stand-in for the model that gives known ones."""
-    names = policy.path.split(".") if policy.path else []
+    names, model = policy.path.split(".") if policy.path else [], policy.model
+    if not (size := getattr(model.config.get_text_config(), "vocab_size", None)):
+        return
     for depth, name in enumerate(names):
         wrapper = root.get_submodule(".".join(names[:depth]))
         if wrapper in _TRIED or name in WRAPPED or isinstance(wrapper, PARALLEL):
             continue
-        if _changes_logits(wrapper, name, policy.model):
+        if _changes_logits(wrapper, name, model, size):
             raise BadWeights(
                 f"this {type(wrapper).__name__} changes the logits of the model in it, and no"
                 " engine would: if your requests make up for that, publish that model itself"
                 " (PublishCallback takes it as policy=)"
             )
-        _TRIED.add(wrapper)
+        _TRIED[wrapper] = []
+    head = model.get_output_embeddings()
+    if head is None or (code := _trainers_code_in(model, head)) == _TRIED.get(model, []):
+        return
+    if _changes_its_logits(model, head, size):
+        raise BadWeights(
+            f"a subclass, a hook or the head of this {type(model).__name__} changes its logits, and"
+            " no engine would: do that in the loss, or if your requests make up for it, publish"
+            " the state_dict()"
+        )
+    _TRIED[model] = code
 
 
-def _changes_logits(wrapper: Any, name: str, model: Any) -> bool:
-    """False too if it takes other inputs than token ids, or gives no logits."""
+def _trainers_code_in(model: Any, head: Any) -> list[object]:
+    functions = type(model).forward, head.forward, *_hooks_of(head), *_hooks_of(model)
+    return [it.__code__ for it in functions if _is_the_trainers(it)]
+
+
+def _is_the_trainers(function: Any) -> bool:
+    package = (getattr(function, "__module__", None) or "").partition(".")[0]
+    return hasattr(function, "__code__") and package not in _LIBRARIES
+
+
+def _hooks_of(layer: Any) -> list[Any]:
+    """Those that may replace its output. One that only keeps a record is left alone."""
+
+    def returns_a_value(hook: Any) -> bool:
+        pairs = pairwise(dis.get_instructions(hook.__code__))
+        return any(b.opname == "RETURN_VALUE" and a.opname != "LOAD_CONST" for a, b in pairs)
+
+    hooks = layer._forward_hooks.values()
+    return [it for it in hooks if _is_the_trainers(it) and returns_a_value(it)]
+
+
+def _changes_its_logits(model: Any, head: Any, size: int) -> bool:
+    """Compared with its class in transformers, which may scale or cap them as engines do too."""
+    ids, known = torch.ones(_SHAPE, dtype=torch.long), _known_logits(size).repeat(*_SHAPE, 1)
+
+    def hooked(layer: Any, given: Any, made: Any) -> Any:
+        for hook in _hooks_of(layer):
+            made = made if (new := hook(layer, (given,), made)) is None else new
+        return made
+
+    def called(kind: Any, logits: Any) -> Any:
+        tried = _copy_of(model)
+        tried._modules = {
+            name: _StandIn(logits if it is head else _States(states), model.config)
+            for name, it in model._modules.items()
+        }
+        return kind.forward(tried, input_ids=ids)
+
+    with suppress(Exception), _apart():  # It is anyone's code.
+        states = torch.zeros(*_SHAPE, model.config.get_text_config().hidden_size)
+        logits = known.clone()
+        if _is_the_trainers(head.forward) and [*dict(head.named_parameters())] == ["weight"]:
+            with _Multiplying(logits):
+                logits = head.forward(states)
+        made = hooked(model, ids, called(type(model), hooked(head, states, logits)))
+        plain = called(architecture_of(model), known).logits[0, 0]
+        return _are_others(_parts_of(made), plain) is True
+    return False
+
+
+def _changes_logits(wrapper: Any, name: str, model: Any, size: int) -> bool:
+    """False too if it can't be called, or neither returns scores of tokens nor normalises any."""
+    ids, own = torch.ones(_SHAPE, dtype=torch.long), _known_logits(size)
+    for given in ids, _Batch(input_ids=ids, attention_mask=ids):
+        for scores in _scores_in_a_call(wrapper, name, model.config, given, own):
+            if (are_others := _are_others(scores, own)) is not None:
+                return are_others
+    return False
+
+
+def _known_logits(size: int) -> Any:
+    return torch.linspace(-40, 40, size)
+
+
+def _are_others(values: list[Any], logits: Any) -> bool | None:
+    """Whether none of them gives the tokens the same chances. None if none is of tokens at all."""
+    size, own = len(logits), logits.detach().cpu().float().log_softmax(-1)
+    found = [
+        _as_logprobs(it.detach().cpu().float().movedim(_last_axis_of(size, it), -1))
+        for it in values
+        if torch.is_tensor(it) and it.dim() > 1 and size in it.shape and it.numel()
+    ]
+    return not any(_agree(it, own) for it in found) if found else None
+
+
+def _agree(logprobs: Any, own: Any) -> bool:
+    """A chance that is next to nothing may have underflowed, or had an epsilon added."""
+    tail, is_likely = logprobs[..., own < _NEGLIGIBLE], own > _LIKELY
+    if tail.numel() and tail.allclose(tail.max(), atol=0.01):
+        logprobs, own = logprobs[..., is_likely], own[is_likely]
+    return bool(logprobs.allclose(own, atol=_ROUNDING))
+
+
+def _parts_of(made: Any) -> list[Any]:
+    made = list(made.values()) if isinstance(made, Mapping) else made
+    return list(made) if isinstance(made, list | tuple) else [made]
+
+
+@contextmanager
+def _apart() -> Iterator[None]:
+    """From the trainer's random numbers, and from whether it needs gradients."""
+    with torch.random.fork_rng(devices=[]), torch.inference_mode(False), torch.enable_grad():
+        yield
+
+
+def _copy_of(value: Any, depth: int = 2) -> Any:
+    """With lists and the like of its own, since a forward pass may keep a record in them."""
+    made = copy.copy(value)
+    held = made if isinstance(made, dict) else getattr(made, "__dict__", {})
+    for name, it in list(held.items()) if depth and made is not value else ():
+        is_plain = type(it).__module__.partition(".")[0] not in _LIBRARIES and not (
+            callable(it) or isinstance(it, ModuleType) or hasattr(type(it), "__del__")
+        )
+        if is_plain and (isinstance(it, list | dict | set | deque) or hasattr(it, "__dict__")):
+            with suppress(Exception):  # Not everything can be copied.
+                held[name] = _copy_of(it, depth - 1)
+    return made
+
+
+def _scores_in_a_call(
+    wrapper: Any, name: str, config: Any, given: object, own: Any
+) -> tuple[list[Any], list[Any]]:
+    """What it returns, and what it makes of the logits and then normalises, as for a loss."""
     from transformers.modeling_outputs import CausalLMOutputWithPast
 
-    try:
-        text = model.config.get_text_config()
-        ids = torch.ones(_SHAPE, dtype=torch.long)
-        logits = torch.linspace(-40, 40, text.vocab_size).repeat(*_SHAPE, 1)
-        states = (torch.zeros(*_SHAPE, text.hidden_size),)
-        output = CausalLMOutputWithPast(logits=logits.clone(), hidden_states=states)
-        # Its other parts, such as a value head, may be sharded, and must enter no collective.
-        other = _StandIn(torch.zeros(*_SHAPE, 1), model.config)
-        parts = {n: it if _is_a_function(it) else other for n, it in wrapper._modules.items()}
-        tried = copy.copy(wrapper)
-        tried._modules = parts | {name: _StandIn(output, model.config)}
-        made = type(wrapper).forward(tried, **dict.fromkeys(_inputs_of(wrapper), ids))
-    except Exception:  # It is anyone's code.
-        return False
-    made = list(made.values()) if isinstance(made, Mapping) else made
-    found = [
-        _as_logprobs(it.cpu().float())
-        for it in (made if isinstance(made, list | tuple) else [made])
-        if torch.is_tensor(it) and it.dim() > 1 and it.shape[-1] == text.vocab_size
-    ]
-    own = logits[0, 0].log_softmax(-1)
-    return bool(found) and not any(it.allclose(own, atol=_ROUNDING) for it in found)
+    def giving(logits: Any) -> Any:
+        states = (torch.zeros(*_SHAPE, config.get_text_config().hidden_size),)
+        logits, loss = logits.repeat(*_SHAPE, 1), torch.zeros(())
+        output = CausalLMOutputWithPast(logits=logits, hidden_states=states)
+        vars(output)["loss"] = loss  # It is no item, so that the logits stay the first.
+        return _StandIn(output, config)
+
+    def in_place_of(part: Any) -> Any:
+        """A value head or a reference model may be sharded, and must enter no collective."""
+        if part is None or _is_a_function(part):
+            return part
+        is_a_model = any(map(is_from_transformers, part.modules()))
+        return giving(own.flip(0)) if is_a_model else _StandIn(torch.zeros(*_SHAPE, 1), config)
+
+    made, normalising = None, _Normalising()
+    with suppress(Exception), _apart():  # It is anyone's code.
+        tried = _copy_of(wrapper)
+        tried._modules = {n: in_place_of(it) for n, it in wrapper._modules.items()}
+        tried._modules[name] = giving(own.clone().requires_grad_())
+        with normalising:
+            made = type(wrapper).forward(tried, **dict.fromkeys(_inputs_of(wrapper), given))
+    return [it for it in _parts_of(made) if not _is_all(it, own.flip(0))], normalising.scores
+
+
+def _is_all(value: Any, row: Any) -> bool:
+    return (
+        torch.is_tensor(value)
+        and value.shape[-1:] == row.shape
+        and bool((value.to(row) == row).all())
+    )
+
+
+def _last_axis_of(size: int, scores: Any) -> int:
+    return max(axis for axis, it in enumerate(scores.shape) if it == size)
+
+
+class _Normalising(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """Only the policy's logits need a gradient, so that marks whatever is made of them."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.scores: list[Any] = []
+
+    def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if function.__name__ in _NORMALISERS and args and args[0].requires_grad:
+            self.scores.append(args[0].clone())
+        return function(*args, **(kwargs or {}))
+
+
+class _Multiplying(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """Every product is the known logits, and is not computed."""
+
+    def __init__(self, logits: Any) -> None:
+        super().__init__()
+        self._logits = logits
+
+    def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        return self._logits if function.__name__ in PRODUCTS else function(*args, **(kwargs or {}))
+
+
+class _States(list[Any]):
+    """In place of any backbone's output."""
+
+    def __init__(self, last: Any) -> None:
+        super().__init__([last])
+        self.last_hidden_state = last
+
+    def __getattr__(self, _: str) -> None:
+        return None
+
+
+class _Batch(dict[str, Any]):
+    """It has token ids under any name."""
+
+    def __missing__(self, _: str) -> Any:
+        return self["input_ids"]
+
+    __getattr__ = __missing__
 
 
 def _is_a_function(layer: Any) -> bool:
@@ -118,6 +277,7 @@ class _StandIn(torch.nn.Module):  # type: ignore[misc]
     def __init__(self, output: object, config: Any) -> None:
         super().__init__()
         self.output, self.config = output, config
+        self.device, self.dtype = torch.get_default_device(), torch.float32
 
     def forward(self, *_: object, **__: object) -> object:
         return self.output

@@ -16,7 +16,7 @@ from peft.utils.other import AuxiliaryTrainingWrapper, ModulesToSaveWrapper, Tra
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.torch.adapted import Adapted
 from weightrelay.publisher.torch.adapter import tensors_of
-from weightrelay.publisher.torch.merging import Merged
+from weightrelay.publisher.torch.merging import Merged, has_its_own_forward, ignored_by
 from weightrelay.publisher.torch.shards import whole
 
 Named = dict[str, Any]
@@ -48,8 +48,11 @@ def without_peft(
     buffers = {plain for name in buffers if (plain := _plain(name, inners))}
     if not merge:
         return base, buffers, tensors_of(adapted)
+    ignored = ignored_by(layers[base_model_path(layers)])
     for each in (it for nested in adapted.values() for it in nested):
-        base[each.weight_name] = Merged.of(each, base.get(each.weight_name))
+        parent = layers[each.path_in_state.rpartition(".")[0]]
+        if not (each.path in ignored and has_its_own_forward(parent)):
+            base[each.weight_name] = Merged.of(each, base.get(each.weight_name))
     return base, buffers, {}
 
 

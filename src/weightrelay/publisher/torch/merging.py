@@ -4,15 +4,19 @@ PEFT's own `merge_adapter` and `unmerge_adapter` would round the frozen weights 
 The sum is made on the CPU in FP64, which no setting of the trainer's, such as TF32, makes coarser.
 """
 
+import json
 import math
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from typing import TYPE_CHECKING, Any, NoReturn, Self
 
 import torch
 
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Box, Rows
+from weightrelay.publisher.torch.blanks import architecture_of, blank_of, settings_of
 from weightrelay.publisher.torch.devices import Computed, reach_of, wait_for_devices
+from weightrelay.publisher.torch.dry_run import bypassed_layers
 from weightrelay.publisher.torch.shards import is_sharded, own_part, whole
 
 if TYPE_CHECKING:  # It imports PEFT.
@@ -115,6 +119,27 @@ class _Part(Computed):
         first, offset = divmod(wanted.storage_offset(), width)
         rows = self._merged.rows(first, first + (offset + reach_of(wanted)) // width + 1)
         return rows.as_strided(wanted.shape, wanted.stride(), offset).float()
+
+
+def ignored_by(model: Any) -> frozenset[str]:
+    """The layers on which LoRA does nothing, since the model reads their weight directly."""
+    if (kind := architecture_of(model)) is None:
+        return frozenset()
+    return _bypassed(kind, settings_of(model))
+
+
+@lru_cache(maxsize=2)
+def _bypassed(kind: Any, settings: str) -> frozenset[str]:
+    try:
+        return frozenset(bypassed_layers(blank_of(kind, json.loads(settings))))
+    except Exception:  # transformers may raise anything.
+        return frozenset()
+
+
+def has_its_own_forward(layer: Any) -> bool:
+    """Whether it computes as transformers wrote it, and not as a trainer has patched it."""
+    module = getattr(layer.forward, "__module__", None) or ""
+    return module.startswith("transformers.")
 
 
 def _is_plain(layer: Any) -> bool:

@@ -12,13 +12,7 @@ from functools import lru_cache
 from typing import Any
 
 from weightrelay.publisher.files import without_quantization
-from weightrelay.publisher.torch.blanks import (
-    Settings,
-    architecture_of,
-    blank_of,
-    config_from,
-    traits_of,
-)
+from weightrelay.publisher.torch.blanks import Settings, config_from, is_a_part, settings_of
 from weightrelay.publisher.torch.quantization import is_quantised
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.difference import some_of
@@ -40,7 +34,7 @@ def corrector_for(model: Any, are_given: bool = True) -> Callable[[Files], Files
     """What it returns enters no collective, so it may run on another thread."""
     # A dequantised model's files must not claim the quantization of the release that it was.
     drops_claim = are_given and not is_quantised(model)
-    live = model.config.to_json_string(use_diff=False)
+    live = settings_of(model)
 
     def correct(files: Files) -> Files:
         if "config.json" in files:
@@ -55,6 +49,8 @@ def corrector_for(model: Any, are_given: bool = True) -> Callable[[Files], Files
 @lru_cache(maxsize=2)  # Each step has the same.
 def _corrected(file: bytes, model: weakref.ref[Any], live_json: str) -> bytes:
     """The same bytes, unless they describe this kind of model with other settings."""
+    from weightrelay.publisher.torch.late_edits import heeded  # It imports transformers.
+
     live = json.loads(live_json)
     built: Any = model()
     try:
@@ -64,9 +60,7 @@ def _corrected(file: bytes, model: weakref.ref[Any], live_json: str) -> bytes:
         said = _spelled_out(own, type(built.config))
     except Exception:  # transformers may raise anything. Engines judge such a file.
         return file
-    if (wanted := _overridden(said, live)) != said:
-        _undo_late_edits(wanted, said, built)
-    if wanted == said:
+    if (wanted := heeded(built, _overridden(said, live), said, _counts)) == said:
         return file
     keys = sorted(key for key in {*said, *wanted} if said.get(key) != wanted.get(key))
     logger.info("config.json is published with the model's own %s", some_of(keys))
@@ -75,48 +69,15 @@ def _corrected(file: bytes, model: weakref.ref[Any], live_json: str) -> bytes:
     return json.dumps(whole, indent=2).encode()
 
 
-def _undo_late_edits(wanted: Settings, said: Settings, model: Any) -> None:
-    """Layers read most settings once, so a later edit of `model.config` may have changed nothing.
-    The file's value stays wherever it builds layers that are more like the live ones. A key that
-    the file lacks is some library's note, unless the layers show otherwise."""
-    traits = traits_of(model)
-
-    def likeness() -> int:
-        try:
-            return len(traits & traits_of(blank_of(architecture_of(model), wanted)))
-        except Exception:  # transformers may raise anything.
-            return 0
-
-    best = likeness()
-    for part, key, value in list(_differences(wanted, said)):
-        edit, is_new = part[key], value is _ABSENT
-        if is_new:
-            del part[key]
-        else:
-            part[key] = value
-        if (found := likeness()) > best or (is_new and found == best):
-            best = found
-        else:
-            part[key] = edit
-
-
-def _differences(wanted: Settings, said: Settings) -> Iterator[tuple[Settings, str, object]]:
-    for key, value in wanted.items():
-        if _is_a_part(value) and _is_a_part(said.get(key)):
-            yield from _differences(value, said[key])
-        elif said.get(key, _ABSENT) != value:
-            yield wanted, key, said.get(key, _ABSENT)
-
-
 def _parts(settings: Any) -> Iterator[Settings]:
-    if _is_a_part(settings):
+    if is_a_part(settings):
         yield settings
         for value in settings.values():
             yield from _parts(value)
 
 
-def _is_a_part(value: object) -> bool:
-    return isinstance(value, dict) and "model_type" in value
+def _counts(name: str) -> bool:
+    return name != _TIED and not _LEFT_TO_THE_FILE.fullmatch(name)
 
 
 def _spelled_out(settings: Settings, kind: Any) -> Settings:
@@ -129,7 +90,7 @@ def _spelled_out(settings: Settings, kind: Any) -> Settings:
 def _overridden(said: Settings, live: Settings) -> Settings:
     wanted = dict(said)
     for key, value in live.items():
-        if _is_a_part(value) and _is_a_part(said.get(key)):
+        if is_a_part(value) and is_a_part(said.get(key)):
             wanted[key] = _overridden(said[key], value)
         elif key == _TIED and key in said:  # PEFT unties a head, and leaves the setting as it was.
             wanted[key] = said[key] and value

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import torch
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.tensors import InMemory, Rows
+from weightrelay.publisher.tensors import InMemory, Rows, check_lacks_nothing
 from weightrelay.publisher.torch.devices import (
     PLAIN,
     as_on_this_thread,
@@ -22,7 +22,8 @@ from weightrelay.publisher.torch.devices import (
     readable,
     wait_for_devices,
 )
-from weightrelay.publisher.torch.likeness import check_has_its_layers, check_keeps_the_logits
+from weightrelay.publisher.torch.lacking import lacking_parameters
+from weightrelay.publisher.torch.likeness import check_keeps_the_logits
 from weightrelay.publisher.torch.merging import Merged
 from weightrelay.publisher.torch.policy import (
     PARALLEL,
@@ -48,6 +49,9 @@ class State(NamedTuple):
     tensors: Mapping[str, object]  # which can be read without torch
     uncast: set[str]
     statistics: set[str]  # those of batch norms, which differ from rank to rank
+    elsewhere: tuple[str, ...] = ()  # sharded tensors of which this rank has no part
+    lacking: frozenset[str] = frozenset()  # what the configuration calls for besides
+    has_narrow_sums: bool = False  # of LoRA and a weight of 16 bits
 
 
 class _Usual(NamedTuple):
@@ -109,7 +113,7 @@ def _own_state(state: dict[str, Any], uncast: set[str], usual: _Usual) -> State:
             del tensors[name]
     wait_for_devices(_torch_tensors({name: state[name] for name in others}))
     statistics = {name for name in uncast if name.rpartition(".")[2] in _OF_A_BATCH_NORM}
-    return State(tensors, uncast, statistics)
+    return State(tensors, uncast, statistics, tuple(it for it in others if it not in tensors))
 
 
 def _is_torch_state(weights: Mapping[Any, Any]) -> bool:
@@ -170,20 +174,25 @@ def _plan_module(root: Any, to_fp16: bool, merge_lora: bool, ranks: int) -> Call
         state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
         return state, _check_memory(state, ranks)
 
-    def check_is_whole(base: dict[str, Any]) -> None:
-        if ranks == 1 and policy.model is not None:  # One of several may have only some layers.
-            check_has_its_layers(policy.model, base)
+    def lacking_in(base: dict[str, Any]) -> frozenset[str]:
+        lacking = frozenset() if policy.model is None else lacking_parameters(policy.model, base)
+        if ranks == 1:  # Otherwise rank 0 looks whether another has them.
+            check_lacks_nothing([lacking])
+        return lacking
 
     def as_published(state: dict[str, Any], usual: _Usual) -> State:
         if "peft" not in sys.modules:
-            check_is_whole(state)
-            return _own_state(*_as_published(state, buffers, layers[""], layers, to_fp16), usual)
+            lacking = lacking_in(state)
+            own = _own_state(*_as_published(state, buffers, layers[""], layers, to_fp16), usual)
+            return own._replace(lacking=lacking)
         from weightrelay.publisher.torch.lora import base_model_path, without_peft
 
         base, uncast, adapter = without_peft(state, buffers, layers, merge_lora)
-        check_is_whole(base)
+        lacking = lacking_in(base)
+        is_narrow = any(isinstance(it, Merged) and it.frozen.itemsize == 2 for it in base.values())
         base, uncast = _as_published(base, uncast, layers[base_model_path(layers)], layers, to_fp16)
-        return _own_state(base | adapter, uncast | adapter.keys(), usual)
+        own = _own_state(base | adapter, uncast | adapter.keys(), usual)
+        return own._replace(lacking=lacking, has_narrow_sums=is_narrow)
 
     def gathered() -> State:
         state, usual = checked_state()

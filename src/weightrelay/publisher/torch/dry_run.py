@@ -1,0 +1,61 @@
+"""What a blank model's forward pass would compute. Its tensors have no values, so nothing is."""
+
+from contextlib import suppress
+from typing import Any
+
+import torch
+
+_TOKENS = 5
+
+
+def operations_of(blank: Any) -> list[object]:
+    """Each with its numbers and shapes. They end early at one that can't do without values."""
+    return _run(blank).operations
+
+
+def bypassed_layers(blank: Any) -> set[str]:
+    """The paths of those whose parent computes with their weight, and never calls them."""
+    called = set[Any]()
+    for layer in blank.modules():
+        layer.register_forward_hook(lambda layer, *_: called.add(layer))
+    read = _run(blank).parameters
+    return {
+        f"{path}.{name}".removeprefix(".")
+        for path, parent in blank.named_modules()
+        for name, layer in parent.named_children()
+        if parent in called and layer not in called and id(getattr(layer, "weight", None)) in read
+    }
+
+
+class _Recording(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    def __init__(self) -> None:
+        super().__init__()
+        self.operations: list[object] = []
+        self.parameters = set[int]()  # the ids of those that went into a tensor
+
+    def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        given = [*args, *(kwargs or {}).values()]
+        self.operations.append((function.__name__, _outline(given)))
+        if function is torch.Tensor.__bool__ and args[0].is_meta:
+            return False
+        if torch.is_tensor(made := function(*args, **(kwargs or {}))):
+            self.parameters.update(id(it) for it in given if isinstance(it, torch.nn.Parameter))
+        return made
+
+
+def _run(blank: Any) -> _Recording:
+    ids, recording = torch.ones(1, _TOKENS, dtype=torch.long, device="meta"), _Recording()
+    # These two make every mask, and choose experts without looking at a value.
+    blank.config._attn_implementation, blank.config._experts_implementation = "eager", "batched_mm"
+    blank.eval()
+    with torch.no_grad(), recording, suppress(Exception):
+        blank(input_ids=ids, attention_mask=ids, use_cache=False)
+    return recording
+
+
+def _outline(value: Any) -> object:
+    if isinstance(value, list | tuple):
+        return list(map(_outline, value))
+    if torch.is_tensor(value):
+        return tuple(value.shape)
+    return repr(value) if isinstance(value, int | float | str | slice | torch.dtype) else None
