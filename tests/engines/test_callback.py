@@ -37,6 +37,7 @@ from tests.publisher.test_fp8 import bits
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.callback import PublishCallback
+from weightrelay.integrations.head_precision import HeadWatcher
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.weights.adapter import CONFIG_TENSOR, is_adapter
@@ -488,7 +489,6 @@ def test_a_few_fp32_masters_in_a_frozen_bf16_model_are_cast(launch: Launch, tmp_
     assert {it[0] for it in served(local, callback)[2].values()} == {"bfloat16"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W37: no file has the old value")
 def test_the_callback_leaves_out_an_edit_that_the_model_ignores(
     launch: Launch, tmp_path: Path
 ) -> None:
@@ -498,3 +498,48 @@ def test_the_callback_leaves_out_an_edit_that_the_model_ignores(
     local.wait_for_version(2)
     with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
         assert json.loads(weights.files["config.json"])["hidden_act"] == "silu"
+
+
+def in_fp32(states: Any, head: Any) -> Any:
+    with torch.autocast("cpu", enabled=False):
+        return states.float() @ head.weight.T
+
+
+def wide_tensors(local: LocalCluster, callback: PublishCallback) -> Bits:
+    return {name: it for name, it in served(local, callback)[2].items() if it[0] == "float32"}
+
+
+def test_a_head_that_turns_autocast_off_is_never_rounded(launch: Launch, tmp_path: Path) -> None:
+    local, model = launch(), tiny_model(tie_word_embeddings=False)
+    model.lm_head.forward = lambda states: in_fp32(states, model.lm_head)
+    callback = PublishCallback(local.config_path)
+
+    def check() -> None:
+        assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})
+
+    make_trainer(model, tmp_path, [callback, AtSteps({0: check})], max_steps=1, bf16=True).train()
+    check()
+
+
+def test_a_head_that_the_loss_takes_in_fp32_is_not_rounded_in_this_run_or_the_next(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local, model = launch(), tiny_model(tie_word_embeddings=False)
+
+    def compute_loss(_: Any, inputs: Any, **__: Any) -> Any:
+        return in_fp32(model.model(inputs["input_ids"])[0], model.lm_head).logsumexp(-1).mean()
+
+    for _ in range(2):
+        callback = PublishCallback(local.config_path)
+        trainer = make_trainer(model, tmp_path, [callback], max_steps=1, bf16=True)
+        trainer.compute_loss = compute_loss
+        trainer.train()
+        assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W39: it is not watched")
+def test_a_product_in_compiled_code_is_seen() -> None:
+    head = torch.nn.Linear(2, 2)
+    with HeadWatcher(head) as watcher:
+        torch.compile(in_fp32, backend="aot_eager")(torch.ones(1, 2), head)
+    assert watcher.is_in_fp32

@@ -9,6 +9,7 @@ from typing import Any
 
 import datasets
 import pytest
+import torch
 import transformers
 import trl
 
@@ -43,6 +44,7 @@ class Canned:
     """Stands in for both the workers and the callback. It reads a prompt's last tokens."""
 
     runs = frozenset({1, 2})
+    is_off_policy = may_be_off_policy = False
 
     def __init__(self, run: int = 1) -> None:
         self._segment = Segment(2, "new", "", [5], [-1.0], run=run)
@@ -181,3 +183,35 @@ def test_a_configuration_that_is_the_model_s_keeps_its_bytes() -> None:
     roll_out(model, "a", files=read_files("model") | {"config.json": config})
     with weightrelay.attach(CONFIG, "us-worker-1").pin() as weights:
         assert weights.files["config.json"] == config
+
+
+def test_the_loss_is_corrected_for_a_step_that_was_not_published() -> None:
+    def train(**settings: Any) -> Any:
+        callback = PublishCallback(CONFIG, every=2, files="model", dtype="bfloat16")
+        rollouts = WorkerRollouts(weightrelay.Workers(CONFIG), callback, seed=1)
+        trainer = grpo(rollouts, [callback], max_steps=2, **settings)
+        trainer.reward_funcs = [lambda completion_ids, **_: [float(it[0]) for it in completion_ids]]
+        trainer.train()
+        assert not trainer.use_vllm
+        return trainer
+
+    corrected, plain = train(), train(vllm_importance_sampling_correction=False)
+    assert corrected.state.log_history[-1]["sampling/sampling_logp_difference/max"] > 0.01
+    assert not torch.equal(corrected.model.lm_head.weight, plain.model.lm_head.weight)
+
+
+@pytest.mark.parametrize("option", [{"quantize": "fp8_block"}, {"skip_if_busy": True}])
+def test_rollouts_of_other_weights_are_refused_if_nothing_can_correct_for_them(
+    option: dict[str, Any],
+) -> None:
+    rollouts = WorkerRollouts(weightrelay.Workers(CONFIG), PublishCallback(CONFIG, **option))
+    with pytest.raises(weightrelay.BadConfig, match="only at a temperature of 1"):
+        rollouts(["a"], grpo(rollouts, [], temperature=0.7))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K22: no reply has those logprobs")
+def test_an_outage_is_corrected_for_at_any_temperature() -> None:
+    (workers := Canned()).may_be_off_policy = True
+    trainer = canned(workers, temperature=0.7, max_steps=1)
+    trainer.train()
+    assert "sampling/sampling_logp_difference/max" in trainer.state.log_history[-1]

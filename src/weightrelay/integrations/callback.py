@@ -4,6 +4,7 @@ import copy
 import tempfile
 from collections.abc import Callable, Mapping, Set
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -11,12 +12,14 @@ from typing import Any
 import torch
 from transformers import TrainerCallback
 
-from weightrelay.errors import BadConfig, Unavailable, Uncertain, WeightRelayError
+from weightrelay.errors import BadConfig, BadWeights, Unavailable, Uncertain, WeightRelayError
+from weightrelay.integrations.head_precision import HeadWatcher
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
 from weightrelay.publisher.fp8.scheme import Quantize
 from weightrelay.publisher.previous import UPDATE_LABEL
 from weightrelay.publisher.ranks.place import ALONE
+from weightrelay.publisher.torch.blanks import writable
 from weightrelay.publisher.torch.policy import Policy, find_policy
 from weightrelay.publisher.torch.state import head_names
 from weightrelay.runtime.logging import logger
@@ -58,6 +61,9 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             raise BadConfig(f"can't publish every {every} steps: give 1 or more")
         self._version: Version | None = None
         self.runs: Set[int] = frozenset()  # as `Publisher.runs`, of the latest `train`
+        # Whether the newest version is meant to be other numbers than the trainer's, or may be.
+        self.is_off_policy = bool(quantize) or every > 1 or skip_if_busy
+        self.may_be_off_policy = self.is_off_policy or max_failures > 0
         self._policy = policy
         self._config, self._threads, self._after_rollback = config, threads, after_rollback
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
@@ -69,6 +75,10 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._step: int | None = None  # of the last publish, unless it failed
         self._failures = 0  # in a row
         self._device: Any = None  # for collectives, if there are other ranks
+        self._watcher: HeadWatcher | None = None  # until a step has shown the head's precision
+        self._head_names: list[str] = []  # of the version's tensors, if that is watched
+        self._keeps_head = False  # in FP32
+        self._may_retype = False  # until a version is published with the head's new dtype
 
     @property
     def version(self) -> Version | None:
@@ -92,7 +102,9 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
     def on_train_begin(self, args: Any, state: Any, control: Any, *, model: Any, **of: Any) -> None:
         self.close()  # An earlier `train` may have raised.
         policy, files = find_policy(self._chosen(model)), self._given_files
-        dtype = _default_dtype(policy, args) if self._dtype == "auto" else self._dtype
+        has_group = args.world_size > 1 and torch.distributed.is_initialized()
+        self._device = args.device if has_group else None
+        dtype = self._choose_dtype(policy, args) if self._dtype == "auto" else self._dtype
         needs_files = files is None and not self._keep_files
         if needs_files and policy.model is not None and state.is_world_process_zero:
             files = _files_of(policy.model, of.get("processing_class"), dtype, self._merge_lora)
@@ -100,18 +112,28 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._options = {"files": files, **form}
         self._options |= {"new_layout": self._new_layout, "keep_files": self._keep_files}
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
-        has_group = args.world_size > 1 and torch.distributed.is_initialized()
-        self._device = args.device if has_group else None
         self._await_ranks()
         self._publisher = Publisher(
             self._config, ranks=ranks, threads=self._threads, after_rollback=self._after_rollback
         )
         self.runs = self._publisher.runs
-        _resume(self._publisher, self._chosen(model), **form)
+        _resume(self._publisher, self._chosen(model), **self._for_the_head(form))
         self._version = None  # It was of an earlier run.
         while self._version is None:  # Rollouts can't begin without it, so a failure is retried.
-            self._submit(model, state.global_step, _publish_first)
+            self._submit(model, state.global_step, self._publish_first)
             self._settle(self._max_failures)
+
+    def on_step_begin(self, *_: Any, **__: Any) -> None:
+        if self._watcher:
+            self._watcher.start()
+
+    def on_pre_optimizer_step(self, *_: Any, **__: Any) -> None:
+        if (watcher := self._watcher) is None:
+            return
+        watcher.stop()
+        seen = self._keeps_head if watcher.is_in_fp32 is None else watcher.is_in_fp32
+        kept, self._keeps_head = self._keeps_head, self._on_any_rank(seen)
+        self._watcher, self._may_retype = None, kept != self._keeps_head
 
     def on_step_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
         is_due = state.global_step % self._every == 0
@@ -136,6 +158,9 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
 
     def close(self) -> None:
         """Waits for the version on its way. Needed only if `train` raised for another reason."""
+        if self._watcher:
+            self._watcher.stop()
+        self._watcher, self._keeps_head, self._may_retype = None, False, False
         if self._publisher:
             self._publisher.close()
         self._version = self.version
@@ -144,21 +169,64 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
     def _chosen(self, model: Any) -> Any:
         return model if self._policy is None else self._policy
 
+    def _choose_dtype(self, policy: Policy, args: Any) -> Any:
+        """For all but the head, which may be found to need FP32."""
+        has_lora = any(hasattr(it, "lora_A") for it in policy.module.modules())
+        if self._merge_lora and has_lora and not self._quantize:
+            return torch.float32  # 16 bits would round most of a small update out of the sums.
+        rules = _default_dtype(policy, args)
+        head = policy.model.get_output_embeddings() if rules and policy.model else None
+        if getattr(getattr(head, "weight", None), "dtype", None) == torch.float32:
+            self._head_names = head_names(policy.model)
+            self._keeps_head = getattr(args, "cast_lm_head_to_fp32", False)  # TRL's
+            if not self._keeps_head:
+                self._watcher = HeadWatcher(head)
+                self._keeps_head = self._on_any_rank(self._watcher.try_alone(rules["*"]))
+        return rules
+
+    def _for_the_head(self, options: dict[str, Any]) -> dict[str, Any]:
+        if self._keeps_head:
+            options = options | {"dtype": dict.fromkeys(self._head_names) | options["dtype"]}
+        return options | {"new_layout": True} if self._may_retype else options
+
     def _submit(
         self, model: Any, step: int, submit: Callable[..., Future[Version]] = Publisher.submit
     ) -> None:
         if (publisher := self._publisher) is None:  # as after a signal's handler
             raise BadConfig("this callback has been closed: call train again")
         self._await_ranks()
-        self._pending = submit(publisher, self._chosen(model), step=step, **self._options)
+        options = self._for_the_head(self._options)
+        self._pending = submit(publisher, self._chosen(model), step=step, **options)
         self._step = step
+
+    def _publish_first(self, publisher: Publisher, model: Any, **options: Any) -> Future[Version]:
+        outcome = Future[Version]()
+        try:
+            outcome.set_result(self._begin_run(publisher, model, options))
+        except WeightRelayError as error:  # Ranks may differ in this, and go by rank 0's.
+            logger.error("a publish failed: %s", error)
+            if isinstance(error, BadConfig):  # The ranks may be unable to meet again.
+                raise
+            outcome.set_exception(error)
+        return outcome
+
+    def _begin_run(self, publisher: Publisher, model: Any, options: dict[str, Any]) -> Version:
+        try:
+            return publisher.publish(model, begins_run=True, **options)
+        except BadWeights:
+            # An earlier run may have seen the loss keep the head in FP32, as this one has yet to.
+            if self._watcher and not self._keeps_head:
+                self._keeps_head = True
+                with suppress(BadWeights):
+                    return publisher.publish(model, begins_run=True, **self._for_the_head(options))
+            raise
 
     def _settle(self, max_failures: int) -> None:
         if (pending := self._pending) is None:
             return
         outcome, self._pending = self._as_on_rank_0(pending.exception() or pending.result()), None
         if isinstance(outcome, Version):
-            self._version, self._failures = outcome, 0
+            self._version, self._failures, self._may_retype = outcome, 0, False
             logger.info("step %d is version %d", self._step, outcome.number)
             return
         self._step, self._failures = None, self._failures + 1
@@ -206,18 +274,6 @@ def _resume(publisher: Publisher, model: Any, **form: Any) -> None:
         logger.info("can't start from the model's own weights: %s", error)
 
 
-def _publish_first(publisher: Publisher, model: Any, **options: Any) -> Future[Version]:
-    outcome = Future[Version]()
-    try:
-        outcome.set_result(publisher.publish(model, begins_run=True, **options))
-    except WeightRelayError as error:  # Ranks may differ in this, and go by rank 0's.
-        logger.error("a publish failed: %s", error)
-        if isinstance(error, BadConfig):  # The ranks may be unable to meet again.
-            raise
-        outcome.set_exception(error)
-    return outcome
-
-
 def _may_pass(error: BaseException, failures: int, max_failures: int) -> bool:
     return failures <= max_failures and isinstance(error, Unavailable | Uncertain)
 
@@ -227,12 +283,9 @@ def _default_dtype(policy: Policy, args: Any) -> Any:
     has_masters = any(it.dtype == torch.float32 for it in policy.module.parameters())
     if (dtype := _mixed_precision(args)) is None or not has_masters:
         return None
-    rules: dict[str, Any] = {}
-    if policy.model is not None and getattr(args, "cast_lm_head_to_fp32", False):
-        rules |= dict.fromkeys(head_names(policy.model))  # TRL multiplies by it in FP32.
     # An adapter is cast for computing too, but DoRA's magnitudes and norms are not.
     has_dora = any(getattr(it, "lora_magnitude_vector", None) for it in policy.module.modules())
-    return rules | ({"*": dtype} if has_dora else {"*lora_*": dtype, "*": dtype})
+    return {"*": dtype} if has_dora else {"*lora_*": dtype, "*": dtype}
 
 
 def _mixed_precision(args: Any) -> Any:
@@ -256,7 +309,7 @@ def _has_own_head(model: Any, merge_lora: bool) -> bool:
 
 def _files_of(model: Any, tokenizer: Any, dtype: Any, merge_lora: bool) -> dict[str, bytes]:
     """As `save_pretrained` would write them, but for serving the published weights."""
-    config = copy.deepcopy(model.config)
+    config = copy.deepcopy(writable(model.config))
     config.architectures = [type(model).__name__.removeprefix("FSDP")]
     dtype = (dtype.get("*") if isinstance(dtype, Mapping) else dtype) or model.dtype
     for part in filter(None, [config, *(getattr(config, key) for key in config.sub_configs)]):

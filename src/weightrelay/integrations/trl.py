@@ -1,7 +1,9 @@
 """Gives TRL's GRPOTrainer its rollouts from the workers. See docs/trl.md."""
 
 import random
-from collections.abc import Mapping
+import weakref
+from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 from weightrelay.errors import BadConfig, Fenced
@@ -19,6 +21,7 @@ _INERT = {"pad_token_id", "bos_token_id", "use_cache", "cache_implementation", "
 # The gateway and `segments` read these.
 _OURS = {"across_versions", "weights_version", "max_weights_version", "max_segments"}
 _BARRED = -100  # the lowest `logit_bias` of OpenAI's API
+_CORRECTED = weakref.WeakSet[Any]()  # trainers
 
 
 class WorkerRollouts:
@@ -34,6 +37,8 @@ class WorkerRollouts:
         """TRL has repeated each prompt `num_generations` times already."""
         if trainer.tools:
             raise BadConfig("after a tool's call TRL would generate by itself: leave out `tools`")
+        if self._callback.may_be_off_policy and trainer.args.vllm_importance_sampling_correction:
+            self._correct_the_loss(trainer)
         options = _request_of(trainer, self._options, self._unchecked)
         if options.get("seed") is not None:
             options["seed"] = self._next_seed(options["seed"], trainer)
@@ -55,11 +60,38 @@ class WorkerRollouts:
             "weights_version": [it.segments[-1].version for it in rollouts],
         }
 
+    def _correct_the_loss(self, trainer: Any) -> None:
+        """TRL weighs tokens by the sampler's logprobs only under `use_vllm`. Anywhere but in the
+        loss, that would have it use an engine of its own. Its ranks then gather the weights'
+        statistics, so this goes by the callback's options, and not by each batch."""
+        args = trainer.args
+        is_by_token = args.vllm_importance_sampling_mode.startswith("token")
+        if args.temperature != 1 or (args.loss_type == "vespo" and not is_by_token):
+            if self._callback.is_off_policy:
+                raise BadConfig(
+                    "under quantize, every or skip_if_busy, rollouts are of other weights than the"
+                    " trainer's. TRL can correct for that only at a temperature of 1, and VESPO"
+                    " only by token: to do without, set vllm_importance_sampling_correction=False"
+                )
+        elif trainer not in _CORRECTED:
+            _CORRECTED.add(trainer)
+            trainer.compute_loss = partial(_as_under_vllm, trainer, trainer.compute_loss)
+
     def _next_seed(self, seed: int, trainer: Any) -> int:
         """No two batches may get the same draws, and a resumed run gets those that it had."""
         step, rank = trainer.state.global_step, trainer.args.process_index
         self._step, self._calls = step, self._calls + 1 if step == self._step else 1
         return random.Random(f"{seed} {rank} {step} {self._calls}").getrandbits(30)
+
+
+def _as_under_vllm(
+    trainer: Any, compute_loss: Callable[..., Any], *args: Any, **kwargs: Any
+) -> Any:
+    uses_vllm, trainer.use_vllm = trainer.use_vllm, True
+    try:
+        return compute_loss(*args, **kwargs)
+    finally:
+        trainer.use_vllm = uses_vllm
 
 
 def _request_of(
