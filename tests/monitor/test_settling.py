@@ -16,6 +16,7 @@ from weightrelay.monitor.fleet import (
 )
 from weightrelay.monitor.history import VersionRecord
 from weightrelay.monitor.settling import unaware, unsettled
+from weightrelay.protocol.keeps import MAX_KEEPS
 
 
 def reasons(name: str, lost_workers: int = 0, **changes: Any) -> list[str]:
@@ -135,3 +136,19 @@ def test_a_trainer_is_not_taken_for_gone_because_the_stores_have_restarted(
 ) -> None:
     records = [VersionRecord(version=9, members_tag=6, published_at=time.time() - age_s)]
     assert len(list(unaware(FleetStatus(head=HeadReport(9, None)), records, 7))) == count
+
+
+@pytest.mark.parametrize("floor", [2, 100], ids=["still recent", "old"])
+@pytest.mark.parametrize("keeps", [0, MAX_KEEPS])
+def test_it_counts_the_copies_of_a_rollback_s_version_beside_any_keeps(
+    floor: int, keeps: int
+) -> None:
+    """A keep may rest on an older keyframe than the recent versions do."""
+    versions = [*range(2, 2 + keeps), 90]
+    stores = [StoreReport(name=it, machine=it, version=200, keeps=versions) for it in "ab"]
+    fleet_status = FleetStatus(floor=floor, stores=stores)
+    assert not list(unsettled(fleet_status, 200))
+    stores[1].lacking_keeps, stores[1].lacks_room_for_older = [90], True
+    assert list(unsettled(fleet_status, 200)) == [
+        "the kept version 90 has only 1 of its 2 copies in reach"
+    ]

@@ -4,6 +4,7 @@ These records are the JSON of `weightrelay status`. Their text comes from nodes 
 bounded and printable, and has yet to be escaped.
 """
 
+import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal
 
@@ -282,12 +283,12 @@ def _disk_warning(node: DiskReport) -> str | None:
     return ", and ".join(warnings) or None
 
 
-def unsafe_keeps(fleet_status: FleetStatus) -> Iterator[str]:
-    """While a version is among the recent ones, their count of copies covers it."""
+def unsafe_keeps(fleet_status: FleetStatus, before: float = math.inf) -> Iterator[str]:
+    """Of those `before` this version. A rollback's version may come on top of the most keeps."""
     stores = [store for store in fleet_status.stores if store.state != "unreachable"]
-    for version in sorted({it for store in stores for it in store.keeps[:MAX_KEEPS]}):
+    for version in sorted({it for store in stores for it in store.keeps[: 2 * MAX_KEEPS]}):
         holders = (it for it in stores if version in it.keeps and version not in it.lacking_keeps)
-        if version < fleet_status.floor and (count := len({it.machine for it in holders})) < COPIES:
+        if version < before and (count := len({it.machine for it in holders})) < COPIES:
             yield f"the kept version {version} has only {count} of its {COPIES} copies in reach"
 
 
@@ -310,7 +311,8 @@ def _risks_to_versions(fleet_status: FleetStatus) -> Iterator[Risk]:
         yield Risk(
             "safe", f"a version has only {fleet_status.copies} of its {COPIES} copies in reach"
         )
-    yield from (Risk("safe", lack) for lack in unsafe_keeps(fleet_status))
+    # While a version is among the recent ones, their count of copies covers it.
+    yield from (Risk("safe", lack) for lack in unsafe_keeps(fleet_status, fleet_status.floor))
     if fleet_status.log_error:
         yield Risk("publishable", f"the log can't be read: {fleet_status.log_error}")
     for kind, nodes in ("etcd members", fleet_status.etcd), ("stores", fleet_status.stores):
