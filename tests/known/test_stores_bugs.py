@@ -1,16 +1,11 @@
 """The stores' open bugs."""
 
-import asyncio
-from unittest.mock import AsyncMock, Mock
-
 import pytest
 
 from tests.known.test_open_bugs import BugShows
 from tests.simulation.fleet import STORES
 from tests.simulation.test_disks import _prune
 from tests.simulation.test_returning_relays import _apart, _started
-from weightrelay.errors import Forbidden, Unavailable
-from weightrelay.store.replicator import Replicator
 
 
 def _publishes_after_one_chain_has_filled_the_disks() -> bool:
@@ -27,11 +22,3 @@ def _publishes_after_one_chain_has_filled_the_disks() -> bool:
 def test_stores_that_one_chain_has_filled_go_on_without_more_room() -> None:
     if not _apart(_publishes_after_one_chain_has_filled_the_disks):
         raise BugShows
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="L30: J4")
-def test_a_keyframe_under_an_old_key_is_refused_though_the_head_is_out_of_reach() -> None:
-    store = Mock(_keys=Mock(is_rotating=True, generation_of=lambda *_: 1))
-    store._cache.manifest = AsyncMock(side_effect=Unavailable("out of reach"))
-    with pytest.raises((Forbidden, Unavailable)):
-        asyncio.run(Replicator.check_key(store, Mock(version=2, base=None), Mock(version=1)))

@@ -203,6 +203,14 @@ class Keyring:
     def is_rotating(self) -> bool:
         return self._loaded is not None and len(self._loaded.public_keys[Role.TRAINER]) > 1
 
+    @property
+    def generation(self) -> int:
+        """Of this role's own signing key, counted as by `generation_of`."""
+        if (loaded := self._loaded) is None or loaded.signing_key is None:
+            return 0
+        own, trusted = loaded.signing_key.public_key(), loaded.public_keys[self.role]
+        return trusted.index(own) + 1 if own in trusted else 0
+
     def generation_of(self, message: bytes, signature: bytes) -> int:
         """Of the trainer's key that made this signature: higher is newer, and 0 is not trusted."""
         keys = enumerate(self._loaded.public_keys[Role.TRAINER] if self._loaded else [], 1)

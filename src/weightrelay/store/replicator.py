@@ -132,19 +132,22 @@ class Replicator:
     async def check_key(self, new: Manifest, head: Entry | None) -> None:
         """Once no kept version has an old signature, `rotate retire` may drop that key. A version
         that it signed after all could then never be read again."""
-        if head is None or new.version <= head.version or not self._keys.is_rotating:
+        if not self._keys.is_rotating or (head and new.version <= head.version):
             return
-        # A keyframe may be replacing a head that is lost. If it isn't lost, then one of the two
-        # stores that must take the new version has it, and needs no other store to judge.
+        # With no head to compare it with, this store's own key must do: `retire` comes only after
+        # the stores have the new one. A keyframe may be replacing a head that is lost.
+        least, other = self._keys.generation, "the stores have"
         out_of_reach = [Unavailable] if new.base is None else []
-        with contextlib.suppress(Missing, Corrupt, *out_of_reach):
-            sealed = new.sealed, (await named_manifest(self._cache, head)).sealed
-            own, last = (self._keys.generation_of(it.body_hash, it.signature) for it in sealed)
-            if own < last:
-                raise Forbidden(
-                    f"version {new.version} is signed with an older key than version"
-                    f" {head.version}: copy keys/trainer to the machine that publishes"
-                )
+        if head:
+            with contextlib.suppress(Missing, Corrupt, *out_of_reach):
+                last = (await named_manifest(self._cache, head)).sealed
+                least = self._keys.generation_of(last.body_hash, last.signature)
+                other = f"version {head.version}"
+        if self._keys.generation_of(new.sealed.body_hash, new.sealed.signature) < least:
+            raise Forbidden(
+                f"version {new.version} is signed with an older key than {other}:"
+                " copy keys/trainer to the machine that publishes"
+            )
 
     async def collect(self, durable: DurableStore, state: LogState) -> None:
         """A store that has lagged can't tell alone that the log went back, so a second is asked."""
