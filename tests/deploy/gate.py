@@ -18,6 +18,7 @@ class Gate(ThreadingHTTPServer):
         self.refused: set[str] = set()
         self.refuses: Callable[[str, str], bool] = lambda method, _: method in self.refused
         self.passed = 0
+        self.after: Callable[[str, str], None] = lambda _method, _path: None  # and before its reply
 
     def __enter__(self) -> Self:
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -39,6 +40,7 @@ class _Passage(BaseHTTPRequestHandler):
         with suppress(OSError), closing(HTTPConnection(self.server.upstream)) as upstream:
             upstream.request(self.command, self.path, body, dict(self.headers))
             reply = upstream.getresponse()
+            self.server.after(self.command, self.path)
             self.send_response_only(reply.status)
             for header, value in reply.getheaders():
                 if header != "Transfer-Encoding":

@@ -7,34 +7,100 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from tests.protocol.test_log import entry, log_of
-from weightrelay.errors import BadLog
+from tests.protocol.test_log import entry
+from weightrelay.codec.piece import Attempt
+from weightrelay.errors import BadLog, Unavailable
+from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
+from weightrelay.storage.bucket import BucketHighWaterMarks
 from weightrelay.store.durable import DurableBucket
+
+OURS, THEIRS = 1, 2  # the nonces of each log's attempts
+
+
+def _entry(nonce: int, version: int) -> Entry:
+    return replace(entry(version), attempt=Attempt(version, 1, nonce))
+
+
+def _log(nonce: int, version: int, origin: int = 1, epoch: int = 0, floor: int = 0) -> LogState:
+    """With an `origin` of 0, it is of the fourth format."""
+    return LogState(
+        "lab",
+        epoch,
+        revision=version,
+        head=_entry(nonce, version),
+        keyframes=(Keyframe(_entry(nonce, floor or version), 1, compacted=False),),
+        origin=Attempt(origin, 1, nonce) if origin else None,
+    )
+
+
+class _Scene:
+    def __init__(self, mark: LogState, state: LogState, on_record: Entry | None = None) -> None:
+        self.objects: dict[str, bytes] = {}
+        self.server = Mock(
+            cluster_name="lab",
+            put=self.objects.__setitem__,
+            get=self.objects.__getitem__,
+            sizes_in=lambda _: [key.removeprefix("seen/") for key in self.objects],
+        )
+        self.marks = BucketHighWaterMarks(self.server)
+        self.marks.add(mark)
+        ask = AsyncMock(side_effect=lambda work, *given: work(*given))
+        bucket = Mock(ask=ask, trouble=None, marks=self.marks)
+        reader = Mock(read=AsyncMock(return_value=state))
+        log = Mock(committed=AsyncMock(return_value=on_record))
+        self.durable = DurableBucket(bucket, Mock(), Mock(), reader, Mock(seen=state), log)
+
+    def assert_refused(self) -> None:
+        before, durable = dict(self.objects), self.durable
+        take_stock = partial(durable.with_marks, Mock(), Mock())
+        for use in durable.read_log, take_stock, partial(durable.mark_epoch, 9, None):
+            with pytest.raises(BadLog, match="another cluster"):
+                asyncio.run(use())
+        assert self.objects == before and durable.status()["bucket_trouble"]
 
 
 @pytest.mark.parametrize(
-    ("on_record", "is_signed", "is_own"),
+    ("mark", "state", "on_record"),
     [
-        (entry(4), False, True),  # by a key that has been retired
-        (replace(entry(4), hash="other"), True, False),
-        (None, True, True),
-        (None, False, False),
+        (_log(OURS, 4), _log(OURS, 20_000, epoch=3), None),
+        (_log(OURS, 4, origin=0), _log(OURS, 7, origin=6), _entry(OURS, 4)),
+        (_log(OURS, 4, origin=0, floor=1), _log(OURS, 7, origin=0, epoch=3, floor=1), None),
     ],
 )
-def test_a_bucket_is_used_only_if_its_marks_are_of_this_log(
-    on_record: Entry | None, is_signed: bool, is_own: bool
+def test_a_bucket_is_used_if_its_marks_are_of_this_log_whoever_signed_them(
+    mark: LogState, state: LogState, on_record: Entry | None
 ) -> None:
-    bucket = Mock(ask=AsyncMock(side_effect=lambda work, *given: work(*given)), trouble=None)
-    bucket.marks.newest.return_value = log_of(4)
-    bucket.marks.newest_signed.return_value = log_of(4) if is_signed else None
-    reader = Mock(read=AsyncMock(return_value=log_of(7)))
-    log = Mock(committed=AsyncMock(return_value=on_record))
-    durable = DurableBucket(bucket, Mock(), Mock(), reader, Mock(), log, Mock())
-    if is_own:
-        assert asyncio.run(durable.read_log()) == log_of(7)
-    else:
-        for use in durable.read_log, partial(durable.mark_epoch, 1):
-            with pytest.raises(BadLog, match="another cluster"):
-                asyncio.run(use())
-    assert bucket.marks.add.called == is_own == (durable.status()["bucket_trouble"] is None)
+    scene = _Scene(mark, state, on_record)
+    assert asyncio.run(scene.durable.read_log()) == state == scene.marks.newest()
+    assert scene.durable.status()["bucket_trouble"] is None
+
+
+@pytest.mark.parametrize("ended_in_a_restore", [False, True])
+@pytest.mark.parametrize(
+    ("mark", "state", "on_record"),
+    [
+        (_log(THEIRS, 4), _log(OURS, 20_000), None),
+        (_log(THEIRS, 4), _log(OURS, 7, epoch=3), None),
+        (_log(THEIRS, 9, epoch=3), _log(OURS, 7), None),
+        (_log(THEIRS, 9, origin=0), _log(OURS, 7), None),
+        (_log(THEIRS, 4, origin=0), _log(OURS, 7, origin=6, epoch=3), None),
+        (_log(THEIRS, 4, origin=0), _log(OURS, 7, origin=0), _entry(OURS, 4)),
+    ],
+)
+def test_a_bucket_with_another_log_s_marks_is_left_as_it_is(
+    mark: LogState, state: LogState, on_record: Entry | None, ended_in_a_restore: bool
+) -> None:
+    scene = _Scene(mark, state, on_record)
+    if ended_in_a_restore:
+        scene.marks.add_epoch(mark.epoch + 1, mark.origin)
+    scene.assert_refused()
+
+
+def test_a_failed_read_of_another_log_s_mark_does_not_replace_it() -> None:
+    scene = _Scene(_log(THEIRS, 4), _log(OURS, 7))
+    get, scene.server.get = scene.server.get, Mock(side_effect=Unavailable("no answer in time"))
+    with pytest.raises(Unavailable):
+        asyncio.run(scene.durable.read_log())
+    scene.server.get = get
+    scene.assert_refused()

@@ -92,6 +92,9 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     rolling_back_to: Natural = 0  # the version that `pinned` is for, if that is known
     # A keep that was let go while a rollback had it pinned. It stays for as long as the pin.
     spared: tuple[Chain, ...] = ()
+    # Its first commit, whose random nonce tells this log from any other of the same name. A restore
+    # keeps it. A log of the first four formats gets one with its next commit.
+    origin: Attempt | None = None
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -205,6 +208,13 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         """Two heads share a revision if the log lost another change, and a commit made it up."""
         place = self.epoch, self.revision, self.version
         return place > (other.epoch, other.revision, other.version)
+
+    def is_another_log(self, other: "LogState") -> bool:
+        """If not, it may still be one, where either state is from before its log had an origin."""
+        if self.origin and other.origin:
+            return self.origin != other.origin
+        origin, without = (self.origin, other) if self.origin else (other.origin, self)
+        return origin is not None and without.version >= origin.version
 
     def or_later(self, other: "LogState") -> "LogState":
         return other if other.is_after(self) else self
@@ -330,7 +340,8 @@ def _committed(state: LogState, entry: Entry, *, is_keyframe: bool) -> LogState:
         state = msgspec.structs.replace(
             state, ended=state.chains, keyframes=(keyframe,), compacting=None
         )
-    return _changed(unpinned(state), head=entry, former_lease_s=0.0, prepared=None)
+    origin = state.origin or entry.attempt
+    return _changed(unpinned(state), head=entry, former_lease_s=0.0, prepared=None, origin=origin)
 
 
 def unpinned(state: LogState) -> LogState:
@@ -484,7 +495,7 @@ def finish_restore(
     keyframes: tuple[Keyframe, ...],
     carried: LogState | None = None,
 ) -> LogState:
-    """The older chains, the gaps, the keeps and any rollback are those of `carried`."""
+    """The origin, the older chains, the gaps, the keeps and any rollback are `carried`'s."""
     if state.head == entry:
         return state
     if state.fence_holder != token:
@@ -507,6 +518,7 @@ def finish_restore(
         pinned=carried.pinned,
         rolling_back_to=carried.rolling_back_to,
         spared=carried.spared,
+        origin=carried.origin or entry.attempt,
     )
 
 
@@ -551,6 +563,13 @@ def gone_backwards(state: LogState, seen_version: int) -> BadLog:
     return BadLog(
         f"the log has gone backwards (its head is {state.version}, and {seen_version} has"
         f" been seen): {RESTORE_ADVICE}"
+    )
+
+
+def foreign_bucket(cluster: str) -> BadLog:
+    return BadLog(
+        f"the bucket has the versions of another cluster named {cluster!r}:"
+        " give this one another prefix"
     )
 
 

@@ -23,6 +23,7 @@ class Replicate(msgspec.Struct, frozen=True, array_like=True):
     keyframe: Keyframe | None = None  # where the chain begins: by default, the log's newest
     frees_others: bool = False  # Other copies will be deleted on the strength of the answer.
     epoch: Natural = 0  # a restore's, of which any bucket must know before that commits
+    origin: Attempt | None = None  # that the log will have after that restore
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):
@@ -47,6 +48,7 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     marked_epoch: int = 0
     caught_up: bool = False  # If not, `seen` may be short of what it saw before it lost its disk.
     signed_mark: LogState | None = None  # the bucket's newest that a store is known to have made
+    marked_origin: Attempt | None = None  # by the bucket's marks, signed or not
 
 
 class Mark(msgspec.Struct, frozen=True, array_like=True):

@@ -39,6 +39,7 @@ from weightrelay.protocol.log import (
     check_cluster,
     commit_prepared,
     finish_restore,
+    foreign_bucket,
     last_seen,
     next_hold,
     unpinned,
@@ -132,6 +133,10 @@ class _Survey:
         return max((each.marked_version for each in self.inventories.values()), default=0)
 
     @property
+    def marked_origins(self) -> list[Attempt]:
+        return [it.marked_origin for it in self.inventories.values() if it.marked_origin]
+
+    @property
     def live_attempts(self) -> set[Attempt]:
         """Those that are held, whole or not, and are not known to have failed or been released."""
         held = {it for each in self.inventories.values() for it in each.attempts}
@@ -173,6 +178,10 @@ class _Survey:
         return sorted(it.version for it in whole & self.live_attempts if it.version in between)
 
     def refusal(self, accept_loss: bool) -> WeightRelayError | None:
+        # A store with an empty disk can't tell whose bucket it has been given.
+        marks = (LogState(self.cluster.cluster, origin=it) for it in self.marked_origins)
+        if any(it.seen.is_another_log(mark) for mark in marks for it in self.inventories.values()):
+            return foreign_bucket(self.cluster.cluster)
         if len({store.failure_domain for store in self.silences}) > 1:
             return Unavailable(
                 "too few stores: start all but one, each with its disk if it has that, or else"
@@ -228,10 +237,14 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
         source = _source_of(newest, survey.last)
         manifest = await _upload_again(stores, newest, source, attempt, client.keys.sign)
-        await stores.replicate(Replicate(attempt, keyframes[-1], epoch=state.epoch))
+        origin = survey.last.origin or min(survey.marked_origins, default=attempt)
+        await stores.replicate(Replicate(attempt, keyframes[-1], epoch=state.epoch, origin=origin))
         entry = manifest.entry
         carried = msgspec.structs.replace(
-            _carried_over(choice, survey.last), skipped=version - newest.version, earlier_gaps=gaps
+            _carried_over(choice, survey.last),
+            skipped=version - newest.version,
+            earlier_gaps=gaps,
+            origin=origin,
         )
         finish = partial(
             finish_restore, token=token, entry=entry, keyframes=keyframes, carried=carried

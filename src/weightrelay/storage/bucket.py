@@ -4,19 +4,19 @@
     PREFIX/CLUSTER/seen/EPOCH-REVISION-VERSION[-prepared]    if the next version is
     PREFIX/CLUSTER/trials/NAME
 
-An object appears whole, by one PUT, and no answer is remembered. Every method blocks, and may be
+An object appears whole, by one PUT, and no listing is remembered. Every method blocks, and may be
 called from any thread.
 """
 
 import contextlib
 import re
 import secrets
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import timedelta
-from typing import Any
+from typing import Any, NamedTuple
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt, Forbidden, Missing, Unavailable
 from weightrelay.protocol import messages
@@ -32,6 +32,17 @@ _TIMEOUT_SHARE = 1 / 3
 _SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
 _MARKS_KEPT = 8
 _MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})-([0-9]{19})(-prepared)?")
+
+
+class Stamp(NamedTuple):
+    """What a listing shows of an object's contents."""
+
+    size_bytes: int
+    e_tag: str
+
+    @classmethod
+    def of(cls, meta: Any) -> "Stamp":
+        return cls(meta["size"], (meta["e_tag"] or "").removeprefix("W/").strip('"'))
 
 
 class Bucket:
@@ -58,8 +69,12 @@ class Bucket:
             )
 
     def get(self, key: str) -> bytes:
+        return self.get_stamped(key)[0]
+
+    def get_stamped(self, key: str) -> tuple[bytes, Stamp]:
         with self._asking(Missing):
-            return bytes(self._store.get(key).bytes())
+            stamp = Stamp.of((reply := self._store.get(key)).meta)
+            return bytes(reply.bytes()), stamp
 
     def size_bytes(self, key: str) -> int:
         """An answer to HEAD has no body, so a bucket that has gone is Missing too. The upload that
@@ -77,9 +92,12 @@ class Bucket:
             self._store.delete(keys)
 
     def sizes_in(self, folder: str) -> dict[str, int]:
+        return {leaf: stamp.size_bytes for leaf, stamp in self.stamps_in(folder).items()}
+
+    def stamps_in(self, folder: str) -> dict[str, Stamp]:
         with self._asking():
             objects = self._store.list_with_delimiter(folder)["objects"]
-        return {each["path"].rpartition("/")[2]: each["size"] for each in objects}
+        return {each["path"].rpartition("/")[2]: Stamp.of(each) for each in objects}
 
     def folders_in(self, folder: str) -> list[str]:
         with self._asking():
@@ -131,6 +149,27 @@ class BucketBlobStore(BlobStore):
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
         self.damaged: set[Item] = set()
+        self._intact: dict[Item, Stamp] = {}  # as each was when it was last read
+
+    def unproven_items(self, step: Step) -> list[Item]:
+        """Those that are missing, or have not been read intact since they last changed."""
+        attempt = step.manifest.attempt
+        stamps = self._bucket.stamps_in(f"attempts/{attempt}")
+
+        def is_proven(item: Item) -> bool:
+            listed = stamps.get(MANIFEST if isinstance(item, Attempt) else item.leaf)
+            read = self._intact.get(item)
+            return read is not None and listed in (read, Stamp(read.size_bytes, ""))
+
+        items: list[Item] = [attempt, *step.pieces()]
+        return [item for item in items if not is_proven(item)]
+
+    def forget(self, is_doomed: Callable[[Attempt], bool]) -> None:
+        known = {*self.damaged.copy(), *self._intact.copy()}
+        doomed = set(filter(is_doomed, set(map(attempt_of, known))))
+        for item in (it for it in known if attempt_of(it) in doomed):
+            self.damaged.discard(item)
+            self._intact.pop(item, None)
 
     def holds(self, item: Item) -> bool:
         with contextlib.suppress(Missing):
@@ -150,7 +189,7 @@ class BucketBlobStore(BlobStore):
         self.damaged.discard(item)
 
     def read(self, item: Item) -> bytes:
-        data = self._bucket.get(f"attempts/{key_of(item)}")
+        data, stamp = self._bucket.get_stamped(f"attempts/{key_of(item)}")
         try:
             envelope.unseal(data, str(item))
             if is_misnamed(item, data):
@@ -159,6 +198,7 @@ class BucketBlobStore(BlobStore):
             self.discard(item)
             raise Missing(f"{item} is damaged in the bucket") from None
         self.damaged.discard(item)
+        self._intact[item] = stamp
         return data
 
     def discard(self, item: Item) -> None:
@@ -166,6 +206,7 @@ class BucketBlobStore(BlobStore):
             metrics.DAMAGED_FILES.inc()
             logger.warning("%s is damaged in the bucket", item)
         self.damaged.add(item)
+        self._intact.pop(item, None)
 
     def remove(self, attempt: Attempt) -> None:
         """The manifest goes first, so that `restore` can't take what is left for a version."""
@@ -221,6 +262,24 @@ class BucketHighWaterMarks:
             return LogState(self._bucket.cluster_name, int(name[1]), int(name[2]))
         return None
 
+    def owner(self) -> LogState | None:
+        """The newest mark that tells of which log it is. An older one does as well as the newest,
+        so a read that fails counts only if none succeeds."""
+        failure = None
+        for key in self._keys():
+            try:
+                mark = messages.unseal(self._bucket.get(key), LogState, key)
+            except (Missing, Corrupt):
+                continue
+            except Unavailable as error:
+                failure = error
+                continue
+            if mark.head or mark.origin or mark.prepared:
+                return mark
+        if failure:
+            raise failure
+        return None
+
     def newest_signed(self, verify: envelope.Verify) -> LogState | None:
         for key in self._keys():
             with contextlib.suppress(Missing, Corrupt):
@@ -234,9 +293,9 @@ class BucketHighWaterMarks:
     def add(self, state: LogState) -> None:
         self._bucket.put(_mark_key(state), envelope.seal([messages.encode(state)], self._sign))
 
-    def add_epoch(self, epoch: int) -> None:
+    def add_epoch(self, epoch: int, origin: Attempt | None = None) -> None:
         """A restore's, which ends every earlier log. It tells of no commit, so it is not signed."""
-        state = LogState(self._bucket.cluster_name, epoch)
+        state = LogState(self._bucket.cluster_name, epoch, origin=origin)
         self._bucket.put(_mark_key(state), messages.seal(state))
 
     def prune(self) -> None:

@@ -10,6 +10,7 @@ import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from concurrent.futures import Executor
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -19,9 +20,10 @@ from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.log import Chain, Keyframe, LogState
+from weightrelay.protocol.log import Chain, Keyframe, LogState, foreign_bucket
+from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Inventory
-from weightrelay.runtime.tasks import map_bounded
+from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.blobs import BlobStore
 from weightrelay.storage.cache import PieceCache, scrub
@@ -96,7 +98,6 @@ class DurableBucket(DurableStore):
         reader: Reader,
         high_water: HighWaterMark,
         log: Log,
-        keys: Keyring,
     ) -> None:
         super().__init__(bucket.blobs, bucket.pool, BUCKET_WIDTH)
         self.uploads = uploads
@@ -104,7 +105,8 @@ class DurableBucket(DurableStore):
         self._cache = cache
         self._reader = reader
         self._high_water = high_water
-        self._log, self._keys = log, keys
+        self._log = log
+        self._proving = SingleFlight[Item, None]()
         self._is_own = False  # as far as is known
         self._refusal: str | None = None  # if it has been found to be another cluster's
 
@@ -118,70 +120,107 @@ class DurableBucket(DurableStore):
     async def end_trouble(self) -> None:
         await self._bucket.end_trouble()
 
-    async def read_mark(self) -> LogState:
-        """How far any store has seen the log go."""
-        mark = await self._bucket.ask(self._bucket.marks.newest, self._high_water.seen)
-        return mark or LogState(self._high_water.seen.cluster)
-
     async def with_marks(self, inventory: Inventory, keys: Keyring) -> Inventory:
-        self._check_not_refused()
-        mark, marks = await self.read_mark(), self._bucket.marks
+        owner = await self._check_may_restore()
+        mark, marks = await self._read_mark(), self._bucket.marks
         return replace(
             inventory,
             marked_version=max(mark.version, marks.highest_version),
             marked_epoch=max(mark.epoch, marks.highest_epoch),
             signed_mark=await self._bucket.ask(marks.newest_signed, keys.verify_store),
+            marked_origin=owner.origin if owner else None,
         )
 
     async def read_log(self) -> LogState:
         try:
-            mark = await self.read_mark()
+            owner = None if self._is_own else await self._read_owner()
+            mark = await self._read_mark()
         except WeightRelayError:
             self._high_water.note_bucket_failure()
             raise
         self._high_water.note_bucket_mark(mark, self._bucket.marks.highest_version)
         state = await self._reader.read()
-        if not self._is_own:
-            await self._check_is_own(mark, state)
+        if owner and not await self._is_past_of(owner, state):
+            raise self._refuse()
+        self._is_own, self._refusal = True, None
         # Until it has caught up, it can't tell that this log is not one that has gone back.
         if self._high_water.caught_up and (state.is_after(mark) or state.prepared != mark.prepared):
             await self._bucket.ask(self._bucket.marks.add, state)
         return state
 
-    async def _check_is_own(self, mark: LogState, state: LogState) -> None:
-        """By its numbers alone, a shorter log of the same name passes for this one's past. All its
-        versions would then be deleted as garbage."""
-        if mark.head not in (None, state.head):
-            entry = await self._log.committed(mark.version) if mark.epoch == state.epoch else None
-            newest_signed, verify = self._bucket.marks.newest_signed, self._keys.verify_store
-            if not (entry == mark.head if entry else await self._bucket.ask(newest_signed, verify)):
-                self._refusal = (
-                    f"the bucket has the versions of another cluster named {state.cluster!r}:"
-                    " give this one another prefix"
-                )
-                raise BadLog(self._refusal)
-        self._is_own, self._refusal = True, None
+    async def mark_epoch(self, epoch: int, origin: Attempt | None) -> None:
+        await self._check_may_restore()
+        await self._bucket.ask(self._bucket.marks.add_epoch, epoch, origin)
 
-    def _check_not_refused(self) -> None:
-        """A restore's mark would hide the other cluster's."""
-        if self._refusal:
+    async def _read_mark(self) -> LogState:
+        """How far any store has seen the log go."""
+        mark = await self._bucket.ask(self._bucket.marks.newest, self._high_water.seen)
+        return self._unless_foreign(mark) or LogState(self._high_water.seen.cluster)
+
+    # By its numbers alone, another log of the same name passes for this one's past, or for a future
+    # that this one has lost. One of the two would then have all its versions deleted as garbage.
+
+    async def _read_owner(self) -> LogState | None:
+        return self._unless_foreign(await self._bucket.ask(self._bucket.marks.owner))
+
+    def _unless_foreign(self, mark: LogState | None) -> LogState | None:
+        if mark and mark.is_another_log(self._high_water.seen):
+            raise self._refuse()
+        return mark
+
+    async def _is_past_of(self, mark: LogState, state: LogState) -> bool:
+        """A mark from before logs had an origin must name a commit that this log has too."""
+        if mark.origin:
+            return mark.origin == state.origin
+        if mark.head is None or _named_by(mark) & _named_by(state):
+            return True
+        return await self._log.committed(mark.version) == mark.head
+
+    async def _check_may_restore(self) -> LogState | None:
+        """A restore's mark would hide the other cluster's. Returns the owner's mark."""
+        owner = await self._read_owner()
+        if owner and self._refusal:
             raise BadLog(self._refusal)
+        return owner
 
-    async def mark_epoch(self, epoch: int) -> None:
-        self._check_not_refused()
-        await self._bucket.ask(self._bucket.marks.add_epoch, epoch)
+    def _refuse(self) -> BadLog:
+        error = foreign_bucket(self._high_water.seen.cluster)
+        self._is_own, self._refusal = False, str(error)
+        return error
 
     async def missing(self, steps: Sequence[Step]) -> list[Item]:
+        """An object counts only once this store has read it back intact."""
         lacking: dict[Step, list[Item]] = {}
 
         async def look(step: Step) -> None:
-            lacking[step] = await self._bucket.ask(self.blobs.missing_items, step)
+            lacking[step] = await self._bucket.ask(self._bucket.blobs.unproven_items, step)
 
         await map_bounded(steps, look, width=self.width)
         return [item for step in steps for item in lacking[step]]
 
     async def fill(self, items: list[Item]) -> None:
-        await map_bounded(items, self.uploads.have_uploaded, width=self.width)
+        async def prove(item: Item) -> None:
+            await self._proving.join(item, partial(self._prove, item))
+
+        await map_bounded(items, prove, width=self.width)
+
+    async def _prove(self, item: Item) -> None:
+        """Another store's upload may arrive damaged. This one then uploads its own copy."""
+        for upload in self.uploads.have_uploaded, self.uploads.put:
+            if await self._is_intact(item):
+                return
+            await upload(item)
+        if not await self._is_intact(item):
+            raise Unavailable(f"the bucket doesn't give {item} back as it was uploaded")
+
+    async def _is_intact(self, item: Item) -> bool:
+        with contextlib.suppress(Missing):
+            size_bytes = await self._bucket.ask(self.blobs.length, item)
+            with contextlib.suppress(Unavailable):  # Some servers answer so for a damaged object.
+                async with self._bucket.reading.claim(size_bytes):
+                    await self._bucket.ask(self.blobs.read, item)
+                return True
+        return False
 
     async def sync(self, steps: Sequence[Step]) -> None:
         """Whatever a bucket lists, it has promised to keep."""
@@ -195,6 +234,7 @@ class DurableBucket(DurableStore):
                 return
             await self._bucket.ask(self.blobs.remove, attempt)
         self.uploads.forget(is_doomed)
+        await in_thread(self.pool, self._bucket.blobs.forget, is_doomed)
         await self._bucket.ask(self._bucket.marks.prune)
 
     async def scrub(self, pause_s: float) -> None:
@@ -206,6 +246,11 @@ class DurableBucket(DurableStore):
 
         await scrub(self.blobs, self.pool, check)
         await asyncio.sleep(pause_s)
+
+
+def _named_by(state: LogState) -> set[Entry]:
+    chains = (*state.chains, *state.lasting)
+    return {it.head for it in chains} | {each.entry for it in chains for each in it.keyframes}
 
 
 async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory) -> None:

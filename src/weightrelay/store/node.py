@@ -113,9 +113,7 @@ class Store:
         self._bucket: DurableBucket | None = None
         if bucket:
             uploads = Uploads(bucket, cache, client, node.address)
-            self._bucket = DurableBucket(
-                bucket, uploads, cache, reader, self._high_water, log, self._keys
-            )
+            self._bucket = DurableBucket(bucket, uploads, cache, reader, self._high_water, log)
         durable = self._bucket or self._disk
         self._witness = witness = Witness(log, reader, self._high_water, self._bucket)
         self._head_server = HeadServer(
@@ -460,7 +458,7 @@ class Store:
     async def _replicate(self, request: web.Request) -> web.Response:
         wish = messages.decode(await request.read(), messages.Replicate)
         if self._bucket and wish.epoch:
-            await self._bucket.mark_epoch(wish.epoch)
+            await self._bucket.mark_epoch(wish.epoch, wish.origin)
         progress = await self._replicator.replicate(wish)
         progress = replace(
             progress, store=self._name, has_bucket=self._bucket is not None, boot_id=self._boot_id

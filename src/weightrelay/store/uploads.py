@@ -65,8 +65,7 @@ class Uploads:
             await bucket.ask(lambda: bucket.blobs.put(item, disk.read(item)))
 
     def forget(self, is_doomed: Callable[[Attempt], bool]) -> None:
-        for items in (self._left_to_others, self._bucket.blobs.damaged):
-            items -= {item for item in items.copy() if is_doomed(attempt_of(item))}
+        self._left_to_others -= {it for it in self._left_to_others if is_doomed(attempt_of(it))}
 
     def _uploaders(self, item: Item) -> list[str]:
         turn = 0 if isinstance(item, Attempt) else item.turn + 1

@@ -1,0 +1,127 @@
+"""What a bucket is counted for, and whose it is, on a real S3 server."""
+
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.cluster.kit import cli
+from tests.deploy.gate import Gate
+from tests.deploy.programs import program
+from tests.deploy.test_bucket import MEMBERS, STORES, Lab
+from tests.waiting import wait_until
+from weightrelay.codec import envelope
+from weightrelay.config import BucketSettings, Settings
+from weightrelay.local import s3
+from weightrelay.local.folder import write_config
+from weightrelay.local.launcher import LocalCluster
+
+# No scrub comes to anyone's aid.
+SETTINGS = Settings(cutoff_s=1.0, keyframe_every=4, scrub_pause_s=3600)
+
+
+@pytest.fixture
+def lab(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Lab]:
+    program("weed")
+    for variable, value in s3.CREDENTIALS.items():
+        monkeypatch.setenv(variable, value)
+    with LocalCluster(tmp_path, 0, settings=SETTINGS, bucket="local") as local:
+        yield (lab := Lab(local))
+        lab.trainer.publisher.close()
+
+
+def _use(lab: Lab, bucket: BucketSettings | None) -> None:
+    write_config(lab.local.config_path, replace(lab.local.cluster, bucket=bucket))
+
+
+def _run(lab: Lab, *arguments: object) -> str:
+    done = cli(*arguments, "--config", lab.local.config_path)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def test_no_version_is_published_on_an_object_that_is_damaged(lab: Lab) -> None:
+    local, spoiled = lab.local, set[str]()
+    assert local.cluster.bucket
+
+    def spoil_first_upload(method: str, path: str) -> None:
+        key = path.partition(f"/{local.cluster.cluster}/")[2]
+        if method == "PUT" and key.endswith("/p0") and key not in spoiled:
+            spoiled.add(key)
+            lab.bucket.put(key, lab.bucket.get(key)[::-1])
+
+    with Gate(local.address("bucket")) as gate:
+        gate.after = spoil_first_upload
+        _use(lab, replace(local.cluster.bucket, endpoint=f"http://{gate.address}"))
+        for name in STORES:
+            local.kill(name)
+        lab.start(*STORES[:2])  # Both must vouch, so no third is still uploading afterwards.
+        lab.trainer.publish()
+        key = lab.key(1, 0)
+        good = lab.bucket.get(key)
+        assert key in spoiled and envelope.unseal(good, key)
+        lab.bucket.put(key, good[::-1])
+        lab.trainer.publish()
+        assert lab.bucket.get(key) == good
+
+
+def test_a_cluster_moves_back_from_a_bucket_that_alone_had_its_versions(lab: Lab) -> None:
+    local, kept = lab.local, lab.trainer.publish(2)
+    lab.trainer.publisher.keep(kept.number)
+    lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
+    _run(lab, "prune")
+    recent = [lab.trainer.publish() for _ in range(5)]
+    lab.lose(*STORES)
+    lab.start(*STORES)
+
+    _run(lab, "wait")
+    _use(lab, None)
+    for name in STORES:
+        local.stop(name)
+        lab.start(name)
+        _run(lab, "wait", "--no-members")
+    lab.lose("bucket", STORES[0])
+    for version in kept, recent[0], recent[-1]:
+        _run(lab, "export", "--version", version.number, "--output", local.dir / "out")
+        assert version.hash in cli("hash", local.dir / "out").stdout
+        (local.dir / "out").unlink()
+    assert not lab.trainer.publish().keyframe
+
+
+def test_a_restored_cluster_with_the_same_keys_leaves_its_namesake_s_versions(lab: Lab) -> None:
+    lab.trainer.publish(2)
+    lab.trainer.publisher.close()
+    lab.lose(*STORES, *MEMBERS)
+    theirs = lab.bucket.folders_in("attempts")
+    _use(lab, None)
+    lab.start(*MEMBERS, *STORES)
+    lab.trainer.restart()
+    lab.trainer.publish(3)
+    _run(lab, "restore")
+    lab.wait_for_stores("version", 4)
+
+    _use(lab, lab.local.cluster.bucket)
+    lab.lose(STORES[0], *MEMBERS)  # So that store has nothing to compare the marks with.
+    lab.start(*MEMBERS, STORES[0])
+    assert "another prefix" in cli("restore", "--config", lab.local.config_path).stderr
+    lab.local.stop(STORES[1])
+    lab.start(STORES[1])
+    wait_until(lambda: "another prefix" in str(lab.local.status(STORES[1])["bucket_trouble"]))
+    assert lab.bucket.folders_in("attempts") == theirs
+
+
+def test_the_local_bucket_s_writes_are_synchronous_wherever_chattr_can_make_them_so(
+    tmp_path: Path,
+) -> None:
+    def flags_of_a_new_file(folder: Path) -> list[bytes]:
+        (folder / "new").touch()
+        shown = subprocess.run([program("lsattr"), folder / "new"], capture_output=True)
+        return shown.stdout.split()[:1]
+
+    (tmp_path / "control").mkdir()
+    subprocess.run([program("chattr"), "+S", tmp_path / "control"], check=False)
+    program("weed")
+    s3.Server("127.0.0.1", 10_000).command(tmp_path / "bucket")
+    assert flags_of_a_new_file(tmp_path / "bucket") == flags_of_a_new_file(tmp_path / "control")
