@@ -88,7 +88,7 @@ GRANTED = {
     | grant(["POST /replicate", "POST /confirm", "GET /room/1"], "trainer", "store")
     | grant([*WRITES, "PUT /history", "POST /room"], "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)
-    | grant([MANIFEST, CHUNK, GET_PIECES, "POST /head"], "relay", "worker")
+    | grant([MANIFEST, CHUNK, GET_PIECES, "POST /head", "GET /committed/1"], "relay", "worker")
     | grant([SUBSCRIBE["relay"]], "relay")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
     | grant(["POST /forget"], "operator")

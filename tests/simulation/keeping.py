@@ -17,19 +17,22 @@ from weightrelay.net.client import Client
 from weightrelay.protocol.log import Chain
 from weightrelay.publisher.keeping import Keeper
 from weightrelay.runtime.retries import retry
+from weightrelay.storage.chain import find_kept
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.rebuild import Rebuilder
+from weightrelay.storage.region import RegionRelays
 from weightrelay.storage.stores import Stores
 
 _REMOVE = "weightrelay.storage.disk.DiskBlobStore.remove"
 
 
-def export_trouble(fleet: RealFleet, version: int) -> str | None:
-    """Why the stores don't give the bits that the trainer passed for this version."""
+def export_trouble(fleet: RealFleet, version: int, region: str | None = None) -> str | None:
+    """Why the stores, or a region's relays, don't give the bits that the trainer passed."""
     troubles: list[str | None] = []
 
-    async def rebuild(stores: Stores) -> bool:
-        target, route = await stores.find_kept(await stores.read_head(), version)
+    async def rebuild(stores: Stores | RegionRelays) -> bool:
+        state = await stores.read_head()
+        target, route = await find_kept(stores.supply, state, version, stores.supply.committed)
         bits, out = fresh_places(target.layout.chunk_sizes_bytes)
         everything = range(target.layout.chunk_count)
         await Rebuilder(stores.supply, ThreadPoolExecutor(1)).make(route, target, everything, out)
@@ -39,7 +42,8 @@ def export_trouble(fleet: RealFleet, version: int) -> str | None:
         return tensors == fleet.ledger.bits[fleet.ledger._draw(entry)]
 
     async def export(cluster: Cluster) -> None:
-        stores = Stores(cluster, Client(cluster, fleet._keys("trainer")))
+        client = Client(cluster, fleet._keys("worker" if region else "trainer"))
+        stores = RegionRelays(client, region) if region else Stores(cluster, client)
         try:
             is_exact = await retry(lambda: rebuild(stores), 60)
         except WeightRelayError as error:

@@ -1,6 +1,7 @@
 """How a writer gets two stores to take something."""
 
 import asyncio
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -9,6 +10,7 @@ from weightrelay.config import Cluster, StoreNode
 from weightrelay.errors import NoSpace, Unavailable
 from weightrelay.protocol.log import LogState
 from weightrelay.storage.stores import Answerer, Stores, count_machines
+from weightrelay.store import machine
 
 
 @pytest.mark.parametrize(("is_back", "tries"), [(False, 1), (True, 3)])
@@ -53,3 +55,19 @@ def test_stores_under_one_kernel_are_one_machine_unless_each_is_given_its_own(
         for n, it in enumerate(machines)
     ]
     assert count_machines(dict(zip(stores, boot_ids, strict=True))) == count
+
+
+def test_stores_whose_data_is_on_one_file_server_are_one_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (mounts := tmp_path / "mounts").write_text(
+        "/dev/vda / ext4 rw 0 0\n"
+        "filer:/a /net/lab\\040one nfs4 rw,vers=4.2,clientaddr=10.0.0.1,addr=10.0.0.9 0 0\n"
+        "/dev/vdb /net/lab\\040one/own xfs rw 0 0\n"
+    )
+    monkeypatch.setattr("weightrelay.store.machine._MOUNTS", mounts)
+    assert machine.file_servers(Path("/net/lab one/store")) == ["10.0.0.9"]
+    assert machine.file_servers(Path("/net/lab one/own/store")) == []
+    one, other = (StoreNode(name=it, address=f"{it}:1") for it in "ab")
+    assert count_machines({one: "x 10.0.0.9", other: "y 10.0.0.9"}) == 1
+    assert count_machines({one: "x 10.0.0.9", other: "y 10.0.0.8"}) == 2

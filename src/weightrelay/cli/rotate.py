@@ -16,9 +16,10 @@ from weightrelay.monitor.settling import with_other_keys
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
+from weightrelay.protocol.log import Chain
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.clock import now_s
-from weightrelay.storage.chain import manifests_of
+from weightrelay.storage.chain import surviving_manifests
 from weightrelay.storage.history import STATUS_READERS
 from weightrelay.storage.stores import Stores
 
@@ -123,8 +124,12 @@ async def _check_chain(cluster: Cluster, authority: Authority) -> list[bytes]:
     async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
         stores = Stores(cluster, client)
         state = await stores.read_head()
-        recent = [it for chain in state.chains for it in await manifests_of(stores.supply, chain)]
-        kept = [it for chain in state.lasting for it in await manifests_of(stores.supply, chain)]
+
+        async def manifests_of(chain: Chain) -> list[Manifest]:
+            return await surviving_manifests(stores.supply, state, chain, stores.supply.committed)
+
+        recent = [it for chain in state.chains for it in await manifests_of(chain)]
+        kept = [it for chain in state.lasting for it in await manifests_of(chain)]
     key = authority.newest_trainer_key()
 
     def is_old(manifest: Manifest) -> bool:

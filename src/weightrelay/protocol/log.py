@@ -155,6 +155,15 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         overlaps = (min(gap.stop, last + 1) - max(gap.start, after + 1) for gap in self.gaps)
         return last - after - sum(max(overlap, 0) for overlap in overlaps)
 
+    def is_skipped(self, version: int) -> bool:
+        return any(gap.start <= version < gap.stop for gap in self.gaps)
+
+    def version_before(self, version: int) -> int:
+        for gap in reversed(self.gaps):
+            if gap.start < version <= gap.stop:
+                version = gap.start
+        return version - 1
+
     def version_after(self, version: int, count: int) -> int:
         """The one that comes so many versions later."""
         later = version + count

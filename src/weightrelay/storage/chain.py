@@ -14,6 +14,8 @@ from weightrelay.runtime.tasks import SingleFlight
 
 # Given a version's number, what was committed under it, if that is still on record.
 Committed = Callable[[int], Awaitable[Entry | None]]
+# An older log doesn't know all the numbers that its restores have skipped, which may be a million.
+_MOST_UNKNOWN = 64
 
 
 class NotKept(Missing):
@@ -80,6 +82,34 @@ async def manifests_of(supply: Supply, chain: Chain) -> list[Manifest]:
     return await manifests_after(supply, chain.floor - 1, await named_manifest(supply, chain.head))
 
 
+async def surviving_manifests(
+    supply: Supply, state: LogState, chain: Chain, committed: Committed
+) -> list[Manifest]:
+    """Oldest first, without those that every store has lost."""
+    named = [*(it.entry for it in chain.keyframes), *(it.head for it in state.lasting)]
+
+    async def known_before(version: int) -> Entry | None:
+        if version <= chain.floor:
+            return None
+        nearest = max((it for it in named if it.version < version), key=lambda it: it.version)
+        for _ in range(_MOST_UNKNOWN):
+            if (version := state.version_before(version)) <= nearest.version:
+                break
+            if entry := await committed(version):
+                return entry
+        return nearest
+
+    found: list[Manifest] = []
+    entry: Entry | None = chain.head
+    while entry and entry.version >= chain.floor:
+        try:
+            found.append(await named_manifest(supply, entry))
+            entry = found[-1].base
+        except Missing:
+            entry = await known_before(entry.version)
+    return found[::-1]
+
+
 async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifest) -> Route:
     """From a keyframe, or from a version that is held."""
     chain = await manifests_after(supply, start.version, target)
@@ -104,6 +134,8 @@ async def find_kept(
         chain, keyframe = state.find(version)
     except Missing as error:
         raise NotKept(str(error)) from None
+    if state.is_skipped(version):
+        raise _skipped(version)
     named = [chain.head, *(it.entry for it in chain.keyframes), *(it.head for it in state.lasting)]
     nearest = min((it for it in named if it.version >= version), key=lambda it: it.version)
     try:
@@ -115,5 +147,9 @@ async def find_kept(
             raise
         target = await named_manifest(supply, entry)
     if target.version != version:
-        raise NotKept(f"a restore skipped version {version}: choose another")
+        raise _skipped(version)
     return target, await find_route(supply, keyframe, target)
+
+
+def _skipped(version: int) -> NotKept:
+    return NotKept(f"a restore skipped version {version}: choose another")

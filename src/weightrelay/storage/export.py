@@ -71,7 +71,7 @@ async def export(
         state = await retry(lambda: _read_head(source), timeout_s)
         if state.head is None:
             raise Missing("nothing has been published: publish first")
-        committed = source.committed if isinstance(source, Stores) else None
+        committed = source.supply.committed
         while True:
             try:
                 wanted = state.version if version is None else version

@@ -43,6 +43,9 @@ class VersionHistory(Generic[T]):
         self._is_saved = False
         self._changes.announce()
 
+    def account_of(self, version: int) -> T | None:
+        return self._accounts.get(version)
+
     def fill_in(self, accounts: Iterable[T]) -> None:
         """Takes those that it lacks from another node's."""
         for account in accounts:

@@ -7,10 +7,11 @@ from typing import TypeVar
 import numpy as np
 
 from weightrelay.codec.piece import Attempt, Item, Piece, PieceName
-from weightrelay.errors import Corrupt
+from weightrelay.errors import Corrupt, Missing
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.signed_commit import open_commit
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage import requests
 from weightrelay.storage.chain import WidePieces
@@ -24,6 +25,7 @@ T = TypeVar("T")
 _RECENT_BYTES = 128 << 20
 # A relay that withholds a chunk still looks healthy, so after this long another is asked too.
 _CHUNK_HEDGE_S = 2.0
+_COMMIT_HEDGE_S, _COMMIT_TIMEOUT_S = 1.0, 8.0
 
 
 class Remote:
@@ -57,6 +59,23 @@ class Remote:
             return bits
 
         out[:] = await self._sources.hedged(ask, hedge_s=_CHUNK_HEDGE_S, turn=index)
+
+    async def committed(self, version: int) -> Entry | None:
+        """What was committed under this number, if that is still on record."""
+        try:
+            return (await self.signed_commit(version))[0]
+        except Missing:
+            return None
+
+    async def signed_commit(self, version: int) -> tuple[Entry, bytes]:
+        """With the store's signed word, as it came."""
+        client, path = self._sources.client, f"/committed/{version}"
+
+        async def ask(address: str) -> tuple[Entry, bytes]:
+            word = bytes(await client.request(address, "GET", path, timeout_s=_COMMIT_TIMEOUT_S))
+            return open_commit(word, version, client.keys.verify_store), word
+
+        return await self._sources.hedged(ask, hedge_s=_COMMIT_HEDGE_S)
 
     async def _fetch_piece(self, step: Step, index: int) -> Piece:
         name, chunks = step.piece(index), step.piece_chunks[index]

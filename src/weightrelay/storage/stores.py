@@ -67,7 +67,9 @@ _STRAGGLER_MIN_BYTES = 1 << 20
 
 class Answerer(NamedTuple):
     store: str
-    boot_id: str = ""  # of its machine's kernel. Answers that vouch for nothing leave it out.
+    # Of its machine's kernel, and after a space the address of any file server that has its data.
+    # Answers that vouch for nothing leave it out.
+    boot_id: str = ""
 
     @classmethod
     def named_in(cls, reply: bytearray) -> "Answerer":
@@ -299,17 +301,7 @@ class Stores:
         return state
 
     async def find_kept(self, state: LogState, version: int) -> tuple[Manifest, Route]:
-        return await find_kept(self.supply, state, version, self.committed)
-
-    async def committed(self, version: int) -> Entry | None:
-        """What was committed under this number, if that is still on record."""
-
-        def ask(at: str) -> Awaitable[bytearray]:
-            return self._client.ask(at, "GET", f"/committed/{version}", timeout_s=_READ_TIMEOUT_S)
-
-        with contextlib.suppress(Missing):
-            return messages.decode(await self._sources.hedged(ask, hedge_s=0.5), Entry)
-        return None
+        return await find_kept(self.supply, state, version, self.supply.committed)
 
     async def close(self) -> None:
         if self._recording:
@@ -448,7 +440,7 @@ async def ask_head(
 
 
 def count_machines(boot_ids: Mapping[StoreNode, str]) -> int:
-    """Stores under one kernel count once, unless the configuration gives each its `machine`."""
+    """Stores that share a kernel or a file server count once, unless each has its `machine`."""
     return _count_machines(tuple(boot_ids.items()))
 
 
@@ -457,9 +449,9 @@ def _count_machines(pairs: tuple[tuple[StoreNode, str], ...]) -> int:
     boot_ids = dict(pairs)
 
     def are_apart(one: StoreNode, other: StoreNode) -> bool:
-        shares_kernel = boot_ids[one] and boot_ids[one] == boot_ids[other]
+        shared = set(boot_ids[one].split()) & set(boot_ids[other].split())
         is_told_apart = bool(one.machine and other.machine)
-        return one.failure_domain != other.failure_domain and (is_told_apart or not shares_kernel)
+        return one.failure_domain != other.failure_domain and (is_told_apart or not shared)
 
     groups = (it for size in range(len(boot_ids) + 1) for it in combinations(boot_ids, size))
     return max(len(it) for it in groups if all(starmap(are_apart, combinations(it, 2))))
@@ -470,7 +462,8 @@ def _on_one_machine(agreed: Mapping[StoreNode, str]) -> list[WeightRelayError]:
         return []
     names = " and ".join(sorted(store.name for store in agreed))
     advice = "move one, or for a trial give each its own `machine` in cluster.toml"
-    return [Unavailable(f"{names} run on one machine, and so are one copy: {advice}")]
+    why = "run on one machine or keep their data on one, and so are one copy"
+    return [Unavailable(f"{names} {why}: {advice}")]
 
 
 def _too_few(errors: list[WeightRelayError]) -> WeightRelayError:

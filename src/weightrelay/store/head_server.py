@@ -7,7 +7,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from weightrelay.codec.envelope import Sign
-from weightrelay.errors import Corrupt, Missing
+from weightrelay.errors import Corrupt
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol import messages
@@ -88,15 +88,6 @@ class HeadServer:
         seen, caught_up = self._high_water.seen, self._reader.has_caught_up
         mark = Mark(self._name, seen, caught_up, self._reader.is_confirmed(seen))
         return web.Response(body=messages.encode(mark))
-
-    async def get_committed(self, request: web.Request) -> web.Response:
-        """From before a restore, etcd may have the commits of a log that had gone back."""
-        version, state = int(request.match_info["version"]), await self._reader.vouch()
-        is_on_record = state.restored <= version <= state.version
-        entry = await self._log.committed(version) if is_on_record else None
-        if entry is None:
-            raise Missing(f"the commit of version {version} is not on record")
-        return web.Response(body=messages.encode(entry))
 
     async def get_notification(self, request: web.Request) -> web.Response:
         """Answers as soon as a confirmed head is beyond the asker's, or else with nothing.

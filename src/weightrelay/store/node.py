@@ -29,6 +29,7 @@ from weightrelay.protocol.announcements import PendingVersion, may_commit
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.signed_commit import COMMITTED_PATH
 from weightrelay.protocol.sources import SERVER
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -50,9 +51,10 @@ from weightrelay.storage.history import (
 from weightrelay.storage.items import ItemServer
 from weightrelay.storage.stores import Stores
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
+from weightrelay.store.commits import Commits
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer
-from weightrelay.store.machine import boot_id
+from weightrelay.store.machine import boot_id, file_servers
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
 from weightrelay.store.uploads import Uploads
@@ -75,7 +77,7 @@ class Store:
     def __init__(self, cluster: Cluster, node: StoreNode, client: Client) -> None:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._node, self._name, self._client, self._keys = node, node.name, client, client.keys
-        self._boot_id = boot_id()
+        self._boot_id = " ".join([boot_id(), *file_servers(folder)])
         self._tethers = Tethers(cluster, client)
         log = Log(cluster, client, cluster.stores.index(node), self._tethers.is_lagging)
         self._high_water = HighWaterMark(
@@ -142,6 +144,7 @@ class Store:
         )
         self._pending_version: PendingVersion | None = None
         self._history = VersionHistory(folder, Publication)
+        self._commits = Commits(log, reader, self._history, cache, durables, client.keys.sign)
         self._stores = Stores(cluster, client)
         self._histories_copied = {node.address}
         self._items = ItemServer(node.name, cache, self._check_and_keep, self._open_requests)
@@ -303,7 +306,7 @@ class Store:
             (Role.TRAINER, Role.OPERATOR): [self._items.get_route()],
             STATUS_READERS: [
                 web.get("/report", self._head_server.get_report),
-                web.get(r"/committed/{version:[0-9]{1,19}}", self._head_server.get_committed),
+                web.get(COMMITTED_PATH, self._commits.get_committed),
                 web.get(HISTORY_PATH, self._get_history),
             ],
             (Role.TRAINER, Role.STORE): [

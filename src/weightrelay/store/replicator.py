@@ -32,7 +32,12 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
-from weightrelay.storage.chain import find_route, manifests_after, named_manifest
+from weightrelay.storage.chain import (
+    find_route,
+    manifests_after,
+    named_manifest,
+    surviving_manifests,
+)
 from weightrelay.storage.compaction import COMPACTION_THREADS
 from weightrelay.storage.stores import Stores
 from weightrelay.store.durable import DurableStore
@@ -251,30 +256,19 @@ class Replicator:
         newest = state.keyframes[-1]
         if chain.keyframes[0] == newest:
             return
-        if newest in chain.keyframes:
-            last = await named_manifest(self._cache, newest.entry)
-        else:
-            last = await self._last_to_be_had(state, chain)
-        steps = list((await find_route(self._cache, chain.keyframes[0], last)).steps)
-        for later in chain.keyframes[1:]:
-            if later != newest and later.version <= last.version:
-                steps.append(Step(await named_manifest(self._cache, later.entry), later.compacted))
+        older = Chain(chain.keyframes, newest.entry) if newest in chain.keyframes else chain
+        found = await surviving_manifests(self._cache, state, older, self._stores.supply.committed)
+        by_entry = {it.entry: it for it in found}
+        keyframes = (it for it in chain.keyframes if it != newest and it.entry in by_entry)
+        steps = [Step(by_entry[it.entry], it.compacted) for it in keyframes]
+        steps[1:1] = [Step(it) for it in found if it.version > chain.floor]
         if missing := await durable.missing(steps):
             _disclaim(durable, state, chain)
             await self._fill_older(durable, steps, missing, older_chain_bytes(state))
         await durable.sync(steps)
-
-    async def _last_to_be_had(self, state: LogState, chain: Chain) -> Manifest:
-        """A keyframe may have ended the chain because every store had lost its last versions."""
-        entry = chain.head
-        while True:
-            try:
-                return await named_manifest(self._cache, entry)
-            except Missing:
-                is_on_record = entry.version > max(chain.floor, state.restored)
-                if not (before := is_on_record and await self._log.committed(entry.version - 1)):
-                    raise
-                entry = before
+        # A keyframe may have ended the chain because every store had lost its last versions.
+        if not found or any(it.base not in by_entry for it in found if it.version > chain.floor):
+            raise Missing(f"a version before {older.head.version} is lost")
 
     async def _fill_older(
         self, durable: DurableStore, steps: Sequence[Step], missing: list[Item], most_bytes: int

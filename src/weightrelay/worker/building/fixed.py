@@ -62,7 +62,8 @@ class FixedBuilder:
         """
         if (held := self._buffers.manifest) and not self._buffers.is_rotten:
             return held, Route(held, ())
-        return await find_kept(self._relays.supply, await self._relays.read_head(), self.version)
+        supply, state = self._relays.supply, await self._relays.read_head()
+        return await find_kept(supply, state, self.version, supply.committed)
 
     async def _build(self, target: Manifest, route: Route) -> None:
         buffers = self._buffers
