@@ -88,6 +88,10 @@ def test_a_rotation_stops_at_a_node_whose_keys_were_never_copied(site: Site) -> 
     assert lack in ask(site, "rotate", "switch").stderr
     site.copy(b)
     site.settle()
+    assert "doesn't admit the new keys" in ask(site, "rotate", "switch").stderr
+    site.stop(a)
+    site.start(a)
+    site.settle()
     assert ask(site, "rotate", "switch").returncode == 0
 
 

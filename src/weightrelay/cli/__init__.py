@@ -1,6 +1,6 @@
 """The `weightrelay` command. Each verb is the function `run` of the module with its name.
 
-The other three modules are what verbs share: `options`, `tables` and the progress `bar`.
+The other modules are what verbs share: `options`, `tables`, `etcd_keys` and the progress `bar`.
 """
 
 import importlib

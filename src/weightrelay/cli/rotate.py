@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from weightrelay.cli import etcd_keys
 from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, addresses_of, load_cluster
 from weightrelay.errors import BadConfig, WeightRelayError
@@ -54,6 +55,8 @@ def run(
         case Stage.SWITCH:
             if authority.is_rotating and not force and _has_own_keys(cluster):
                 asyncio.run(_check_loaded(cluster))
+            if authority.is_rotating and not force:
+                etcd_keys.check_new_keys_are_admitted(cluster, authority)
             authority.issue()
             changed, then = "its role's keys", "give clients the new API key, then retire"
         case Stage.RETIRE:
@@ -62,8 +65,12 @@ def run(
             asyncio.run(_wait_for_relays(cluster))
             if not force:
                 asyncio.run(_check_loaded(cluster))
+                etcd_keys.check_members_have_new_keys(cluster, authority)
             authority.retire(endorsed)
-            changed, then = "keys/trust", "and restart etcd's members in turn"
+            changed, then = (
+                "keys/trust",
+                "restart etcd's members in turn, and run `weightrelay wait`",
+            )
     if (machines := config.parent / MACHINES).is_dir():
         write_folders(config)
         changed = f"its folder in {machines}"

@@ -4,6 +4,7 @@ from typing import Annotated
 import typer
 
 from weightrelay.cli.bar import showing_progress
+from weightrelay.cli.etcd_keys import open_to_retired_keys
 from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Unavailable
@@ -11,6 +12,7 @@ from weightrelay.monitor.collector import open_collector
 from weightrelay.monitor.settling import Awaited, unaware, unsettled, with_other_keys
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.threads import in_thread
 
 _LOOK_EVERY_S = 0.5
 
@@ -51,6 +53,7 @@ async def _settle(
                 reasons += unaware(fleet_status, records, cluster.members_tag, lost_workers)
             reasons += with_other_keys(fleet_status, collector.keys_tag)
             reasons += awaited.reasons(fleet_status, now_s() - began_at_s)
+            reasons = reasons or await in_thread(None, open_to_retired_keys, cluster)
             if not reasons:
                 return version or 0
             if now_s() > deadline_s:

@@ -10,6 +10,8 @@ import ipaddress
 import os
 import secrets
 import shutil
+import ssl
+import tempfile
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,7 +24,14 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from weightrelay.config import Cluster, split_address
 from weightrelay.errors import BadConfig
-from weightrelay.net.keyring import SIGNERS, Role, hash_api_key, is_endorsement, read_keys
+from weightrelay.net.keyring import (
+    SIGNERS,
+    Role,
+    hash_api_key,
+    is_endorsement,
+    read_keys,
+    tls_context,
+)
 from weightrelay.runtime.writing import output_file, write_at
 
 # No node's clock can be so wrong that it finds a certificate not yet valid.
@@ -31,6 +40,7 @@ _VALID_FOR = datetime.timedelta(days=3650)
 # etcd admits anyone whom its authority has signed, so it has one of its own.
 _OF_ETCD = "etcd-ca.pem"
 _AUTHORITIES = ("ca.pem", _OF_ETCD)
+_RETIRED = "retired-etcd.pem"  # a certificate by which to see that etcd admits the old keys no more
 
 
 class Authority:
@@ -99,7 +109,9 @@ class Authority:
     def retire(self, endorsed: Sequence[bytes] = ()) -> None:
         """Forgets every generation but the newest, and all they signed but what is `endorsed`."""
         self.check_switched()
-        newest = self._generations()[-1]
+        *retired, newest = self._generations()
+        if retired:
+            write_text(self._secrets / _RETIRED, _etcd_client_of(retired[-1]))
         self._write_trust([newest], endorsed)
         for generation in set(self._folders()) - {newest}:
             shutil.rmtree(generation)
@@ -112,6 +124,23 @@ class Authority:
         newest = self._generations()[-1]
         if (self._folder / "client" / "api-key").read_text() != (newest / "api-key").read_text():
             raise BadConfig("the new keys are not in use yet: run `weightrelay rotate switch`")
+
+    def etcd_context(self, generation: int, *, as_if_retired: bool = False) -> ssl.SSLContext:
+        """For a client of etcd with the keys of the oldest generation (0) or the newest (-1)."""
+        generations = self._generations()
+        trusted = generations[-1:] if as_if_retired else generations
+        own = [_Identity.read(each / _OF_ETCD).certificate_pem for each in trusted]
+        with tempfile.TemporaryDirectory(dir=self._secrets) as folder:
+            identity, authorities = Path(folder, "identity"), Path(folder, "authorities")
+            identity.write_text(_etcd_client_of(generations[generation]))
+            authorities.write_text("".join(own + self._added_by_the_operator(_OF_ETCD)))
+            return tls_context(ssl.PROTOCOL_TLS_CLIENT, identity, authorities)
+
+    def retired_etcd_context(self) -> ssl.SSLContext | None:
+        """For one that has the keys that were last retired, if `authority/` can be read here."""
+        if not os.access(path := self._secrets / _RETIRED, os.R_OK):
+            return None
+        return tls_context(ssl.PROTOCOL_TLS_CLIENT, path, self._folder / "trust" / _OF_ETCD)
 
     def newest_trainer_key(self) -> Ed25519PublicKey:
         return _public_key(self._generations()[-1], Role.TRAINER)
@@ -249,6 +278,10 @@ def _host(host: str) -> x509.GeneralName:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
         return x509.DNSName(host)
+
+
+def _etcd_client_of(generation: Path) -> str:
+    return _Identity.read(generation / _OF_ETCD).issue(Role.OPERATOR, []).pem
 
 
 def _public_key(generation: Path, signer: Role) -> Ed25519PublicKey:
