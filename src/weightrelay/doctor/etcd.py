@@ -10,6 +10,7 @@ from weightrelay.doctor.findings import Finding
 from weightrelay.doctor.network import TIMEOUT_S, unreachable
 from weightrelay.errors import BadLog, WeightRelayError
 from weightrelay.log.etcd import sight, unlisted_voters
+from weightrelay.log.trimming import gauge_in
 from weightrelay.net.client import Client
 from weightrelay.protocol.reports import UNLISTED
 
@@ -93,6 +94,4 @@ async def _page(client: Client, address: str, path: str) -> str:
 
 
 def _revision(metrics: str, kind: str) -> int:
-    number = r"[0-9]{1,20}(?:\.[0-9]+)?(?:e\+[0-9]{1,2})?"
-    found = re.search(rf"^etcd_debugging_mvcc_{kind}_revision ({number})$", metrics, re.MULTILINE)
-    return int(float(found[1])) if found else 0
+    return gauge_in(metrics, f"etcd_debugging_mvcc_{kind}_revision")

@@ -47,9 +47,12 @@ def keeps_bytes(*keeps: Chain) -> int:
 
 def publishing_bytes(state: LogState, every: int) -> int:
     """What a store needs beside the keeps, if deltas stay as large as the recent ones."""
+    return _WORKING_KEYFRAMES * state.keyframes[-1].size_bytes + 2 * every * mean_delta_bytes(state)
+
+
+def mean_delta_bytes(state: LogState) -> int:
     count = sum(state.count_between(chain.floor, chain.head.version) for chain in state.chains)
-    delta_bytes = sum(map(_deltas_bytes, state.chains)) // max(count, 1)
-    return _WORKING_KEYFRAMES * state.keyframes[-1].size_bytes + 2 * every * delta_bytes
+    return sum(map(_deltas_bytes, state.chains)) // max(count, 1)
 
 
 def _deltas_bytes(chain: Chain) -> int:

@@ -24,6 +24,7 @@ class Replicate(msgspec.Struct, frozen=True, array_like=True):
     frees_others: bool = False  # Other copies will be deleted on the strength of the answer.
     epoch: Natural = 0  # a restore's, of which any bucket must know before that commits
     origin: Attempt | None = None  # that the log will have after that restore
+    capacity_bytes: Natural = 0  # A disk that holds less in all is to fetch nothing for it.
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):

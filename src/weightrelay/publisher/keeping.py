@@ -11,6 +11,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
 
+from msgspec.structs import replace
 from rich.filesize import decimal
 
 from weightrelay.config import Cluster
@@ -47,7 +48,7 @@ class Keeper:
         keep = _keep_of(state, version)
         with _uncertainty(version):
             await self._confirm(state)
-            await self._replicate(keep)  # A full store may have dropped its copy meanwhile.
+            await self._replicate(state, keep)  # A full store may have dropped its copy meanwhile.
         return keep
 
     async def let_go(self, version: int) -> bool:
@@ -70,7 +71,7 @@ class Keeper:
             )
             keep = Chain((keyframe,), manifest.entry)
             await self._check_room(state, keep)
-            await self._replicate(keep)
+            await self._replicate(add_keep(state, keep), keep, is_new=True)
         except WeightRelayError:
             later = await self._stores.quorum_read(self._timeout_s)
             if keyframe in later.kept_keyframes:
@@ -92,9 +93,17 @@ class Keeper:
                 f" {decimal(other_bytes)} ({error}){others}"
             ) from None
 
-    async def _replicate(self, keep: Chain) -> None:
+    async def _replicate(self, state: LogState, keep: Chain, *, is_new: bool = False) -> None:
+        """A store that is too small for the keeps of `state` would then have no room for deltas.
+        So it fetches this one only if that is kept already, and would otherwise have one copy."""
         wish = Replicate(keep.head.attempt, keep.keyframes[0], frees_others=True)
-        await self._stores.replicate(wish)
+        needed_bytes = keeps_bytes(*state.keeps) + publishing_bytes(state, self._every)
+        try:
+            await self._stores.replicate(replace(wish, capacity_bytes=needed_bytes))
+        except NoSpace:
+            if is_new:
+                raise
+            await self._stores.replicate(wish)
 
     async def _change(self, seen: LogState, change: Callable[[LogState], LogState]) -> LogState:
         """Only on the keeps that two stores have seen. So two callers can't both take the last

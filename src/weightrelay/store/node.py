@@ -14,12 +14,14 @@ from aiohttp import web
 from msgspec.structs import replace
 from rich.filesize import decimal
 
-from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
+from weightrelay.codec.placement import MAX_SPAN_BYTES
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
-from weightrelay.errors import BadLog, Missing, NoSpace, WeightRelayError
+from weightrelay.errors import BadLog, Declined, Missing, NoSpace, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.tethers import Tethers
+from weightrelay.log.trimming import TRIM_EVERY, trim_if_filling
 from weightrelay.net.access import Routes
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
@@ -147,7 +149,9 @@ class Store:
         self._commits = Commits(log, reader, self._history, cache, durables, client.keys.sign)
         self._stores = Stores(cluster, client)
         self._histories_copied = {node.address}
-        self._items = ItemServer(node.name, cache, self._check_and_keep, self._open_requests)
+        self._items = ItemServer(
+            node.name, cache, self._check_and_keep, self._open_requests, self._lend
+        )
         metrics.HEAD_VERSION.set_function(lambda: self._high_water.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: durable.whole_version)
         metrics.SHORTFALL_BYTES.set_function(self._shortfall_bytes)
@@ -168,6 +172,7 @@ class Store:
             self._on_change("collect garbage", disk, replicator.collect),
             self._on_change("repair", disk, self._repair_disk),
             self._on_change("compact a keyframe", disk, self._compact),
+            forever("keep etcd from filling", self._trim_etcd),
             forever("scrub", self._scrub),
             forever("save the history", self._history.save_changes),
             forever("copy the history", self._copy_histories),
@@ -188,6 +193,12 @@ class Store:
     async def drain(self) -> None:
         """Sees a publish through. Readers go to another store when this one hangs up."""
         await self._open_requests.drain(self._settings.stop_timeout_s)
+
+    async def _trim_etcd(self) -> None:
+        high_water = self._high_water
+        last = high_water.seen.revision // TRIM_EVERY
+        await high_water.changes.until(lambda: high_water.seen.revision // TRIM_EVERY != last)
+        await trim_if_filling(self._client)
 
     async def _scrub(self) -> None:
         await self._high_water.scrub()
@@ -360,6 +371,20 @@ class Store:
                 await self._fetcher.fetch(item)
             except WeightRelayError:
                 raise error from None
+
+    async def _lend(self, item: Item) -> bytes | None:
+        """For a reader, who must not fill a small disk with what the head doesn't need."""
+        keyframes, bucket = self._high_water.seen.keyframes, self._async_bucket
+        is_older = keyframes and attempt_of(item).version < keyframes[-1].version
+        if is_older and self._replicator.lacks_room_for_older and not self._cache.blobs.holds(item):
+            if self._scheduler.is_available(item):
+                raise Declined(f"another store has {item}")
+            if bucket:
+                with contextlib.suppress(WeightRelayError):  # A file that is set aside may do.
+                    async with bucket.reading.claim(MAX_SPAN_BYTES):
+                        return await bucket.ask(bucket.blobs.read, item)
+        await self._cache.obtain(item)
+        return None
 
     async def _put_pending_version(self, request: web.Request) -> web.Response:
         pending, last = messages.decode(await request.read(), PendingVersion), self._pending_version

@@ -13,7 +13,7 @@ from weightrelay.errors import Corrupt, Forbidden, Missing, NoSpace, Unavailable
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Route, Step
-from weightrelay.protocol.keeps import keeps_bytes
+from weightrelay.protocol.keeps import keeps_bytes, mean_delta_bytes
 from weightrelay.protocol.log import (
     Chain,
     Keyframe,
@@ -66,6 +66,7 @@ class Replicator:
         self._keys = client.keys
         self._cache = cache
         self._blobs = cache.blobs
+        self._capacity_bytes = cache.blobs.reservations.capacity_bytes
         self._log = log
         self._reader = reader
         self._replicating = SingleFlight[tuple[DurableStore, Replicate], None]()
@@ -97,6 +98,8 @@ class Replicator:
     async def _hold(self, durable: DurableStore, wish: Replicate, route: Route) -> int:
         """Returns how many items are still missing."""
         if missing := await durable.missing(route.steps):
+            if wish.capacity_bytes and wish.capacity_bytes > self._capacity_bytes():
+                raise NoSpace(f"{self._name} is too small to hold that beside the recent versions")
             fill = partial(self._fill, durable, route, missing)
             filling = self._replicating.start((durable, wish), fill)
             await asyncio.wait([filling], timeout=_REPLICATE_HOLD_S)
@@ -264,20 +267,29 @@ class Replicator:
         steps[1:1] = [Step(it) for it in found if it.version > chain.floor]
         if missing := await durable.missing(steps):
             _disclaim(durable, state, chain)
-            await self._fill_older(durable, steps, missing, older_chain_bytes(state))
+            await self._fill_older(
+                durable, steps, missing, older_chain_bytes(state), self._deltas_due_bytes(state)
+            )
         await durable.sync(steps)
         # A keyframe may have ended the chain because every store had lost its last versions.
         if not found or any(it.base not in by_entry for it in found if it.version > chain.floor):
             raise Missing(f"a version before {older.head.version} is lost")
 
     async def _fill_older(
-        self, durable: DurableStore, steps: Sequence[Step], missing: list[Item], most_bytes: int
+        self,
+        durable: DurableStore,
+        steps: Sequence[Step],
+        missing: list[Item],
+        most_bytes: int,
+        due_bytes: int | None = None,
     ) -> None:
         if durable.blobs is self._blobs:
             # Each takes the room of the damaged file that it replaces.
             await durable.fill(list(filter(self._blobs.damage.is_set_aside, missing)))
             if missing := await durable.missing(steps):
-                self._check_room_for_older(steps, missing, most_bytes)
+                await in_thread(
+                    None, self._check_room_for_older, steps, missing, most_bytes, due_bytes
+                )
         lost: list[Missing] = []
         for _, of_one_version in groupby(missing, attempt_of):
             try:
@@ -405,16 +417,27 @@ class Replicator:
             except NoSpace:
                 await self._release_before(kept, every)
 
+    def _deltas_due_bytes(self, state: LogState) -> int:
+        """Of those that must yet come before the older chain may be released."""
+        count = state.count_between(state.keyframes[-1].version, state.version)
+        return max(self._settings.keyframe_every - 1 - count, 0) * mean_delta_bytes(state)
+
     def _check_room_for_older(
-        self, steps: Sequence[Step], missing: list[Item], most_bytes: int
+        self, steps: Sequence[Step], missing: list[Item], most_bytes: int, due_bytes: int | None
     ) -> None:
-        """The head doesn't need the older chain, so copying that is optional work."""
-        manifests = {step.manifest.attempt: step.manifest for step in steps}
+        """The head doesn't need the older chain, so copying that is optional work. It must leave
+        the usual headroom, or else room for the deltas that are due while it stays."""
+        manifests, lacking = {step.manifest.attempt: step.manifest for step in steps}, set(missing)
         names = (item for item in missing if isinstance(item, PieceName))
         size_bytes = sum(
             Step(manifests[it.attempt], it.compacted).size_bytes(it.index) for it in names
         )
-        if self._blobs.reservations.shortfall_bytes(min(size_bytes, most_bytes)):
+        held = (it for step in steps for it in step.pieces() if it not in lacking)
+        size_bytes = min(size_bytes, most_bytes - sum(map(self._blobs.length, held)))
+        shortfall_bytes = self._blobs.reservations.shortfall_bytes
+        if shortfall_bytes(size_bytes) and (
+            due_bytes is None or shortfall_bytes(size_bytes + due_bytes, headroom=0.0)
+        ):
             raise NoSpace("the disk has no room to spare for the older chain")
 
     async def _leave_older_to_others(self, state: LogState) -> bool:
