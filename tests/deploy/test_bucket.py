@@ -451,7 +451,17 @@ def test_a_restore_takes_a_keyframe_that_a_signed_mark_shows_prepared(lab: Lab) 
 
 def test_one_restore_overcomes_a_mark_that_no_store_made(lab: Lab) -> None:
     head = lab.trainer.publish(2)
+    lab.wait_for_stores("bucket_version", head.number)
     lab.bucket.put(f"seen/{0:019}-{0:019}-{1000:019}", b"rot")
+    lab.wait_for_stores("bucket_trouble", "gone backwards")
+    with pytest.raises(BadLog, match="gone backwards"):
+        lab.trainer.publisher.publish(lab.trainer.synth.tensors)
+    lab.lose(WORKER)
+    lab.start(WORKER)
+    lab.trainer.assert_served(head.number)
+    for name in STORES:  # Their disks may now be old ones.
+        lab.local.kill(name)
+    lab.start(*STORES)
     lab.wait_for_stores("reason", "gone backwards")
     assert "if a mark is true" in cli("restore", "--config", lab.local.config_path).stderr
     restored = cli("restore", "--accept-loss", "--config", lab.local.config_path)
@@ -462,13 +472,14 @@ def test_one_restore_overcomes_a_mark_that_no_store_made(lab: Lab) -> None:
 
 @pytest.mark.parametrize("version", [2**63 - 2, 10**19 - 1])
 def test_a_false_mark_cannot_make_a_restore_use_up_the_numbers(lab: Lab, version: int) -> None:
-    lab.trainer.publish(2)
+    lab.wait_for_stores("bucket_version", lab.trainer.publish(2).number)
     lab.bucket.put(key := f"seen/{0:019}-{0:019}-{version:019}", b"rot")
-    lab.wait_for_stores("reason", "gone backwards")
+    lab.wait_for_stores("bucket_trouble", "gone backwards")
     for flags in [], ["--accept-loss"]:
         refused = cli("restore", *flags, "--config", lab.local.config_path)
         assert refused.returncode and str(version) in refused.stderr
     lab.bucket.delete([key])
+    lab.wait_for_stores("bucket_trouble", None)
     lab.wait_for_stores("state", "up")
     assert lab.trainer.publish().number == 3
 
@@ -520,9 +531,10 @@ def test_a_false_mark_cannot_choose_what_is_restored(lab: Lab) -> None:
     failed, objects = lab.fail_a_publish()
     head = lab.trainer.publish()
     assert head.number == failed.version
+    lab.wait_for_stores("bucket_version", head.number)
     true = lab.mark()
     BucketHighWaterMarks(lab.bucket).add(replace(true, revision=true.revision + 100, head=failed))
-    lab.wait_for_stores("reason", "gone backwards")
+    lab.wait_for_stores("bucket_trouble", "gone backwards")
     for key, data in objects.items():
         lab.bucket.put(key, data)
     restored = cli("restore", "--config", lab.local.config_path)

@@ -49,11 +49,11 @@ class _Scene:
         bucket = Mock(ask=ask, trouble=None, marks=self.marks)
         reader = Mock(read=AsyncMock(return_value=state))
         log = Mock(committed=AsyncMock(return_value=on_record))
-        self.durable = DurableBucket(bucket, Mock(), Mock(), reader, Mock(seen=state), log)
+        self.durable = DurableBucket(bucket, Mock(), Mock(), reader, Mock(seen=state), log, Mock())
 
     def assert_refused(self) -> None:
         before, durable = dict(self.objects), self.durable
-        take_stock = partial(durable.with_marks, Mock(), Mock())
+        take_stock = partial(durable.with_marks, Mock())
         for use in durable.read_log, take_stock, partial(durable.mark_epoch, 9, None):
             with pytest.raises(BadLog, match="another cluster"):
                 asyncio.run(use())

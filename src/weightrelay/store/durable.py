@@ -14,13 +14,21 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from weightrelay.codec.envelope import Verify
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.errors import BadLog, Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.log import Chain, Keyframe, LogState, foreign_bucket
+from weightrelay.protocol.log import (
+    Chain,
+    Keyframe,
+    LogState,
+    check_follows,
+    foreign_bucket,
+    gone_backwards,
+)
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Inventory
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
@@ -98,6 +106,7 @@ class DurableBucket(DurableStore):
         reader: Reader,
         high_water: HighWaterMark,
         log: Log,
+        verify: Verify,
     ) -> None:
         super().__init__(bucket.blobs, bucket.pool, BUCKET_WIDTH)
         self.uploads = uploads
@@ -105,29 +114,31 @@ class DurableBucket(DurableStore):
         self._cache = cache
         self._reader = reader
         self._high_water = high_water
-        self._log = log
+        self._log, self._verify = log, verify
         self._proving = SingleFlight[Item, None]()
         self._is_own = False  # as far as is known
         self._refusal: str | None = None  # if it has been found to be another cluster's
+        self._has_agreed = False  # with the log, since this store started and caught up
+        self._doubt: str | None = None  # if it has had a mark since that the log falls short of
 
     def status(self) -> dict[str, object]:
         return {
             "bucket_version": self.whole_version,
             "bucket_oldest": self.oldest_version,
-            "bucket_trouble": self._refusal or self._bucket.trouble,
+            "bucket_trouble": self._refusal or self._doubt or self._bucket.trouble,
         }
 
     async def end_trouble(self) -> None:
         await self._bucket.end_trouble()
 
-    async def with_marks(self, inventory: Inventory, keys: Keyring) -> Inventory:
+    async def with_marks(self, inventory: Inventory) -> Inventory:
         owner = await self._check_may_restore()
         mark, marks = await self._read_mark(), self._bucket.marks
         return replace(
             inventory,
             marked_version=max(mark.version, marks.highest_version),
             marked_epoch=max(mark.epoch, marks.highest_epoch),
-            signed_mark=await self._bucket.ask(marks.newest_signed, keys.verify_store),
+            signed_mark=await self._bucket.ask(marks.newest_signed, self._verify),
             marked_origin=owner.origin if owner else None,
         )
 
@@ -138,11 +149,11 @@ class DurableBucket(DurableStore):
         except WeightRelayError:
             self._high_water.note_bucket_failure()
             raise
-        self._high_water.note_bucket_mark(mark, self._bucket.marks.highest_version)
-        state = await self._reader.read()
+        state = await self._read_past(mark, self._bucket.marks.highest_version)
         if owner and not await self._is_past_of(owner, state):
             raise self._refuse()
-        self._is_own, self._refusal = True, None
+        self._is_own, self._refusal, self._doubt = True, None, None
+        self._has_agreed = self._reader.has_caught_up
         # Until it has caught up, it can't tell that this log is not one that has gone back.
         if self._high_water.caught_up and (state.is_after(mark) or state.prepared != mark.prepared):
             await self._bucket.ask(self._bucket.marks.add, state)
@@ -151,6 +162,25 @@ class DurableBucket(DurableStore):
     async def mark_epoch(self, epoch: int, origin: Attempt | None) -> None:
         await self._check_may_restore()
         await self._bucket.ask(self._bucket.marks.add_epoch, epoch, origin)
+
+    async def _read_past(self, mark: LogState, highest_version: int) -> LogState:
+        """Any mark that the log falls short of stops publishing. It stops this store's reads for
+        workers only if it is signed, or if the store may have started on an old disk. Stores that
+        have run on remember what was served, and need no stranger's word for it."""
+        if not self._has_agreed:
+            self._high_water.note_bucket_mark(mark, highest_version)
+            return await self._reader.read()
+        state = await self._reader.read()
+        try:
+            check_follows(state, mark)
+            if state.decided_version < highest_version:
+                raise gone_backwards(state, highest_version)
+        except BadLog as error:
+            self._doubt = f"if a mark in the bucket is true, {error}; or else delete that mark"
+            if signed := await self._bucket.ask(self._bucket.marks.newest_signed, self._verify):
+                self._high_water.note_bucket_mark(signed, signed.decided_version)
+            raise BadLog(self._doubt) from None
+        return state
 
     async def _read_mark(self) -> LogState:
         """How far any store has seen the log go."""

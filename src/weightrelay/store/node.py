@@ -117,7 +117,9 @@ class Store:
         self._bucket: DurableBucket | None = None
         if bucket:
             uploads = Uploads(bucket, cache, client, node.address)
-            self._bucket = DurableBucket(bucket, uploads, cache, reader, self._high_water, log)
+            self._bucket = DurableBucket(
+                bucket, uploads, cache, reader, self._high_water, log, self._keys.verify_store
+            )
         durable = self._bucket or self._disk
         self._witness = witness = Witness(log, reader, self._high_water, self._bucket)
         self._head_server = HeadServer(
@@ -401,7 +403,7 @@ class Store:
         await take_stock(self._disk, self._keys, inventory)
         if self._bucket:
             await take_stock(self._bucket, self._keys, inventory)
-            inventory = await self._bucket.with_marks(inventory, self._keys)
+            inventory = await self._bucket.with_marks(inventory)
         return web.Response(body=messages.encode(inventory))
 
     async def _check_and_keep(self, item: Item, data: memoryview) -> None:
