@@ -10,4 +10,15 @@
 
 **Cost.** A new route on the stores, `/committed`.
 
-**Left.** The history from before a restore is not believed, and relays don't pass it on. There, behind a lost manifest, only keeps, keyframes and what comes before them are found.
+## In a region, and after a restore
+
+The first fix didn't believe etcd's history from before a restore, and relays didn't pass it on. Repair gave up at a manifest that was lost in the middle of a chain, and `rotate retire` at any. Found by reading.
+
+**Fix.** A store signs its answer, and relays pass it on, for `export` and `worker --version`. Before a restore, a store goes by the publisher's account of the version, or by a later manifest that rests on it (`store/commits.py`).
+Both exist only for a confirmed commit. Repair and `retire` share one walk, `surviving_manifests`, which goes round what is lost.
+
+**Tests.** `tests/cluster/test_lost_manifest.py`.
+
+**Cost.** A route on the relays, and a signature in its answer.
+
+**What no fix can tell.** If etcd's history, the publisher's account and the next manifest are all lost, nothing shows that an attempt was committed. The stores would hold just the same if it had failed, and its committed rival were lost.

@@ -6,6 +6,6 @@ A lead of an independent test of the stores.
 
 **Fix.** It says to run `weightrelay wait`, which asks for the recent and the kept versions on two machines' disks.
 
-**Tests.** None of its own. The move itself was not run again.
+**Tests.** `test_a_cluster_moves_back_from_a_bucket_that_alone_had_its_versions` follows the steps from three empty disks, then loses the bucket and a store, and exports a keep and the recent versions.
 
 **Cost.** None.

@@ -14,4 +14,13 @@ A lead said that a kept HTTP connection goes on trusting its server. It doesn't:
 
 **Cost.** 0.2.0 can't load a `trainer.pub` that has such lines. A worker's report has one more field.
 
-**Not covered.** `retire` only writes files, so the old keys open a node until those are copied. They open a member of etcd until it is restarted, and nothing checks that it was. `run` could restart it, but all three would then go at once.
+## etcd's members
+
+`switch` succeeded though a member had not been restarted after `trust`, and publishing then failed. Nothing checked the restart after `retire` either. Found by reading.
+
+**Fix.** Members are asked by the only means that they have, a handshake. `switch` refuses if one admits the old keys and not the new. `retire` refuses if one still shows its old certificate.
+It also leaves a certificate of the retired generation in `authority/`, and `wait` names each member that still admits that.
+
+**Test.** `test_no_stage_of_a_rotation_goes_past_a_member_that_lacks_the_last`.
+
+**Not covered.** `retire` only writes files, so the old keys open a node until those are copied, and a member of etcd until it is restarted. `run` could restart it, but all three would then go at once.

@@ -17,4 +17,4 @@ refused the keyframe that would replace that head. A keyframe now passes if the 
 take the keyframe would hold it, and judge. That publish is slower by the searches that fail.
 Test: `test_in_a_rotation_only_a_keyframe_does_without_a_head_that_is_out_of_reach`.
 
-**Trying to break it.** A keyframe replaced a lost head in a rotation beside a frozen store, and an old key was still refused with one store down and one lagging. It passed only with three faults together: one holder down, the other's manifest lost, and the third lagging.
+**Trying to break it.** A keyframe replaced a lost head in a rotation beside a frozen store, and an old key was still refused with one store down and one lagging. It passed only with three faults together: one holder down, the other's manifest lost, and the third lagging. [That is fixed too](l30-an-old-key-s-keyframe.md).

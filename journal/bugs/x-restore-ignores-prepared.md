@@ -20,6 +20,8 @@ Three tests of what only a mark's name tells had left the signed prepared mark i
 
 **What is left,** by reading. If etcd goes back while the prepared mark is on its way, two other stores may take a new fence and delete that version before the mark lands.
 `restore` then asks for `--accept-loss` though nothing published is lost, or builds on the version while a DELETE is under way, and two caches have to repair the bucket.
+No fix can spare that question. `restore` finds a signed prepared mark, stores with a later fence and no such commit, and a version that is not whole. It finds just the same if that version was published,
+and etcd and the stores then went back to old disks and took fences while the bucket was out, as in `test_accepting_the_loss_of_a_marked_version_does_not_restore_its_failed_rival`. There it must ask.
 
 **Trying to break it.** A tester saw a marked keyframe restored with a store down, with all wiped and after a killed restore, and no number reused. They found that `--accept-loss` could take a failed rival of the marked version,
 which it now passes over (`test_accepting_the_loss_of_a_marked_version_does_not_restore_its_failed_rival`). A false name beside a keyframe that is prepared and not marked makes a plain `restore` refuse. We left that, as the true name may be hidden behind it.

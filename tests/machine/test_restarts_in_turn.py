@@ -89,7 +89,7 @@ def test_a_rotation_stops_at_a_node_whose_keys_were_never_copied(site: Site) -> 
     site.copy(b)
     site.settle()
     assert "doesn't admit the new keys" in ask(site, "rotate", "switch").stderr
-    site.stop(a)
+    site.kill(a)
     site.start(a)
     site.settle()
     assert ask(site, "rotate", "switch").returncode == 0

@@ -180,6 +180,7 @@ class DurableBucket(DurableStore):
             if signed := await self._bucket.ask(self._bucket.marks.newest_signed, self._verify):
                 self._high_water.note_bucket_mark(signed, signed.decided_version)
             raise BadLog(self._doubt) from None
+        self._high_water.note_bucket_mark(mark, highest_version)
         return state
 
     async def _read_mark(self) -> LogState:

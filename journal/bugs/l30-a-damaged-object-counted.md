@@ -1,0 +1,16 @@
+# A damaged object in the bucket counted as a copy (L30, K5)
+
+`publish` returned on a chain with an object that had arrived damaged, or had been overwritten. With the stores' disks lost, so was the version. Found by a review of the documents, and proved by the test below.
+
+**Cause.** A name in a listing was taken for a whole object.
+
+**Fix.** A store counts an object only once it has read it back intact, and only while listings show the size and ETag that it read. Otherwise it reads it again, and uploads its own copy if need be.
+The commit, `keep`, a compaction, repair and `wait` all go by that one count.
+
+Comparing the ETag with an MD5 of our own would need no read, but an encrypted bucket's ETag is no MD5.
+
+**Test.** `test_no_version_is_published_on_an_object_that_is_damaged`.
+
+**Cost.** Each store reads each object once, and a commit waits for two to have read the delta. A store that restarts reads the head's chain before it counts for a commit again. There is no cost without a bucket.
+
+**What no fix can tell.** An object that rots inside the server after its last read looks whole to every request but another read, and can rot just after that one too.
