@@ -9,11 +9,12 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings, load_cluster, split_address
-from weightrelay.errors import Corrupt
+from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.protocol.announcements import locate
 from weightrelay.storage import requests
 
 
@@ -56,3 +57,20 @@ def test_sending_a_piece_makes_no_copy_of_it(launch: Launch) -> None:
         assert asyncio.run(peak_bytes()) < len(body) / 2
     finally:
         tracemalloc.stop()
+
+
+def test_a_store_reads_no_more_of_an_upload_than_it_has_given_room_for(launch: Launch) -> None:
+    cluster = launch(regions=0).cluster
+
+    async def send_too_much() -> None:
+        async with (
+            Client(cluster, Keyring(cluster, Role.TRAINER)) as client,
+            client.connect(cluster.stores[0].address, requests.PUT_PATH, 60) as channel,
+        ):
+            await channel.send([requests.Put(*locate(PieceName(Attempt(1, 1, 0), 0)), 100)])
+            assert await requests.receive(channel) == requests.Room()
+            with pytest.raises(Unavailable):  # Corrupt would show that it has read it all.
+                await channel.send([requests.Part(memoryview(bytes(16 << 20)))])
+                requests.expect(await requests.receive(channel), requests.Stored, "the store")
+
+    asyncio.run(send_too_much())

@@ -84,6 +84,10 @@ class Channel:
             batch[-1] = replace(batch[-1], data=data)
         return batch
 
+    def allow_data(self, size_bytes: int) -> None:
+        """From now on, longer `data` ends the connection before any of it is read."""
+        self._connection.allow_bodies(max(size_bytes, 1))
+
     def close(self) -> None:
         """What is unsent is dropped. Whoever opened or accepted it does this at the end."""
         self._connection.close()

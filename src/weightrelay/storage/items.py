@@ -7,12 +7,11 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NoReturn, TypeVar
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Item, PieceName
+from weightrelay.codec.piece import Item, PieceName
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.channel import Channel, ChannelRoute
 from weightrelay.net.refusals import STATUS_OF
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.runtime import metrics
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import first_of
@@ -47,8 +46,7 @@ class ItemServer:
         self._writing = ByteSemaphore(_WRITING_BYTES)
 
     def put_route(self) -> ChannelRoute:
-        most_bytes = max(MAX_PIECE_BYTES, MAX_MANIFEST_BYTES)
-        return ChannelRoute(requests.PUT_PATH, partial(self._serve, Put, self._put), most_bytes)
+        return ChannelRoute(requests.PUT_PATH, partial(self._serve, Put, self._put))
 
     def get_route(self) -> ChannelRoute:
         return ChannelRoute(requests.GET_PATH, partial(self._serve, Get, self._get))
@@ -74,8 +72,7 @@ class ItemServer:
         async with contextlib.AsyncExitStack() as room:
             claim = self._writing.claim(put.size_bytes)
             await _while_wanted(room.enter_async_context(claim), channel)
-            await channel.send([Room()])
-            if len(data := await _receive_data(channel)) != put.size_bytes:
+            if len(data := await _receive_data(channel, put.size_bytes)) != put.size_bytes:
                 raise Corrupt(f"{item} is not as long as was said")
             await _while_wanted(self._check_and_keep(item, data), channel)
         await channel.send([Stored(self._name)])
@@ -103,16 +100,22 @@ class ItemServer:
         raise Missing(f"there is no piece {item}")
 
 
-async def _receive_data(channel: Channel) -> memoryview:
+async def _receive_data(channel: Channel, size_bytes: int) -> memoryview:
+    """Only meanwhile does the channel take data, so no caller can do without asking for room."""
+
     def put_off() -> None:
         if not deadline.expired():
             deadline.reschedule(asyncio.get_running_loop().time() + _STALLED_S)
 
     try:
+        channel.allow_data(size_bytes)
+        await channel.send([Room()])
         async with asyncio.timeout(_STALLED_S) as deadline:
             return expect(await requests.receive_long(channel, put_off), Part, channel.host).data
     except TimeoutError:
         raise Unavailable("the item stopped coming: send it again") from None
+    finally:
+        channel.allow_data(0)
 
 
 async def _while_wanted(work: Awaitable[T], channel: Channel) -> T:
