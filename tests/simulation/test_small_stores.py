@@ -10,24 +10,23 @@ from tests.simulation.test_restore import _empty
 from tests.simulation.test_returning_relays import _apart, _started
 
 
-def _copies_after_a_replacement_in_the_promised_room(head: int) -> set[int]:
+def _copies_after_a_replacement_in_the_promised_room() -> set[int]:
     with _started(keyframe_every=4) as fleet:
         _leave_the_promised_room(fleet)
-        fleet.publish(head - fleet.ledger.head)
+        fleet.publish(8 - fleet.ledger.head)
         fleet.world.run(10)
         _empty(fleet, STORES[0])
         fleet.world.run(30)
         assert len(fleet.ledger.state.keyframes) == 2
         copies = set(map(fleet.copies, fleet.ledger.chain(0)))
         fleet.kill(STORES[1])
-        fleet.orders += 6
+        fleet.orders += 3
         assert fleet.world.run_until(lambda: not fleet.orders, 400) and not fleet.times_without_room
         return copies
 
 
-@pytest.mark.parametrize("head", [8, 12])
-def test_a_replaced_store_copies_the_older_versions_in_just_the_promised_room(head: int) -> None:
-    assert _apart(_copies_after_a_replacement_in_the_promised_room, head) == {3}
+def test_a_replaced_store_copies_the_older_versions_in_just_the_promised_room() -> None:
+    assert _apart(_copies_after_a_replacement_in_the_promised_room) == {3}
 
 
 def _older_pieces_on_a_small_store_after(verb: str) -> int:

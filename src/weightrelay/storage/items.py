@@ -9,7 +9,7 @@ from typing import NoReturn, TypeVar
 
 from weightrelay.codec.piece import Item, PieceName
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
-from weightrelay.net.channel import Channel, ChannelRoute
+from weightrelay.net.channel import MAX_CALLER_FRAME_BYTES, Channel, ChannelRoute
 from weightrelay.net.refusals import STATUS_OF
 from weightrelay.protocol.catchup import Step
 from weightrelay.runtime import metrics
@@ -108,7 +108,7 @@ async def _receive_data(channel: Channel, size_bytes: int) -> memoryview:
             deadline.reschedule(asyncio.get_running_loop().time() + _STALLED_S)
 
     try:
-        channel.allow_data(size_bytes)
+        channel.allow_data(max(size_bytes, MAX_CALLER_FRAME_BYTES))  # It may send that much anyway.
         await channel.send([Room()])
         async with asyncio.timeout(_STALLED_S) as deadline:
             return expect(await requests.receive_long(channel, put_off), Part, channel.host).data
