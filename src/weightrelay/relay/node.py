@@ -22,9 +22,11 @@ from weightrelay.protocol.announcements import Advice, PendingVersion, Series, W
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
+from weightrelay.protocol.signed_commit import COMMITTED_PATH
 from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.protocol.timing import TIMING, worker_timing
 from weightrelay.protocol.tracker import spreading_s
+from weightrelay.relay.commits import Commits
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.lending import Lender
 from weightrelay.relay.link import Link
@@ -63,6 +65,7 @@ class Relay:
         settings = cluster.settings
         _claim_folder(cluster.data_dir(node), cluster.cluster)
         self._watcher = HeadWatcher(cluster, node, client)
+        self._commits = Commits(client)
         self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
         self._cache = PieceCache(
             DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
@@ -154,6 +157,7 @@ class Relay:
                 *self._cache.routes(),
                 self._items.get_route(),
                 web.post("/head", self._head),
+                web.get(COMMITTED_PATH, self._commits.get),
             ],
             (Role.RELAY,): [self._for_siblings.route("/subscribe/relay")],
             (Role.WORKER,): [
