@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from tests.simulation.world import World
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import Attempt, Item
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -46,6 +46,7 @@ class Ledger:
         self._released_while_lost = 0  # by a store that lagged, and compacted on the lost log
         self.kept_versions = 1  # that nothing may release unasked
         self.disk_harmed_s = -math.inf
+        self.rot_found_s: dict[Item, float] = {}
         self.returned_s: dict[int, float] = {}
 
     def manifest(self, attempt: Attempt) -> Manifest:
@@ -221,9 +222,12 @@ class Ledger:
         self._check_copies(self.chain(), made_s)
 
     def _check_copies(self, steps: list[Step], vouched_after_s: float) -> None:
-        """A disk that was harmed after it vouched is the one loss that must be survived."""
-        due = 1 if self.disk_harmed_s >= vouched_after_s else 2
+        """A disk that was harmed after it vouched is the one loss that must be survived. A rotten
+        file counts as a copy until its store finds it, so that is the moment of its loss."""
         for step in steps:
+            items: list[Item] = [step.manifest.attempt, *step.pieces()] if self.rot_found_s else []
+            found_s = [self.rot_found_s[it] for it in items if it in self.rot_found_s]
+            due = 1 if max([self.disk_harmed_s, *found_s]) >= vouched_after_s else 2
             copies = self._copies(step)
             self._require(copies >= due, f"1: {step.piece(0)} is on only {copies} machines")
 

@@ -75,6 +75,7 @@ from weightrelay.relay.node import Relay
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import write_file
+from weightrelay.storage.damage import Damage
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.storage.requests import GET_PATH, PUT_PATH, Part, Put
@@ -150,7 +151,7 @@ class RealFleet(Fleet):
         return decode_rows(links, base, out, dtypes)
 
     def _stand_ins(self) -> dict[str, object]:
-        remove, serials = DiskBlobStore.remove, itertools.count()
+        remove, discard, serials = DiskBlobStore.remove, Damage.discard, itertools.count()
 
         def watched_remove(blobs: DiskBlobStore, attempt: Attempt) -> None:
             name = self.world.current.name
@@ -160,6 +161,14 @@ class RealFleet(Fleet):
             remove(blobs, attempt)
             if name in STORES and was_full and not is_small:
                 self.ledger.left_to_others(attempt, self._full_s[name])
+
+        def watched_discard(damage: Damage, item: Item) -> None:
+            if self.world.current.name in STORES and (path := damage._files.path(item)).exists():
+                try:
+                    envelope.unseal(path.read_bytes(), "a file")
+                except Corrupt:
+                    self.ledger.rot_found_s[item] = self.world.now_s
+            discard(damage, item)
 
         def free_under_limit(files: DiskFiles) -> int:
             return self.limits_bytes.get(self.world.current.name, AMPLE_BYTES) - files.used_bytes
@@ -199,6 +208,7 @@ class RealFleet(Fleet):
             "weightrelay.publisher.rollback.Keyring": lambda _, role: self._keys(role),
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
             "weightrelay.storage.disk.DiskBlobStore.remove": watched_remove,
+            "weightrelay.storage.damage.Damage.discard": watched_discard,
             "weightrelay.storage.disk_files.DiskFiles._free_under_limit": free_under_limit,
             "weightrelay.storage.disk_files.write_file": write_unless_full,
             "weightrelay.runtime.threads.DaemonThread.call": lambda _, *job: in_thread(None, *job),

@@ -1,0 +1,10 @@
+# The simulation blamed a commit for rot that was found after the store had vouched
+
+Seed 5 of `roles` failed once a longer state had redrawn its chances.
+
+**How it showed.** With one store down, a bit flipped on another at 22.2 s. That store vouched at 22.8 s, its scrub then found the rot, and the commit at 24.6 s had one copy.
+
+**Cause.** The ledger counts a rotten file as a copy until its store sets it aside, but dated that loss from the flip. So the same run passed if the scrub came a moment later.
+The stores did right: `publish` asks for two copies again after the commit, and doesn't return without them.
+
+**Fix.** For the steps that have that very file, the ledger dates the loss from when it was found. A sound file that a store sets aside gets no such excuse.
