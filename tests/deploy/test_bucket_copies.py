@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from tests.cluster.kit import cli
@@ -14,9 +15,13 @@ from tests.deploy.test_bucket import MEMBERS, STORES, Lab
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.config import BucketSettings, Settings
+from weightrelay.errors import Corrupt
 from weightrelay.local import s3
 from weightrelay.local.folder import write_config
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.authority import write_text
+from weightrelay.net.keyring import is_signed_by
+from weightrelay.storage.bucket import BucketHighWaterMarks
 
 # No scrub comes to anyone's aid.
 SETTINGS = Settings(cutoff_s=1.0, keyframe_every=4, scrub_pause_s=3600)
@@ -125,3 +130,19 @@ def test_the_local_bucket_s_writes_are_synchronous_wherever_chattr_can_make_them
     program("weed")
     s3.Server("127.0.0.1", 10_000).command(tmp_path / "bucket")
     assert flags_of_a_new_file(tmp_path / "bucket") == flags_of_a_new_file(tmp_path / "control")
+
+
+def test_the_newest_mark_is_signed_again_once_the_stores_have_a_new_key(lab: Lab) -> None:
+    lab.trainer.publisher.keep(lab.trainer.publish().number)
+    keys, new = lab.local.dir / "keys", Ed25519PrivateKey.generate()
+    with (keys / "trust/store.pub").open("a") as trusted:
+        print(new.public_key().public_bytes_raw().hex(), file=trusted)
+    write_text(keys / "store/signing.key", new.private_bytes_raw().hex())
+
+    def verify(message: bytes, signature: bytes) -> None:
+        if not is_signed_by([new.public_key()], message, signature):
+            raise Corrupt("its key is to be retired")
+
+    marks = BucketHighWaterMarks(lab.bucket)
+    wait_until(lambda: (mark := marks.newest_signed(verify)) and mark.keep_versions == [1])
+    lab.wait_for_stores("has_old_mark", False)

@@ -64,6 +64,7 @@ class DiskReport(NodeReport, kw_only=True):
 class StoreReport(DiskReport, kw_only=True):
     machine: str = ""  # Stores that count as one copy have the same.
     boot_id: str = ""
+    has_old_mark: bool = False  # An older key than its own signed the bucket's newest.
     oldest: int = 0  # It holds every version from this to `version`.
     lacks_room_for_older: bool = False
     keeps: list[int] = []  # the versions that `keep` holds, as far as it has read the log

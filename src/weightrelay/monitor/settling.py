@@ -136,6 +136,9 @@ def with_other_keys(fleet_status: FleetStatus, tag: int | None) -> Iterator[str]
     for node in [*fleet_status.stores, *fleet_status.relays, *workers]:
         if node.keys_tag not in (None, tag):
             yield f"{node.name} has the keys of another stage of a rotation: copy the newest to all"
+    for store in fleet_status.stores:
+        if store.has_old_mark:
+            yield f"{store.name} has yet to sign the bucket's mark with its new key: wait for that"
 
 
 def _tag_of_trainer(fleet_status: FleetStatus, records: list[VersionRecord]) -> int | None:

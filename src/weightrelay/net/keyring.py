@@ -216,6 +216,14 @@ class Keyring:
         keys = enumerate(self._loaded.public_keys[Role.TRAINER] if self._loaded else [], 1)
         return next((number for number, key in keys if is_signed_by([key], message, signature)), 0)
 
+    def is_up_to_date(self, message: bytes, signature: bytes) -> bool:
+        """Whether this role's own key made the signature, or a later one of the same role."""
+        if self._loaded is None or not (generation := self.generation):
+            return True
+        return is_signed_by(
+            self._loaded.public_keys[self.role][generation - 1 :], message, signature
+        )
+
     def verify_store(self, message: bytes, signature: bytes) -> None:
         self._verify(Role.STORE, message, signature)
 

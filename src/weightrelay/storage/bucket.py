@@ -236,6 +236,7 @@ class BucketHighWaterMarks:
         self._sign = sign
         # By their names, as of the last `newest`. It is all that a damaged mark still tells.
         self.highest_version = self.highest_epoch = 0
+        self.seal: tuple[bytes, bytes] | None = None  # that mark's hash and signature
 
     def newest(self, seen: LogState | None = None) -> LogState | None:
         """A caller that has `seen` the log go as far as any mark replaces one that can't be read.
@@ -249,7 +250,10 @@ class BucketHighWaterMarks:
         self.highest_epoch = max((int(name[1]) for name in names), default=0)
         for key in keys:
             try:
-                return messages.unseal(self._bucket.get(key), LogState, key)
+                opened = envelope.unseal(self._bucket.get(key), key)
+                mark = messages.decode(bytes(opened.body), LogState)
+                self.seal = (opened.body_hash, opened.signature) if mark.head else None
+                return mark
             except (Missing, Corrupt):
                 continue
             except Unavailable:

@@ -3,6 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
+from operator import attrgetter
 from typing import Any, Protocol
 
 from weightrelay.codec.piece import Attempt, Piece, PieceName
@@ -16,6 +17,7 @@ from weightrelay.runtime.tasks import SingleFlight
 Committed = Callable[[int], Awaitable[Entry | None]]
 # An older log doesn't know all the numbers that its restores have skipped, which may be a million.
 _MOST_UNKNOWN = 64
+_version_of = attrgetter("version")
 
 
 class NotKept(Missing):
@@ -91,7 +93,7 @@ async def surviving_manifests(
     async def known_before(version: int) -> Entry | None:
         if version <= chain.floor:
             return None
-        nearest = max((it for it in named if it.version < version), key=lambda it: it.version)
+        nearest: Entry = max((it for it in named if it.version < version), key=_version_of)
         for _ in range(_MOST_UNKNOWN):
             if (version := state.version_before(version)) <= nearest.version:
                 break

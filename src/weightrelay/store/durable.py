@@ -14,7 +14,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from weightrelay.codec.envelope import Verify
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.errors import BadLog, Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.log.etcd import Log
@@ -41,6 +40,7 @@ from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads
 
 _DISK_WIDTH = 8
+_RENEW_S = 1.0
 
 
 class DurableStore(ABC):
@@ -106,7 +106,7 @@ class DurableBucket(DurableStore):
         reader: Reader,
         high_water: HighWaterMark,
         log: Log,
-        verify: Verify,
+        keys: Keyring,
     ) -> None:
         super().__init__(bucket.blobs, bucket.pool, BUCKET_WIDTH)
         self.uploads = uploads
@@ -114,7 +114,7 @@ class DurableBucket(DurableStore):
         self._cache = cache
         self._reader = reader
         self._high_water = high_water
-        self._log, self._verify = log, verify
+        self._log, self._keys = log, keys
         self._proving = SingleFlight[Item, None]()
         self._is_own = False  # as far as is known
         self._refusal: str | None = None  # if it has been found to be another cluster's
@@ -126,7 +126,18 @@ class DurableBucket(DurableStore):
             "bucket_version": self.whole_version,
             "bucket_oldest": self.oldest_version,
             "bucket_trouble": self._refusal or self._doubt or self._bucket.trouble,
+            "has_old_mark": self._has_old_mark(),
         }
+
+    def _has_old_mark(self) -> bool:
+        """Once its key is retired, it tells `restore` nothing of the keeps, or of a hold."""
+        seal = self._bucket.marks.seal
+        return seal is not None and not self._keys.is_up_to_date(*seal)
+
+    async def renew_the_mark(self) -> None:
+        await asyncio.sleep(_RENEW_S)
+        if self._has_old_mark() and not (self._refusal or self._doubt):
+            await self.read_log()
 
     async def end_trouble(self) -> None:
         await self._bucket.end_trouble()
@@ -138,7 +149,7 @@ class DurableBucket(DurableStore):
             inventory,
             marked_version=max(mark.version, marks.highest_version),
             marked_epoch=max(mark.epoch, marks.highest_epoch),
-            signed_mark=await self._bucket.ask(marks.newest_signed, self._verify),
+            signed_mark=await self._bucket.ask(marks.newest_signed, self._keys.verify_store),
             marked_origin=owner.origin if owner else None,
         )
 
@@ -155,7 +166,8 @@ class DurableBucket(DurableStore):
         self._is_own, self._refusal, self._doubt = True, None, None
         self._has_agreed = self._reader.has_caught_up
         # Until it has caught up, it can't tell that this log is not one that has gone back.
-        if self._high_water.caught_up and (state.is_after(mark) or state.prepared != mark.prepared):
+        is_news = state.is_after(mark) or state.prepared != mark.prepared
+        if self._high_water.caught_up and (is_news or self._has_old_mark()):
             await self._bucket.ask(self._bucket.marks.add, state)
         return state
 
@@ -177,7 +189,8 @@ class DurableBucket(DurableStore):
                 raise gone_backwards(state, highest_version)
         except BadLog as error:
             self._doubt = f"if a mark in the bucket is true, {error}; or else delete that mark"
-            if signed := await self._bucket.ask(self._bucket.marks.newest_signed, self._verify):
+            newest_signed = self._bucket.marks.newest_signed
+            if signed := await self._bucket.ask(newest_signed, self._keys.verify_store):
                 self._high_water.note_bucket_mark(signed, signed.decided_version)
             raise BadLog(self._doubt) from None
         self._high_water.note_bucket_mark(mark, highest_version)

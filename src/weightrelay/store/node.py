@@ -118,7 +118,7 @@ class Store:
         if bucket:
             uploads = Uploads(bucket, cache, client, node.address)
             self._bucket = DurableBucket(
-                bucket, uploads, cache, reader, self._high_water, log, self._keys.verify_store
+                bucket, uploads, cache, reader, self._high_water, log, self._keys
             )
         durable = self._bucket or self._disk
         self._witness = witness = Witness(log, reader, self._high_water, self._bucket)
@@ -189,6 +189,7 @@ class Store:
             ),
             self._on_change("repair the bucket", bucket, self._replicator.repair, rest_s),
             forever("scrub the bucket", lambda: bucket.scrub(rest_s)),
+            forever("sign the bucket's mark again", bucket.renew_the_mark),
             forever("use the bucket", bucket.end_trouble),
         )
 
