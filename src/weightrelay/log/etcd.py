@@ -132,6 +132,11 @@ class Log:
         """Linearizable."""
         return self._state_in(await self._read())
 
+    def doubt(self) -> None:
+        """Has the next read compared again. A member that has stopped applying writes would
+        otherwise be believed for ever, as it gives the record that was last known."""
+        self._known = None
+
     async def change(
         self, change: Callable[[LogState], LogState], holder: Holder | None = None
     ) -> LogState:

@@ -3,7 +3,6 @@
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
-from operator import attrgetter
 from typing import Any, Protocol
 
 from weightrelay.codec.piece import Attempt, Piece, PieceName
@@ -17,7 +16,6 @@ from weightrelay.runtime.tasks import SingleFlight
 Committed = Callable[[int], Awaitable[Entry | None]]
 # An older log doesn't know all the numbers that its restores have skipped, which may be a million.
 _MOST_UNKNOWN = 64
-_version_of = attrgetter("version")
 
 
 class NotKept(Missing):
@@ -88,12 +86,13 @@ async def surviving_manifests(
     supply: Supply, state: LogState, chain: Chain, committed: Committed
 ) -> list[Manifest]:
     """Oldest first, without those that every store has lost."""
-    named = [*(it.entry for it in chain.keyframes), *(it.head for it in state.lasting)]
+    entries = [*(it.entry for it in chain.keyframes), *(it.head for it in state.lasting)]
+    named = {it.version: it for it in entries}
 
     async def known_before(version: int) -> Entry | None:
         if version <= chain.floor:
             return None
-        nearest: Entry = max((it for it in named if it.version < version), key=_version_of)
+        nearest = named[max(it for it in named if it < version)]
         for _ in range(_MOST_UNKNOWN):
             if (version := state.version_before(version)) <= nearest.version:
                 break

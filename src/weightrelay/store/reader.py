@@ -108,6 +108,7 @@ class Reader:
         is_alone = asyncio.Event()
         marks = await first_of(self._ask_a_second(is_alone), self._ask_etcd(is_alone))
         if any(mark.is_after(state) for mark in marks):  # The log may just have moved on.
+            self._log.doubt()
             state = await self._read()
         for mark in marks:
             check_follows(state, mark)
@@ -244,7 +245,11 @@ class Reader:
             state = await self._log.read()
             if now_s() - asked_at_s < PROMPT_S:
                 self._prompt_at_s = now_s()
-            accept(state)
+            try:
+                accept(state)
+            except BadLog:  # That may be one member's word alone.
+                self._log.doubt()
+                state = accept(await self._log.read())
         except WeightRelayError as error:
             self._trouble = str(error)
             raise

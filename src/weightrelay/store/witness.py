@@ -42,6 +42,7 @@ class Witness:
     async def remember_log(self) -> LogState:
         """The same for a change that is no commit: a fresh state, on the disk and in any bucket."""
         await self._reader.catch_up()
+        self._log.doubt()
         state = await (self._bucket.read_log() if self._bucket else self._reader.read())
         await self._make_lasting(state)
         return state
@@ -62,6 +63,9 @@ class Witness:
     async def _save(self, entry: Entry) -> LogState:
         await self._reader.catch_up()
         state = await self._reader.read()
+        if state.decided_version < entry.version:
+            self._log.doubt()
+            state = await self._reader.read()
         if state.prepared and state.prepared.entry == entry:
             await self._committing.join(entry, self._commit_prepared)
             state = await self._reader.read()
