@@ -247,8 +247,10 @@ class Reader:
                 self._prompt_at_s = now_s()
             try:
                 accept(state)
-            except BadLog:  # That may be one member's word alone.
-                self._log.doubt()
+            except BadLog:
+                if state.restoring:
+                    raise
+                self._log.doubt()  # It may have been one member's word alone.
                 state = accept(await self._log.read())
         except WeightRelayError as error:
             self._trouble = str(error)
