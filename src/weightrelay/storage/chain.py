@@ -105,9 +105,10 @@ async def surviving_manifests(
     while entry and entry.version >= chain.floor:
         try:
             found.append(await named_manifest(supply, entry))
-            entry = found[-1].base
         except Missing:
             entry = await known_before(entry.version)
+        else:
+            entry = found[-1].base
     return found[::-1]
 
 
