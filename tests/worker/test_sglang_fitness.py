@@ -14,6 +14,7 @@ from safetensors import deserialize
 
 from weightrelay.errors import BadWeights, Unavailable
 from weightrelay.integrations.fit import Fit
+from weightrelay.integrations.sglang.door import public_name
 from weightrelay.integrations.sglang.fitness import Fitness
 from weightrelay.integrations.sglang.folder import Folder
 from weightrelay.integrations.sglang.probe import Findings, Probe
@@ -41,7 +42,7 @@ class Model:
         for name in given.keys() & self.parameters.keys() if self.takes(given) else ():
             values = np.frombuffer(given[name]["data"], numpy_dtype(DTYPES[given[name]["dtype"]]))
             self.parameters[name] = values.astype(self.parameters[name].dtype)
-        self.labelled, self.loads = label, self.loads + 1
+        self.labelled, self.loads = public_name(label), self.loads + 1
 
     async def post(self, *_: object) -> Json:
         return {"ranks": [{"checksums": {n: it.tobytes() for n, it in self.parameters.items()}}]}
