@@ -157,7 +157,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "return serving is not None and held.staged.version <= serving.version", "return True"),
     ("the first host swaps on its own", "stages", "protocol/replica.py",
      "return not self._behind(held)", "return True"),
-    ("a host overwrites what the first host has pinned", "stages", "worker/replica.py",
+    ("a host overwrites what the first host has pinned", "stages", "worker/following.py",
      "buffers.keep(None if buffers.damaged else order.kept)", "pass"),
     ("a host ignores the requested version", "replicas", "worker/buffers.py",
      " and (held.version, held.hash) == (version, hash):", ":"),
@@ -170,7 +170,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a staged version is not read again after a wait", "replicas", "worker/building/builder.py",
      "if not replica.may_swap():\n                return False", "return replica.may_swap()"),
     ("a frozen host is noticed late", "stages", "worker/replica.py",
-     "_SILENCE_S = 5.0", "_SILENCE_S = 7.0"),
+     "SILENCE_S = 5.0", "SILENCE_S = 7.0"),
 ]]
 # fmt: on
 

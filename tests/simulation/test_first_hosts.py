@@ -38,7 +38,7 @@ class _Doubled(Replicas):
         """A rollout that has to wait for a newer read of the head is not refused."""
         self.world.current, replica = self.processes[name], self._workers[name].replica
         is_first = self.world.current.is_running and replica.is_first
-        return is_first and not (replica.lack() or replica._refusal())
+        return is_first and not (replica.lack() or replica.refusal())
 
     def serving_first_host(self) -> str | None:
         """There may be only one, and it may not be behind the last."""
@@ -103,7 +103,7 @@ def _come_back_after_the_heir() -> None:
         served = fleet.newest
         assert fleet.watch(60)[-1] == lost
         fleet.world.current = fleet.processes[lost]
-        assert replica._lease.lack(served - 1)
+        assert replica.lease.lack(served - 1)
 
 
 def test_a_first_host_whose_lease_had_run_out_serves_nothing_older_than_its_heir_did() -> None:

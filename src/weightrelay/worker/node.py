@@ -35,7 +35,9 @@ from weightrelay.storage.region import RegionRelays
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.building.fixed import FixedBuilder
+from weightrelay.worker.following import Following
 from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.leading import Leading
 from weightrelay.worker.replica import Replica
 from weightrelay.worker.serving.admission import Admission, FixedAdmission
 from weightrelay.worker.serving.rollouts import Rollouts
@@ -70,6 +72,8 @@ class Worker:
             self._buffers,
             lambda: self.admission.check_host(now_s()),
         )
+        self._leading = Leading(self.replica, self._watcher, self._buffers, settings.stop_timeout_s)
+        self._following = Following(self.replica, self._leading, client, self._buffers)
         self._builder: Builder | FixedBuilder
         if version is None:
             self._builder = Builder(
@@ -101,7 +105,7 @@ class Worker:
             self._build_until_closed(),
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
-            self.replica.run(),
+            self._following.run(),
         )
 
     def start_from(self, checkpoint: Path) -> None:
@@ -173,7 +177,7 @@ class Worker:
             ],
             (Role.WORKER,): [
                 *(self._swarm.routes() if self._is_live else ()),
-                *self.replica.routes(),
+                *self._leading.routes(),
                 web.post(
                     "/replica/rollout", self._open_requests.counted(rollouts.handle_forwarded)
                 ),
