@@ -66,7 +66,7 @@ def test_a_mapping_that_cannot_be_copied_is_left_alone_by_the_worker(
         assert is_same
 
 
-def test_a_buffer_is_reserved_only_while_it_is_mapped(launch: Launch, train: Train) -> None:
+def test_an_ended_pin_keeps_no_buffer_and_gives_no_files(launch: Launch, train: Train) -> None:
     local = launch(settings=PATIENT)
     local.wait_for_version(train(local).publish().number)
     reader = weightrelay.attach(local.config_path, WORKER)
@@ -75,3 +75,6 @@ def test_a_buffer_is_reserved_only_while_it_is_mapped(launch: Launch, train: Tra
             path = inner.path
         assert is_reserved(path)
     wait_until(lambda: not is_reserved(path), "the worker to get its buffer back")
+    for late in ("files", "folder"):
+        with pytest.raises(weightrelay.PinRevoked, match="has ended"):
+            getattr(outer, late)

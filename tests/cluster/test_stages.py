@@ -11,7 +11,16 @@ from operator import xor
 import pytest
 
 import weightrelay
-from tests.cluster.kit import Reply, Trainer, assert_one_clear_line, cli, flip_byte, http
+from tests.cluster.kit import (
+    Reply,
+    Trainer,
+    assert_one_clear_line,
+    cli,
+    flip_byte,
+    http,
+    joined,
+    send,
+)
 from tests.conftest import Launch
 from tests.faults.engine import FRAIL
 from tests.waiting import wait_until
@@ -97,6 +106,29 @@ def test_every_stage_swaps_and_the_first_host_serves(launch: Launch, kind: str) 
         wait_until(lambda: FIRST in (lab.local.status(LAST)["reason"] or ""), "it to be named")
         lab.local.start(FIRST)
         lab.advance()
+
+
+def test_a_later_host_is_not_ready_while_the_first_host_s_engine_is_down(launch: Launch) -> None:
+    lab = Lab(launch, FRAIL)
+    with lab.trainer.publisher:
+        lab.advance()
+        with lab.fault(FIRST, "fail-load"):
+            lab.trainer.publish()
+            wait_until(lambda: "out of memory" in (lab.local.status(LAST)["reason"] or ""), "it")
+            assert http(lab.local, LAST, "/readyz").status == 503
+        lab.assert_serves(2)
+
+
+@pytest.mark.parametrize("number", [1, 3])
+def test_a_spare_takes_over_from_a_host_whose_engine_is_dead(launch: Launch, number: int) -> None:
+    lab, broken = Lab(launch, FRAIL), HOSTS[number - 1]
+    options = "--name=spare", "--replica=us-replica-1", f"--part={number}/3"
+    with lab.trainer.publisher:
+        lab.advance()
+        with joined(lab.local, *options, port=7410) as (_, spare), lab.fault(broken, "fail-load"):
+            lab.trainer.publish()
+            wait_until(lambda: "standing by: spare" in str(lab.local.status(broken)), "a handover")
+            wait_until(lambda: send(spare, "GET", "/readyz", None, {}).status == 200, "it to serve")
 
 
 def test_a_load_counts_only_if_every_stage_confirms_it(launch: Launch) -> None:

@@ -2,7 +2,7 @@
 
 import dataclasses
 import multiprocessing
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -12,9 +12,10 @@ from msgspec.structs import replace
 from tests.simulation.fleet import Shape
 from tests.simulation.replicas import Replicas
 from tests.simulation.runs import ignore_abandoned_coroutines
-from tests.simulation.schedule import Schedule
-from tests.simulation.world import World
+from tests.simulation.schedule import Schedule, Undo
+from tests.simulation.world import Trouble, World
 from weightrelay.config import WorkerNode
+from weightrelay.errors import NoSpace
 
 _SHAPE = Shape(1, workers=4, lease_s=15, second_lease_s=15, keyframe_every=20, step_s=6, hosts=4)
 
@@ -108,6 +109,74 @@ def _come_back_after_the_heir() -> None:
 
 def test_a_first_host_whose_lease_had_run_out_serves_nothing_older_than_its_heir_did() -> None:
     _apart(_come_back_after_the_heir)
+
+
+def _part(schedule: Schedule, one: Iterable[str], other: Iterable[str]) -> Undo:
+    sides = frozenset(one), frozenset(other)
+    return schedule._trouble([Trouble(*sides), Trouble(sides[1], sides[0])])
+
+
+def _hide_the_first_host(fault: str) -> None:
+    with _Doubled.running(World(1), _SHAPE) as fleet:
+        schedule = Schedule(fleet)
+        schedule._start()
+        first = fleet.watch(30)[-1]
+        assert first
+        hosts = {it.name for it in fleet._workers[first].replica.hosts}
+        spares, (near, far) = set(fleet.workers) - hosts, fleet.relays
+        undos = [_part(schedule, hosts, [*spares, far])]
+        if fault == "the region is split":
+            undos.append(_part(schedule, [near], [*spares, far]))
+        elif fault == "the relays lose their disks":
+            undos.append(_part(schedule, hosts, [near]))
+            for relay in fleet.relays:
+                fleet.kill(relay)
+                fleet.replace_disk(relay, None)
+                fleet.start(relay)
+        fleet.watch(40)
+        for undo in undos:
+            undo()
+        assert fleet.watch(40)[-1]
+
+
+@pytest.mark.parametrize(
+    "fault", ["it reaches only one relay", "the region is split", "the relays lose their disks"]
+)
+def test_no_spare_leads_beside_a_first_host_that_it_has_lost_when(fault: str) -> None:
+    _apart(_hide_the_first_host, fault)
+
+
+def _desert_the_first_host() -> None:
+    with _Doubled.running(World(1), _SHAPE) as fleet:
+        schedule = Schedule(fleet)
+        schedule._start()
+        first = fleet.watch(30)[-1]
+        assert first
+        _part(schedule, [first], set(fleet.workers) - {first})
+        assert fleet.watch(60)[-1] not in (first, None)
+
+
+def test_a_first_host_that_only_its_relays_reach_gives_way_to_a_spare() -> None:
+    _apart(_desert_the_first_host)
+
+
+def _run_out_of_room(place: int) -> None:
+    async def fail(_: object) -> None:
+        raise NoSpace("too little shared memory")
+
+    with _Doubled.running(World(1), _SHAPE) as fleet:
+        Schedule(fleet)._start()
+        first = fleet.watch(30)[-1]
+        assert first
+        stuck = fleet._workers[first].replica.hosts[place].name
+        vars(fleet._workers[stuck]._buffers).update(claim_standby=fail)
+        served = fleet.newest
+        assert fleet.watch(90)[-1] and fleet.newest > served + 3
+
+
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_spare_takes_over_from_a_host_that_cannot_build(place: int) -> None:
+    _apart(_run_out_of_room, place)
 
 
 def _rotate() -> None:

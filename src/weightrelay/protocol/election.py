@@ -5,10 +5,11 @@ lease, which its region's relays record. A host *claims* it at every relay, and 
 claims back. Of two that do so at once, one is sure to see the other. The relays decide nothing.
 
 A rival counts only if every relay that could know of it names it, so one honest relay gets a
-first host. The price is that a region which is split in two, relays and all, can have two.
+first host. One relay is enough to renew the lease too. So a host that might *succeed* another,
+which has not been heard to resign, needs the word of all the relays that its lease has run out.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Annotated
 
 import msgspec
@@ -20,6 +21,7 @@ from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.weights.parts import MAX_PARTS, Part
 
 RENEW_EVERY_S = 1.0
+_FAILURES_IN_A_TURN = 3
 _TRIED_OF_EACH_RELAY = 2  # so that a relay that lies can't hide the true first host for long
 
 _Hosts = Annotated[list[Host], msgspec.Meta(max_length=MAX_PARTS)]
@@ -31,6 +33,8 @@ class Candidacy(msgspec.Struct, frozen=True, array_like=True):
     replica: Word
     host: Host
     claims: bool  # If not, it withdraws any claim that was made from its address.
+    last_first: Host | None = None  # the last that it has followed
+    wants_hosts: bool = True
 
 
 class Roster(msgspec.Struct, frozen=True, array_like=True):
@@ -39,6 +43,8 @@ class Roster(msgspec.Struct, frozen=True, array_like=True):
     hosts: _Hosts  # that it has heard from
     claimants: _Hosts
     is_new: bool = False  # It has run for less than a term, so it may have forgotten a claim.
+    leading: _Hosts = []  # whose last word was that they are the first host
+    silent: _Hosts = []  # that have not said goodbye, and may be running out of its reach
 
 
 def term_s(head_lease_s: float) -> float:
@@ -79,14 +85,31 @@ def first_part(own: Host, others: Iterable[Host], listed: Sequence[Host]) -> str
 
 
 def rivals(own: Host, rosters: Sequence[Roster]) -> list[Host]:
-    informed = [roster for roster in rosters if not roster.is_new] or rosters
-    named = [set(_peers(own, roster.claimants)) for roster in informed]
-    return sorted(set.intersection(*named), key=lambda it: it.address) if named else []
+    named = _agreed(rosters, lambda roster: set(_peers(own, roster.claimants)))
+    return sorted(named, key=lambda it: it.address)
 
 
 def may_claim(own: Host, rosters: Sequence[Roster], listed: Sequence[Host]) -> bool:
     is_eligible = any(first_part(own, it.hosts, listed) == own.part for it in rosters)
     return is_eligible and not rivals(own, rosters)
+
+
+def predecessors(own: Host, rosters: Sequence[Roster], last_first: Host | None) -> set[Host]:
+    """Other hosts that may have the lease, be it only at a relay that has not answered."""
+
+    def named_by(roster: Roster) -> set[Host]:
+        silent = (it for it in roster.silent if it.part == own.part or it == last_first)
+        claiming = (it for it in roster.claimants if it == last_first)
+        return set(_peers(own, [*roster.leading, *silent, *claiming]))
+
+    followed = {it for roster in rosters for it in named_by(roster) if it == last_first}
+    return followed | _agreed(rosters, named_by)
+
+
+def may_succeed(hosts: set[Host], rosters: Sequence[Roster], relay_count: int) -> bool:
+    """Whether none of these can have a lease that is still running."""
+    clear = [it for it in rosters if not it.is_new and hosts.isdisjoint(it.claimants)]
+    return not hosts or len(clear) >= relay_count
 
 
 def possible_firsts(own: Host, rosters: Sequence[Roster], listed: Sequence[Host]) -> list[Host]:
@@ -105,10 +128,19 @@ def is_fitter(spare: Holding, holder: Holding) -> bool:
     """Whether it should have the part instead, since it can serve where the holder can't. One that
     is draining keeps its part until its rollouts have ended."""
 
-    def fitness(it: Holding) -> tuple[bool, ...]:
-        return bool(it.holds), not it.is_cut_off, not it.refusal
+    def fitness(it: Holding) -> tuple[int, ...]:
+        # A spare swaps only when the replica does, so it falls behind with a holder that is stuck.
+        can_catch_up = not (it.refusal and it.is_stuck)
+        # A spare's engine is untried, so hosts whose engines all fail take turns.
+        turns = it.engine_failures // _FAILURES_IN_A_TURN
+        return bool(it.holds), not it.is_cut_off, not it.refusal, can_catch_up, -turns
 
     return not holder.is_draining and fitness(spare) > fitness(holder)
+
+
+def _agreed(rosters: Sequence[Roster], named_by: Callable[[Roster], set[Host]]) -> set[Host]:
+    informed = [roster for roster in rosters if not roster.is_new] or rosters
+    return set.intersection(*map(named_by, informed)) if informed else set()
 
 
 def _peers(own: Host, hosts: Iterable[Host]) -> list[Host]:

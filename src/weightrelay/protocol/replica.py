@@ -73,6 +73,8 @@ class Holding(_Record, frozen=True):
     bitmaps: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=2)] = ()  # packed, as `holds`
     is_draining: bool = False
     is_cut_off: bool = False  # from the head. As the first host, it would hold all the others back.
+    is_stuck: bool = False  # A build has failed, and none has succeeded since.
+    engine_failures: Natural = 0  # in a row, of its own engine
 
     def bitmap(self, entry: Entry, layout: Layout) -> bytes | None:
         """The tensors that it has of that version, as in `Selection.bitmap`."""
@@ -93,6 +95,7 @@ class Order(_Record, frozen=True):
     delay: Wait | None  # why it has not swapped to the target
     first_host: Host | None = None
     is_link_outdated: bool = False  # It has new keys, and will soon end this connection.
+    engine_trouble: Text | None = None  # why its engine takes no request, though pins are granted
 
 
 class PinQuestion(_Record, frozen=True):

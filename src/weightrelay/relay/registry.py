@@ -224,16 +224,27 @@ class WorkerRegistry:
 
     async def get_replica(self, request: web.Request) -> web.Response:
         """A replica's hosts find each other here, and their first host."""
-        asked, hosts, now = messages.decode(await request.read(), Candidacy), [], now_s()
-        # A claim is renewed every second, and needs no list. Hosts may ask different relays.
-        for row, heard_at_s in () if asked.claims else self._newest_rows().values():
-            said, is_there = row.condition, now - heard_at_s < _VOUCHED_S
-            if said.replica == asked.replica and said.part and is_there and _is_running(said):
-                with contextlib.suppress(Corrupt):
-                    hosts.append(Host(said.name, row.address, said.part))
+        asked, now = messages.decode(await request.read(), Candidacy), now_s()
+        # A claim is renewed every second, and needs no list.
+        hosts, leading, silent = self._hosts_for(asked) if asked.wants_hosts else ([], [], [])
         claimants = self._claims.take(asked, now, self._watcher.state.lease_s)
         is_new = now - self._began_at_s < term_s(self._watcher.state.lease_s or math.inf)
-        return web.Response(body=messages.encode(Roster(hosts[:MAX_PARTS], claimants, is_new)))
+        return web.Response(body=messages.encode(Roster(hosts, claimants, is_new, leading, silent)))
+
+    def _hosts_for(self, asked: Candidacy) -> tuple[list[Host], list[Host], list[Host]]:
+        """Those that are there, that lead, and that are silent. Hosts may ask different relays."""
+        there, leading, silent = list[Host](), list[Host](), list[Host]()
+        rows = self._newest_rows()
+        for row, heard_at_s in rows.values():
+            said = row.condition
+            if said.replica == asked.replica and said.part and _is_running(said):
+                with contextlib.suppress(Corrupt):
+                    host = Host(said.name, row.address, said.part)
+                    (there if now_s() - heard_at_s < _VOUCHED_S else silent).append(host)
+                    leading += [host] if said.is_first else []
+        if (last := asked.last_first) and (last.name, last.address) not in rows:
+            silent.insert(0, last)  # This relay may have lost its disk.
+        return there[:MAX_PARTS], leading[:MAX_PARTS], silent[:MAX_PARTS]
 
     async def get_restart(self, request: web.Request) -> web.Response:
         asked, now = messages.decode(await request.read(), Restart), now_s()

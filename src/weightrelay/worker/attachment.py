@@ -82,8 +82,7 @@ class Weights:
         Torch can't forbid a write. So these view a private mapping, in which a page that is written
         becomes a copy. Each pin has its own, or that page would turn up in another pin's version.
         """
-        if self.revoked:
-            raise PinRevoked(f"the pin on version {self.version} has ended: take a new pin")
+        self._check_is_pinned()
         with self._opening():
             views = Views(MappedFile.open_private(self._path), self._header, as_torch)
         self._views.append(views)
@@ -96,6 +95,7 @@ class Weights:
         Loaders look for a LoRA adapter in files of its own. So with one, this is a temporary folder
         that has a copy of the adapter, and it lasts as long as this object.
         """
+        self._check_is_pinned()
         if CONFIG_TENSOR not in self.tensors:
             return self.path.with_suffix("")
         folder = Path(tempfile.mkdtemp(prefix="weightrelay-"))
@@ -113,15 +113,21 @@ class Weights:
     def files(self) -> dict[str, bytes]:
         """The small files that were published with it. Ask while it is pinned.
 
-        Raises PinRevoked if one has gone, after a revocation or because someone deleted it.
+        Raises PinRevoked once the pin has ended, or if someone has deleted one.
         """
         with self._opening():
-            return files_in(self._folder, self._file_names)
+            files = files_in(self._folder, self._file_names)
+        self._check_is_pinned()  # Otherwise they may be a later version's.
+        return files
 
     @property
     def revoked(self) -> bool:
         """Lets a long rollout stop early. What it read before this was last False is sound."""
         return _has_ended(self._link)
+
+    def _check_is_pinned(self) -> None:
+        if self.revoked:
+            raise PinRevoked(f"the pin on version {self.version} has ended: take a new pin")
 
     @contextlib.contextmanager
     def _opening(self) -> Iterator[None]:

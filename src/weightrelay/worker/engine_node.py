@@ -128,6 +128,9 @@ class EngineWorker(Worker):
         self.admission.check(now_s())  # Trouble with the buffers is the cause of any other.
         if self._stage.trouble or self._stage.last is None:
             raise Stale(self._stage.trouble)
+        order = self.replica.agreement.order
+        if order and order.first_host and order.engine_trouble:
+            raise Stale(f"waiting for {order.first_host.name}: {order.engine_trouble}")
         return self._stage.last
 
     def routes(self) -> Routes:

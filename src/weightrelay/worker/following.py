@@ -5,6 +5,7 @@ If there is none, and it has the first part, it takes the lease (`lease.py`) and
 
 import asyncio
 import contextlib
+import math
 
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.net.channel import Channel
@@ -31,7 +32,7 @@ class Following:
     ) -> None:
         self._replica, self._leading = replica, leading
         self._client, self._buffers = client, buffers
-        self._resigned_at_s: float | None = None
+        self._may_lead_at_s = -math.inf
 
     async def run(self) -> None:
         if self._replica.is_split:
@@ -52,12 +53,12 @@ class Following:
                 return await self._follow(host)
             except WeightRelayError as error:
                 trouble = str(error)
-        gives_way = self._resigned_at_s and now_s() - self._resigned_at_s < SILENCE_S
+        gives_way = now_s() < self._may_lead_at_s
         if gives_way or not may_claim(own, rosters, self._replica.listed):
             raise Unavailable(self._replica.misfit or trouble)
         await self._replica.lease.take()
-        await self._leading.run()
-        self._resigned_at_s = now_s()
+        gives_way_s = await self._leading.run()
+        self._may_lead_at_s = now_s() + gives_way_s
         return None
 
     async def _follow(self, host: Host) -> None:
@@ -97,5 +98,6 @@ class Following:
         if order != self._replica.agreement.order and (host := order.first_host):
             self._replica.agreement.order, self._replica.first_host = order, host
             self._replica.channels[host], self._replica.former[host.name] = link, host
+            self._replica.lease.last_first, self._replica.lease.doubt = host, None
             self._replica.announce()
         return order

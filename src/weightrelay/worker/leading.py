@@ -26,6 +26,8 @@ from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.replica import HEARTBEAT_S, SILENCE_S, Replica, receive
 
+_DESERTED_S = 2 * SILENCE_S
+
 
 class Leading:
     def __init__(
@@ -38,13 +40,18 @@ class Leading:
     def routes(self) -> list[ChannelRoute]:
         return [ChannelRoute("/replica/follow", self._lead, check=self._check_leads)]
 
-    async def run(self) -> None:
-        """Once it has the lease, and until it resigns."""
+    async def run(self) -> float:
+        """Once it has the lease, and until it resigns. Returns for how long it must give way."""
         self._replica.agreement.is_first, self._replica.first_host = True, self._replica.host
         self._replica.announce()
         try:
-            await first_of(self._replica.lease.keep(self._is_follower), self._hand_over_parts())
+            is_deserted = await first_of(
+                self._replica.lease.keep(self._is_follower),
+                self._hand_over_parts(),
+                self._until_deserted(),
+            )
             logger.info("no longer the replica's first host")
+            return 2 * _DESERTED_S if is_deserted else SILENCE_S  # They try to reach it first.
         finally:
             self._replica.agreement.is_first, self._replica.first_host, self._replica.handover = (
                 False,
@@ -59,6 +66,19 @@ class Leading:
         return host in self._replica.channels or any(
             it.host == host for it in self._spares.values()
         )
+
+    async def _until_deserted(self) -> bool:
+        """Until it has long lacked a host, while one that could lead does not reach it either.
+        Those two may reach each other."""
+        replica = self._replica
+        while True:
+            await self._buffers.changes.until(lambda: not replica.is_whole)
+            if await self._buffers.changes.until(lambda: replica.is_whole, _DESERTED_S):
+                continue
+            if not (
+                all(map(self._is_follower, await replica.lease.candidates())) or replica.is_whole
+            ):
+                return True
 
     async def _hand_over_parts(self) -> None:
         """To spares that have been fitter for a while. Returns when its own turn has come."""
@@ -182,4 +202,10 @@ class Leading:
             Wait.on([self._replica.host.name], refusal) if refusal else None
         )
         order = self._replica.agreement.make_order(held, kept, lack)
-        return replace(order, first_host=self._replica.host, is_link_outdated=link.is_outdated())
+        trouble = self._replica.engine_trouble()
+        return replace(
+            order,
+            first_host=self._replica.host,
+            is_link_outdated=link.is_outdated(),
+            engine_trouble=trouble and trouble[:MAX_TEXT],
+        )

@@ -8,7 +8,15 @@ from collections.abc import Callable
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
-from weightrelay.protocol.election import RENEW_EVERY_S, Candidacy, Roster, rivals, term_s
+from weightrelay.protocol.election import (
+    RENEW_EVERY_S,
+    Candidacy,
+    Roster,
+    may_succeed,
+    predecessors,
+    rivals,
+    term_s,
+)
 from weightrelay.protocol.replica import Host
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
@@ -27,6 +35,8 @@ class FirstHostLease:
         self._relays, self._watcher, self._changes = relays, watcher, changes
         self._taken_at_s = self._renewed_at_s = -math.inf
         self._floor: int | None = None  # No earlier first host has served a later version.
+        self.last_first: Host | None = None  # the last that this host has followed
+        self.doubt: str | None = None  # why it could not take the lease, if someone must act
 
     def lack(self, version: int) -> str | None:
         """Why its holder may not serve this version."""
@@ -38,11 +48,11 @@ class FirstHostLease:
 
     async def withdraw(self) -> list[Roster]:
         """Returns what the relays know of the replica."""
-        return await self._ask(claims=False)
+        return await self._ask(claims=False, wants_hosts=True)
 
     async def take(self) -> None:
-        await self._ask(claims=True)
-        asked_at_s, rosters = now_s(), await self._ask(claims=True)
+        known = await self.withdraw()
+        asked_at_s, rosters = await self._claim_anew(known) if known else (0.0, [])
         if not rosters:
             raise Unavailable("no relay is answering")
         if others := rivals(self._host, rosters):
@@ -53,19 +63,25 @@ class FirstHostLease:
         self._taken_at_s, self._renewed_at_s, self._floor = asked_at_s, asked_at_s, None
 
     async def keep(self, is_follower: Callable[[Host], bool]) -> None:
-        """Until it has run out, and another host has it. A follower's claim is one that was held
-        up on its way, and overtaken by its withdrawal."""
+        """Until it has run out, and another host may have it. A follower's claim is one that was
+        held up on its way, and overtaken by its withdrawal."""
         await first_of(self._renew(is_follower), self._find_floor())
 
     async def _renew(self, is_follower: Callable[[Host], bool]) -> None:
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
-            if self._has_run_out:  # Behind a one-way cut, its claims would keep a spare out.
-                if not await self.withdraw():
+            if had_run_out := self._has_run_out:
+                # Behind a one-way cut, its claims would keep a spare out.
+                if not (known := await self.withdraw()):
                     continue
-                await self._ask(claims=True)
-            asked_at_s, rosters = now_s(), await self._ask(claims=True)
-            had_run_out = self._has_run_out
+                try:
+                    asked_at_s, rosters = await self._claim_anew(known)
+                except Unavailable:
+                    return
+            else:
+                asked_at_s, rosters = now_s(), await self._ask(claims=True)
+                if self._has_run_out:
+                    continue
             if not all(map(is_follower, rivals(self._host, rosters))):
                 if had_run_out:
                     return
@@ -74,6 +90,33 @@ class FirstHostLease:
                 if had_run_out:  # Another may have led meanwhile, and gone again.
                     self._taken_at_s, self._floor = asked_at_s, None
                     self._changes.announce()
+
+    async def _claim_anew(self, known: list[Roster]) -> tuple[float, list[Roster]]:
+        """Returns the claims as they were read back, and when it asked for them."""
+        earlier = predecessors(self._host, known, self.last_first)
+        self._check_succeeds(earlier, known)
+        await self._ask(claims=True)
+        asked_at_s, rosters = now_s(), await self._ask(claims=True)
+        self._check_succeeds(earlier, rosters)
+        return asked_at_s, rosters
+
+    def _check_succeeds(self, earlier: set[Host], rosters: list[Roster]) -> None:
+        self.doubt, count = None, len(self._relays.addresses)
+        if not may_succeed(earlier, rosters, count):
+            name = min(it.name for it in earlier)
+            why = f"{name} may still be the first host"
+            if len(rosters) < count:
+                self.doubt = (
+                    f"{why}, at a relay that is not answering: start that relay, or if {name} is"
+                    f" gone, run `weightrelay forget {name}`"
+                )
+            raise Unavailable(self.doubt or why)
+
+    async def candidates(self) -> list[Host]:
+        """While it holds the lease: the other running hosts of its part."""
+        rosters, own = await self._ask(claims=not self._has_run_out, wants_hosts=True), self._host
+        hosts = (host for roster in rosters for host in roster.hosts)
+        return [it for it in hosts if it.part == own.part and it.name != own.name]
 
     async def _find_floor(self) -> None:
         watcher = self._watcher
@@ -89,8 +132,10 @@ class FirstHostLease:
         read = self._watcher.read
         return now_s() - self._renewed_at_s >= term_s(read.lease_s if read else 0.0)
 
-    async def _ask(self, *, claims: bool) -> list[Roster]:
-        body = messages.encode(Candidacy(self._replica, self._host, claims))
+    async def _ask(self, *, claims: bool, wants_hosts: bool = False) -> list[Roster]:
+        body = messages.encode(
+            Candidacy(self._replica, self._host, claims, self.last_first, wants_hosts)
+        )
         rosters, is_answered = list[Roster](), asyncio.Event()
 
         async def ask(relay: str) -> None:

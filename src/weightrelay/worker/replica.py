@@ -68,6 +68,9 @@ class Replica:
         self.lease = FirstHostLease(self.name, self.host, relays, watcher, buffers.changes)
         self.first_host = None if self.is_split else self.host  # the last that it has known of
         self.has_engine_rollouts: Callable[[], object] = bool
+        self.engine_trouble: Callable[[], str | None] = lambda: None  # on the first host
+        self.engine_failures = 0  # in a row, of this host's own
+        self._failed_at: int | None = None  # the newest version that it had when a build failed
         self._is_draining = False
         self.misfit: str | None = None  # why it goes with none of the hosts that relays know
         self.handover: Wait | None = None
@@ -132,6 +135,7 @@ class Replica:
 
     def note_failure(self) -> None:
         self.agreement.note_failure()
+        self._failed_at = self.held().newest
         self._buffers.changes.announce()
 
     def may_swap(self) -> bool:
@@ -229,10 +233,15 @@ class Replica:
     def _unconnected(self) -> Wait | None:
         if self.is_first or self.agreement.order:
             return None
-        if self.misfit:
-            return Wait((), self.misfit)
+        if why := self.misfit or self.lease.doubt:
+            return Wait((), why[:MAX_TEXT])
         name = self.first_host.name if self.first_host else "the first host"
         return Wait.on([name], "not connected")
+
+    @property
+    def is_whole(self) -> bool:
+        """As far as the first host can tell."""
+        return self._absent_hosts() is None
 
     def _absent_hosts(self) -> Wait | None:
         """Checking the parts against the layout takes too long to repeat for each rollout."""
@@ -304,6 +313,8 @@ class Replica:
             tuple(_packed(selections[it].bitmap) for it in holds),
             self._is_draining,
             self._watcher.is_cut_off,
+            self._failed_at == held.newest,
+            self.engine_failures,
         )
 
 

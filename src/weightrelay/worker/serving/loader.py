@@ -108,6 +108,7 @@ class Loader:
         buffers.on_condemned = self._note_rot
         admission.wait_for_engine = self._delay_pin
         self._replica.has_engine_rollouts = lambda: self._turns
+        self._replica.engine_trouble = self._engine_trouble
 
     @property
     def version(self) -> int:
@@ -167,16 +168,21 @@ class Loader:
             where = f", {first.name} at {first.address}" if first else ""
             raise Stale(f"this host has a later stage: ask its replica's first host{where}")
         self._admission.check(arrived_at_s)  # Trouble with the buffers is the cause of any other.
-        if self._trouble:
-            raise Stale(self._trouble)
-        if self._is_stalled:
-            raise Stale("the engine is making no progress, and may hang: try another worker")
-        if self._closed_at_s and (closed_s := now_s() - self._closed_at_s) > self._settings.wait_s:
-            raise Stale(f"the engine has been changing its weights for {closed_s:.0f} s")
+        if trouble := self._engine_trouble():
+            raise Stale(trouble)
         self._admission.check(arrived_at_s, self.version)
         coming = self._preflight.approved or (self._held.load if self._held else None)
         if self._preflight.refusal and coming and coming.version < self._admission.newest_pinned:
             raise Stale(f"a reader has had a newer version: {self._preflight.refusal}")
+
+    def _engine_trouble(self) -> str | None:
+        if self._trouble:
+            return self._trouble
+        if self._is_stalled:
+            return "the engine is making no progress, and may hang: try another worker"
+        if self._closed_at_s and (closed_s := now_s() - self._closed_at_s) > self._settings.wait_s:
+            return f"the engine has been changing its weights for {closed_s:.0f} s"
+        return None
 
     async def _delay_pin(self, arrived_at_s: float) -> bool:
         """One pin on a version that the engine skips would stop all its requests until the next.

@@ -71,8 +71,16 @@ class Stages:
     async def load(self) -> None:
         await self._call_others("load")
         # The engine might wait for a lost host for ever.
-        await first_of(give(self._engine, self._load), self._fail_when_lost())
+        await first_of(self._load_own(), self._fail_when_lost())
         await self._call_others("confirm")
+
+    async def _load_own(self) -> None:
+        try:
+            await give(self._engine, self._load)
+        except BaseException:  # One that hangs is cancelled.
+            self._replica.engine_failures += 1
+            raise
+        self._replica.engine_failures = 0
 
     async def hold(self) -> bool:
         """The others come first, since the failure of one shows on this host too."""
@@ -154,6 +162,9 @@ class OwnStage:
                     await give(self._engine, load := replace(load_of(pin), token=call.token))
             except Exception as error:  # An engine's bug must not end the worker.
                 self._fail(describe(error))
+            except asyncio.CancelledError:  # If it hangs, the first host gives up first.
+                self._replica.engine_failures += 1
+                raise
         self._load = load
 
     async def _answer(self, call: _Call) -> Json:
@@ -166,6 +177,7 @@ class OwnStage:
         async with self._intact(self._given(call)):
             await self._check_holds(call)
         self.last, self.trouble = self._given(call), None
+        self._replica.engine_failures = 0
 
     @contextlib.asynccontextmanager
     async def _intact(self, load: Load) -> AsyncIterator[None]:
@@ -200,4 +212,5 @@ class OwnStage:
 
     def _fail(self, why: str) -> NoReturn:
         self.trouble = f"its stage has failed: {why}"
+        self._replica.engine_failures += 1
         raise Unavailable(why) from None
