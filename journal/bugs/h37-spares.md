@@ -17,3 +17,17 @@ Behind a one-way cut a first host went on claiming though it heard no answer: on
 **Tests.** `tests/simulation/test_first_hosts.py`, `test_a_spare_stands_in_for_a_listed_host`, `test_a_part_goes_to_a_host_that_can_serve`.
 
 **Cost.** A listed host that comes back stands by. At first it got its part back, but an independent test showed a sound replica refusing for 30 s while its pins ended.
+
+## Three more hosts that kept a part and could not serve
+
+**Found by** an independent test of the core. In each case the replica refused for good beside a sound host.
+
+| The holder | Cause | Fix | Test |
+|---|---|---|---|
+| had no room for a larger model | A spare swaps only with the replica, so both were as far behind. | A host says that its last build failed. Once it also refuses, a spare is fitter. | `test_a_spare_takes_over_from_a_host_that_cannot_build` |
+| had a dead engine | Fitness knew nothing of engines. | A host counts its engine's failures in a row. A spare's engine is untried, so each gets three, and if all fail they take turns. | `test_a_spare_takes_over_from_a_host_whose_engine_is_dead` |
+| was first, and reached only its relays | Renewing the lease needs no follower. | After 10 s without a whole replica it asks the relays for other hosts of its part. If one is running and doesn't follow it, it gives way for 20 s. | `test_a_first_host_that_only_its_relays_reach_gives_way_to_a_spare` |
+
+Giving way for 5 s failed: the others spend that long on trying to reach it.
+
+**Cost.** A host whose engine would have loaded at its fourth try loses its part, and the spare's engine must start.

@@ -29,9 +29,28 @@ The holder refuses once its lease has run out, which is before any relay forgets
 
 **A mistake on the way.** The first listed host was known by the file's pattern, so one whose `--tensors` overrode that never led. An independent test found it. It is now known by its name.
 
-**What is left.** A region that is split in two, with a relay and a whole set of hosts on each side, has two first hosts, until a lease after it has healed. Two relays have no majority.
-An independent test got two by restarting one relay while the first host was paused. So a relay that has run for less than a lease no longer outweighs another's record. By reading, restarting all relays then still does it, and so does a relay that the first host could not reach.
+An independent test got two first hosts by restarting one relay while the first was paused. So a relay that has run for less than a lease no longer outweighs another's record.
 
 **Tests.** `test_a_spare_for_each_part_makes_no_second_replica`, and the rules in `tests/protocol/test_replica.py`.
 
 **Cost.** A first host that is killed is replaced at another address after 18 s, where it took about one. Each first host sends each relay one small request a second, and needs a relay to become first. Protocol 3.
+
+## Since one relay's word was enough to succeed a first host
+
+**Found by** reading, and by an independent test of the core, which needed only one spare.
+
+**How it showed.** The first host could not reach one relay, and was paused for 7 s. The spare took the lease at once and served version 2, and the woken host then gave pins on version 1.
+A region that was split in two, or whose relays had all restarted, had two first hosts as well.
+
+**Cause.** One relay was enough both to renew the lease and to take it, so the two quorums need not meet.
+
+**Fix.** They are now unequal. One relay still renews. But a host that might have a *predecessor* takes the lease only if all the relays answer, have run for a whole term, and have no claim of that host's.
+A predecessor is a host that last reported itself first, or one of the same part that fell silent without a goodbye. Relays copy those rows and keep them on disk, and a host names the last that it followed to a relay that has lost them.
+A holder whose lease has run out takes it again by the same rule.
+
+**What is left.** Hosts that all *start* in a region that is already split have never been heard of by the other side's relay, or have said goodbye to it. Each side then sees just what a replica sees that starts beside a dead relay, and that one must serve (D15, R3).
+Only a lease at the stores could tell the two apart. It was not built: each replica's renewals would cross the link, against D17. `test_hosts_that_start_in_a_split_region_form_one_replica` is expected to fail.
+
+**Test.** `test_no_spare_leads_beside_a_first_host_that_it_has_lost_when`.
+
+**Cost.** With both a first host and a relay lost, no other address takes over until that relay is back, or the host is forgotten. Just after a relay's start a takeover waits up to 18 s more. A relay that lies can hold off a takeover, though not a start.

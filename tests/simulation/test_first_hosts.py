@@ -20,6 +20,10 @@ from weightrelay.errors import NoSpace
 _SHAPE = Shape(1, workers=4, lease_s=15, second_lease_s=15, keyframe_every=20, step_s=6, hosts=4)
 
 
+class _TwoFirstHostsError(Exception):
+    pass
+
+
 class _Doubled(Replicas):
     """One replica of two stages, with two hosts for each."""
 
@@ -144,6 +148,21 @@ def _hide_the_first_host(fault: str) -> None:
 )
 def test_no_spare_leads_beside_a_first_host_that_it_has_lost_when(fault: str) -> None:
     _apart(_hide_the_first_host, fault)
+
+
+def _start_apart() -> None:
+    with _Doubled.running(World(1), _SHAPE) as fleet:
+        schedule, (near, far) = Schedule(fleet), fleet.relays
+        _part(schedule, [near, *fleet.workers[:2]], [far, *fleet.workers[2:]])
+        schedule._start()
+        fleet.world.run(40)
+        if sum(it.replica.is_first for it in fleet._workers.values()) > 1:
+            raise _TwoFirstHostsError
+
+
+@pytest.mark.xfail(strict=True, raises=_TwoFirstHostsError, reason="W33: no majority of relays")
+def test_hosts_that_start_in_a_split_region_form_one_replica() -> None:
+    _apart(_start_apart)
 
 
 def _desert_the_first_host() -> None:
