@@ -174,8 +174,8 @@ def pin(log, worker, name, hold_s, released=None, as_file=False):
                 "tag": pinned.version,
                 "hash": pinned.hash,
                 "seen": [seen_hash(pinned)],
-                "files": weights.digests(pinned.files),
             }
+            event["files"] = weights.digests(pinned.files)
             if as_file:  # as an engine reads it, by its header
                 event["seen"].append(weights.hash_of(weights.read_safetensors(pinned.path)))
             while now() < event["t1"] + hold_s and not pinned.revoked:

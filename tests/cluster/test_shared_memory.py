@@ -416,8 +416,9 @@ def test_a_change_to_the_small_files_costs_no_new_buffer(start: Start) -> None:
     for files in ({"config.json": b"{ }"}, {"config.json": b"{ }"}, {"vocab.txt": b"a", "b": b""}):
         host.files = files
         host.publish()
-        weights = host.read()
-        assert weights.path in paths and weights.files == files
+        assert host.read().path in paths
+        with host.reader.pin() as weights:
+            assert weights.files == files
 
 
 @pytest.mark.skipif(not mapping._CAN_MOVE_PAGES, reason="needs Linux 5.13")
