@@ -513,8 +513,8 @@ def test_an_interrupt_at_any_moment_leaves_the_tensors_alone_and_the_publisher_u
     assert not read_too_late
 
 
-@pytest.mark.xfail(raises=ChildProcessError, reason="H24: libuv joins the parent's threads")
-def test_a_forked_child_can_end_by_sys_exit(launch: Launch) -> None:
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_a_forked_child_can_end_by_sys_exit(launch: Launch, host: str) -> None:
     script = """
 import os, sys, weightrelay
 weightrelay.Publisher(sys.argv[1]).close()
@@ -522,7 +522,8 @@ if os.fork():
     print(os.wait()[1])
 """
     config = launch(regions=0, settings=QUICK).config_path
-    if status := int(subprocess.check_output([sys.executable, "-c", script, config])):
+    (own := config.with_name("own.toml")).write_text(config.read_text().replace("127.0.0.1", host))
+    if status := int(subprocess.check_output([sys.executable, "-c", script, own])):
         raise ChildProcessError(f"its status was {status}")
 
 

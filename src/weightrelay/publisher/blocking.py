@@ -14,8 +14,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, NoReturn, Protocol, Self, TypeVar
 
-import uvloop
-
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, BadWeights, WeightRelayError
 from weightrelay.files.tensorfile import TensorFiles
@@ -28,6 +26,7 @@ from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
 from weightrelay.publisher.keeping import Keeper
 from weightrelay.publisher.leader import Leader
+from weightrelay.publisher.loop import PublisherLoop
 from weightrelay.publisher.metrics import measured
 from weightrelay.publisher.previous import Files, Lineage, Options
 from weightrelay.publisher.ranks.group import Group
@@ -140,7 +139,7 @@ class Publisher:
         self._is_closing = self._is_closed = False
         self._exchanged: threading.Event | None = None  # set once the last collectives are over
         self._pid = os.getpid()  # A forked child has the loop, but not its thread.
-        self._loop = uvloop.new_event_loop()
+        self._loop = PublisherLoop()
         self._loop.set_exception_handler(report_loop_error)
         self._stop, self._stopped = asyncio.Event(), Latch()
         threading.Thread(
