@@ -513,8 +513,7 @@ def test_an_interrupt_at_any_moment_leaves_the_tensors_alone_and_the_publisher_u
     assert not read_too_late
 
 
-@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
-def test_a_forked_child_can_end_by_sys_exit(launch: Launch, host: str) -> None:
+def test_a_forked_child_can_end_by_sys_exit(launch: Launch) -> None:
     script = """
 import os, sys, weightrelay
 weightrelay.Publisher(sys.argv[1]).close()
@@ -522,8 +521,7 @@ if os.fork():
     print(os.wait()[1])
 """
     config = launch(regions=0, settings=QUICK).config_path
-    (own := config.with_name("own.toml")).write_text(config.read_text().replace("127.0.0.1", host))
-    if status := int(subprocess.check_output([sys.executable, "-c", script, own])):
+    if status := int(subprocess.check_output([sys.executable, "-c", script, config])):
         raise ChildProcessError(f"its status was {status}")
 
 

@@ -521,7 +521,6 @@ def test_a_late_edit_of_a_setting_that_layers_only_derive_from_is_left_out() -> 
     assert published_settings(model)["query_pre_attn_scalar"] == 100
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: the stand-in has none")
 def test_a_wrapper_that_calls_the_model_s_inner_layers_is_tried() -> None:
     class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
         def forward(self, ids: Any) -> Any:
@@ -547,3 +546,13 @@ def test_ranks_that_all_have_the_same_experts_are_refused(
 
     monkeypatch.setattr(checkpoint, "_same_view", of_the_first_expert)
     on_two_ranks(launch(regions=0), train)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: it gets only token ids")
+def test_a_wrapper_that_works_on_an_image_first_is_tried() -> None:
+    class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
+        def forward(self, ids: Any, image: Any) -> Any:
+            return self.net(ids, pixel_values=image.permute(0, 3, 1, 2)).logits / 0.5
+
+    with pytest.raises(BadWeights, match="changes the logits"):
+        published(Wrapper({"net": tiny_model()}))

@@ -114,7 +114,7 @@ def _changes_logits(wrapper: Any, name: str, model: Any, size: int) -> bool:
     """False too if it can't be called, or neither returns scores of tokens nor normalises any."""
     ids, own = torch.ones(_SHAPE, dtype=torch.long), _known_logits(size)
     for given in ids, _Batch(input_ids=ids, attention_mask=ids):
-        for scores in _scores_in_a_call(wrapper, name, model.config, given, own):
+        for scores in _scores_in_a_call(wrapper, name, model, given, own):
             if (are_others := _are_others(scores, own)) is not None:
                 return are_others
     return False
@@ -170,17 +170,23 @@ def _copy_of(value: Any, depth: int = 2) -> Any:
 
 
 def _scores_in_a_call(
-    wrapper: Any, name: str, config: Any, given: object, own: Any
+    wrapper: Any, name: str, model: Any, given: object, own: Any
 ) -> tuple[list[Any], list[Any]]:
     """What it returns, and what it makes of the logits and then normalises, as for a loss."""
     from transformers.modeling_outputs import CausalLMOutputWithPast
+
+    config, head = model.config, model.get_output_embeddings()
 
     def giving(logits: Any) -> Any:
         states = (torch.zeros(*_SHAPE, config.get_text_config().hidden_size),)
         logits, loss = logits.repeat(*_SHAPE, 1), torch.zeros(())
         output = CausalLMOutputWithPast(logits=logits, hidden_states=states)
         vars(output)["loss"] = loss  # It is no item, so that the logits stay the first.
-        return _StandIn(output, config)
+        made: object = _StandIn(output, config)
+        backbone, last = _StandIn(_States(*states), config), _StandIn(logits, config)
+        parts = {n: last if it is head else backbone for n, it in model.named_children()}
+        vars(made).update(parts, get_decoder=lambda: backbone, get_output_embeddings=lambda: last)
+        return made
 
     def in_place_of(part: Any) -> Any:
         """A value head or a reference model may be sharded, and must enter no collective."""
