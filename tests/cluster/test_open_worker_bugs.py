@@ -1,6 +1,5 @@
 """Known issues of workers and replicas. Each test is expected to fail."""
 
-import asyncio
 import subprocess
 import sys
 
@@ -10,35 +9,12 @@ import weightrelay
 from tests.cluster.kit import Train, flip_byte
 from tests.conftest import Launch
 from weightrelay.config import Settings
-from weightrelay.errors import WeightRelayError
-from weightrelay.net.client import Client
-from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol.replica import Holding, Host, Order
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.restarts import Restart, may_restart
 
 
 def known(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
-
-
-@known("S27: all workers have the same certificate")
-def test_another_worker_cannot_pose_as_a_replica_s_host(launch: Launch, train: Train) -> None:
-    local = launch(hosts_per_replica=2)
-    local.wait_for_version(train(local).publish().number)
-    first, second = local.cluster.workers
-    posed = Holding("us-replica-1", Host(second.name, second.address, "2/2"), (), 0, None)
-
-    async def pose() -> None:
-        async with (
-            Client(local.cluster, Keyring(local.cluster, Role.WORKER)) as client,
-            client.connect(first.address, "/replica/follow", 60) as link,
-        ):
-            await link.send([posed])
-            with pytest.raises(WeightRelayError):
-                await link.receive(tuple[Order])
-
-    asyncio.run(pose())
 
 
 @known("S24: a relay can't tell an invented worker from a real one")

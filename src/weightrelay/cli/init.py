@@ -65,6 +65,7 @@ def run(
         if engine_settings := (cluster := load_cluster(path)).engine:
             engine_path(engine_settings.kind)
         Authority(cluster).name_new_hosts()
+        Authority(cluster).key_listed_replicas()
         _write_folders(path)
         print(
             "Running nodes follow new stores, relays and etcd. For the rest, restart them in turn."
@@ -105,6 +106,8 @@ def _write_folders(config: Path) -> None:
         command = f"weightrelay run {shlex.quote(str(path))}"
         if folder.machine.host:
             place = f"{folder.machine.host} ({', '.join(folder.roles)})"
+        elif folder.replica:
+            place = f"the hosts of {folder.replica}"
         elif folder.machine.region:
             place = f"every worker in {folder.machine.region}"
         elif folder.name == "trainer":

@@ -16,7 +16,7 @@ import tomli_w
 from weightrelay.config import Cluster, addresses_of, load_cluster, read_config, split_address
 from weightrelay.errors import BadConfig
 from weightrelay.net.authority import write_text
-from weightrelay.net.keyring import Role
+from weightrelay.net.keyring import Role, keyed_replicas, replica_folder
 
 CONFIG = "cluster.toml"
 MACHINES = "machines"
@@ -34,10 +34,12 @@ class Folder(NamedTuple):
     name: str
     machine: Machine
     roles: list[str]
+    replica: str | None = None  # whose hosts and spares it is for
 
     @property
     def keys(self) -> set[str]:
         own = {Role.OPERATOR if role == "monitor" else role for role in self.roles}
+        own |= {replica_folder(self.replica)} if self.replica else set()
         return {"trust", *own, *(["client"] if self.machine == Machine() else [])}
 
 
@@ -58,6 +60,11 @@ def plan_folders(cluster: Cluster) -> list[Folder]:
             hosts[host_of(address)].append(role)
     regions = dict.fromkeys(relay.region for relay in cluster.relays)
     shared = [Folder(f"{it}-workers", Machine(region=it), ["worker"]) for it in regions]
+    keyed = keyed_replicas(cluster.keys_dir) if cluster.keys_dir else []
+    replicas = dict.fromkeys(
+        (it.replica, it.region) for it in cluster.workers if it.replica in keyed
+    )
+    shared += [Folder(f"{it}.{at}", Machine(region=at), ["worker"], it) for it, at in replicas]
     shared += [Folder(role, Machine(), [role]) for role in ("trainer", "operator")]
     taken = {folder.name for folder in shared}
     return [

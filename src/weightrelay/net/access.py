@@ -2,7 +2,7 @@
 
 import base64
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 
 from aiohttp import web
 
@@ -19,6 +19,8 @@ Routes = Mapping[tuple[str, ...], Iterable[web.RouteDef | ChannelRoute]]
 # Beside the roles, two more kinds of caller: whoever has an API key, and anyone at all.
 API_KEY = "api key"
 ANYONE = "anyone"
+# Beside the workers' role, it narrows that to the hosts of this node's own replica.
+OWN_REPLICA = "this replica's hosts"
 WATCHERS = (*Role, API_KEY)
 
 
@@ -28,6 +30,8 @@ def guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handle
         has_key = keys.knows_api_key(_api_key_of(request))
         if role:
             metrics.REQUESTS.labels(role).inc()
+        if role in callers and OWN_REPLICA in callers:
+            check_hosts(keys, keys.replica, names_in(request))
         if role in callers or (has_key and API_KEY in callers):
             return await handler(request)
         if API_KEY in callers:
@@ -37,8 +41,19 @@ def guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handle
     return guard if keys.is_secure and ANYONE not in callers else handler
 
 
+def check_hosts(keys: Keyring, replica: str | None, names: Collection[str]) -> None:
+    """Raises unless a certificate with these host names may speak for a host of that replica."""
+    if keys.name_of_hosts(replica) not in (*names, Role.WORKER.host_name):
+        raise Forbidden(f"only its own hosts may speak for {replica}: use that replica's keys")
+
+
+def names_in(request: web.Request) -> list[str]:
+    certificate = request.get_extra_info("peercert") or {}
+    return [name for _, name in certificate.get("subjectAltName", ())]
+
+
 def forbidden(role: str | None, callers: tuple[str, ...]) -> Forbidden:
-    needed = " or ".join(callers)
+    needed = " or ".join(it for it in callers if it != OWN_REPLICA)
     return Forbidden(f"{role or 'an unknown caller'} may not do this: use the keys of {needed}")
 
 

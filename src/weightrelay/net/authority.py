@@ -25,11 +25,15 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from weightrelay.config import Cluster, split_address
 from weightrelay.errors import BadConfig
 from weightrelay.net.keyring import (
+    KEYED_REPLICAS,
     SIGNERS,
     Role,
     hash_api_key,
     is_endorsement,
+    keyed_replicas,
     read_keys,
+    replica_folder,
+    replica_host_name,
     tls_context,
 )
 from weightrelay.runtime.writing import output_file, write_at
@@ -57,6 +61,7 @@ class Authority:
         self._secrets.mkdir(0o700, parents=True)
         self.add_generation()
         self.issue()
+        self.key_listed_replicas()
 
     def add_generation(self) -> None:
         """Everyone is to trust it before anyone uses it."""
@@ -80,10 +85,28 @@ class Authority:
         for role in Role:
             issuer = etcd_ca if role is Role.ETCD else ca
             write_text(self._folder / role / "tls.pem", issuer.issue(role, self._hosts(role)).pem)
+        for replica in keyed_replicas(self._folder):
+            self._issue_for(replica)
         for role in SIGNERS:
             write_text(self._folder / role / "etcd.pem", etcd_ca.issue(role, []).pem)
             write_text(self._folder / role / "signing.key", (newest / f"{role}.key").read_text())
         write_text(self._folder / "client" / "api-key", (newest / "api-key").read_text())
+
+    def key_listed_replicas(self) -> None:
+        """From now on, only a worker that has such a replica's certificate can be its host."""
+        listed = {node.replica for node in self._cluster.workers if node.replica}
+        keyed = set(keyed_replicas(self._folder))
+        for replica in sorted(listed - keyed):
+            if self.is_rotating:
+                raise BadConfig(f"{replica} needs a certificate: finish the rotation first")
+            self._issue_for(replica)
+        if listed != keyed:
+            write_text(self._folder / KEYED_REPLICAS, "\n".join([*sorted(listed), ""]), public=True)
+
+    def _issue_for(self, replica: str) -> None:
+        ca = _Identity.read(self._generations()[-1] / "ca.pem")
+        own = ca.issue(Role.WORKER, [replica_host_name(replica), *self._hosts(Role.WORKER)])
+        write_text(self._folder / replica_folder(replica) / "tls.pem", own.pem)
 
     def name_new_hosts(self) -> None:
         """Issues again if a configured host is in no certificate. Only then are secrets needed."""

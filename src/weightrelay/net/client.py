@@ -63,7 +63,8 @@ class Client:
         self._resolver = resolver = Resolver(self._is_worker)
         self._pool = _ConnectionPool(make_socket, resolver)
         self._control_pool = _ConnectionPool(make_control_socket, resolver)
-        self._pools = [self._pool, self._control_pool]
+        self._replica_pool = _ConnectionPool(make_socket, resolver)
+        self._pools = [self._pool, self._control_pool, self._replica_pool]
         probe = partial(self.request, method="GET", path="/readyz" if needs_ready else "/healthz")
         self._liveness = Liveness(self._roles, probe)
         self._channel_pools: dict[tuple[str, str], ChannelPool] = {}  # by address and path
@@ -100,6 +101,9 @@ class Client:
         """Whose certificate it must show. Workers join without being listed."""
         return self._roles.get(address, Role.WORKER)
 
+    def _name_of(self, peer: Role, in_replica: bool) -> str:
+        return self.keys.name_of_hosts(self.keys.replica) if in_replica else peer.host_name
+
     def _is_worker(self, host: str, port: int) -> bool:
         """A URL's host is in lower case, however the configuration spells it."""
         return f"{host}:{port}" not in map(str.lower, self._roles)
@@ -116,8 +120,11 @@ class Client:
         *,
         timeout_s: float | None,
         limit_bytes: int = _SMALL_REPLY_BYTES,
+        in_replica: bool = False,
     ) -> bytearray:
-        return await self._send(self._pool, address, method, path, body, timeout_s, limit_bytes)
+        """With `in_replica`, the server must show that it is a host of this node's replica."""
+        pool = self._replica_pool if in_replica else self._pool
+        return await self._send(pool, address, method, path, body, timeout_s, limit_bytes)
 
     async def ask(
         self, address: str, method: str, path: str, body: bytes | None = None, *, timeout_s: float
@@ -184,7 +191,9 @@ class Client:
                     headers=headers,
                     allow_redirects=False,
                     ssl=tls or True,
-                    server_hostname=peer.host_name if tls else None,
+                    server_hostname=self._name_of(peer, pool is self._replica_pool)
+                    if tls
+                    else None,
                 ) as response,
             ):
                 if peer is not Role.ETCD:
@@ -237,6 +246,7 @@ class Client:
         timeout_s: float,
         *,
         data_bytes: int = 0,
+        in_replica: bool = False,
     ) -> AsyncIterator[Channel]:
         """`timeout_s` is for opening it. Closing it doesn't wait for the other node.
 
@@ -244,7 +254,7 @@ class Client:
         """
         if self._is_closed:
             raise Unavailable(f"{address}: this client has been closed")
-        peer = self.role_at(address)
+        peer = self._name_of(self.role_at(address), in_replica)
         with self._blaming(address):
             async with asyncio.timeout(timeout_s):
                 places = await self._resolver.places_of(address)

@@ -48,10 +48,30 @@ class Role(StrEnum):
 
 SIGNERS = (Role.TRAINER, Role.STORE)  # These two are also the only ones that may reach etcd.
 
+KEYED_REPLICAS = "trust/replicas"  # the names of those whose hosts have a certificate of their own
+
+
+def keyed_replicas(folder: Path) -> list[str]:
+    with contextlib.suppress(FileNotFoundError):
+        return (folder / KEYED_REPLICAS).read_text().split()
+    return []
+
+
+def replica_folder(replica: str) -> str:
+    return f"replica-{replica}"
+
+
+def replica_host_name(replica: str) -> str:
+    """In that certificate, beside a worker's. A replica's own name need not be a host's."""
+    return f"{hashlib.sha256(replica.encode()).hexdigest()[:32]}.replica.weightrelay"
+
 
 class _Loaded:
-    def __init__(self, folder: Path, role: Role) -> None:
-        own, trust = folder / role, folder / "trust"
+    def __init__(self, folder: Path, role: Role, replica: str | None) -> None:
+        self.replica_names = {it: replica_host_name(it) for it in keyed_replicas(folder)}
+        is_keyed = replica is not None and replica in self.replica_names
+        own = folder / (replica_folder(str(replica)) if is_keyed else role)
+        trust = folder / "trust"
         self.client = tls_context(ssl.PROTOCOL_TLS_CLIENT, own / "tls.pem", trust / "ca.pem")
         self.identity = hashlib.sha256((own / "tls.pem").read_bytes()).digest()
         self.server = tls_context(ssl.PROTOCOL_TLS_SERVER, own / "tls.pem", trust / "ca.pem")
@@ -86,8 +106,9 @@ class _Loaded:
 class Keyring:
     """In a cluster without keys it signs with zeros, and trusts everybody."""
 
-    def __init__(self, cluster: Cluster, role: Role) -> None:
-        self.role = role
+    def __init__(self, cluster: Cluster, role: Role, replica: str | None = None) -> None:
+        self.role, self.replica = role, replica
+        self._own_folders = [role, *([replica_folder(replica)] if replica else [])]
         self._folder = cluster.keys_dir
         self._loaded: _Loaded | None = None
         self._stamp: object = None
@@ -151,9 +172,9 @@ class Keyring:
             self._trouble.end()
         except (OSError, ValueError) as error:
             self._failed_loads += 1
-            problem = f"can't load {self._folder}/{{trust,{self.role}}} ({error})"
+            problem = f"can't load {self._folder}/{{trust,{','.join(self._own_folders)}}} ({error})"
             if self._loaded is None:
-                advice = f"use a folder that has the {self.role}'s keys"
+                advice = f"use a folder that has the {self._own_folders[-1]}'s keys"
                 raise BadConfig(
                     f"{problem}: {advice}, or copy them from where `init` ran"
                 ) from None
@@ -184,6 +205,11 @@ class Keyring:
             return None
         subject = dict(pair for part in certificate["subject"] for pair in part)
         return str(subject.get("organizationalUnitName"))
+
+    def name_of_hosts(self, replica: str | None) -> str:
+        """The host name that the certificate of each of its hosts must have."""
+        names = self._loaded.replica_names if self._loaded else {}
+        return names.get(replica or "", Role.WORKER.host_name)
 
     def knows_api_key(self, key: str) -> bool:
         loaded = self._loaded
@@ -233,10 +259,12 @@ class Keyring:
             raise Corrupt(f"it is not signed by a {signer} key that this node trusts")
 
     def _reload(self, folder: Path) -> None:
-        files = [*_files_in(folder / "trust"), *_files_in(folder / self.role)]
+        files = [
+            file for name in ("trust", *self._own_folders) for file in _files_in(folder / name)
+        ]
         stamp = sorted((file.path, file.stat().st_ino, file.stat().st_ctime_ns) for file in files)
         if stamp != self._stamp:
-            self._loaded = _Loaded(folder, self.role)
+            self._loaded = _Loaded(folder, self.role, self.replica)
             self._stamp = stamp  # Only now, so that a load that failed is tried again.
 
 

@@ -14,10 +14,10 @@ import msgspec
 
 from weightrelay.config import split_address
 from weightrelay.errors import Missing, WeightRelayError
-from weightrelay.net.access import Routes, forbidden
+from weightrelay.net.access import OWN_REPLICA, Routes, check_hosts, forbidden
 from weightrelay.net.channel import MAX_CALLER_FRAME_BYTES, MAX_FRAME_BYTES, Channel, ChannelRoute
 from weightrelay.net.compatibility import check_caller, check_server
-from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.keyring import Keyring
 from weightrelay.net.pump import Connection
 from weightrelay.net.refusals import STATUS_OF, error_of
 from weightrelay.net.tls import Peer
@@ -52,7 +52,7 @@ class Unanswered(ConnectionError):
 async def dial(
     connect: Callable[[], Awaitable[socket.socket]],
     keys: Keyring,
-    server: Role,
+    server_name: str,
     address: str,
     path: str,
     data_bytes: int,
@@ -64,7 +64,7 @@ async def dial(
         except OSError as error:
             raise ConnectionError(f"can't connect ({type(error).__name__})") from None
         connected.send(CHANNEL_PREAMBLE, socket.MSG_MORE)
-        connection = Connection(connected, context, server.host_name, MAX_FRAME_BYTES)
+        connection = Connection(connected, context, server_name, MAX_FRAME_BYTES)
         on_failure.callback(connection.close)
         connection.allow_bodies(data_bytes)
         try:
@@ -121,6 +121,8 @@ class Acceptor:
         callers, route = self._routes[greeting.path]
         if self._keys.is_secure and role not in callers:
             raise forbidden(role, callers)
+        if peer and OWN_REPLICA in callers:
+            check_hosts(self._keys, self._keys.replica, peer.names)
         route.check()
         return greeting.path
 

@@ -38,6 +38,7 @@ class Peer(NamedTuple):
 
     authority: bytes
     role: str
+    names: tuple[str, ...] = ()  # of hosts
 
 
 class Context:
@@ -93,7 +94,11 @@ class Session:
         size_bytes = _LIB.BIO_get_mem_data(bio, start)
         certificate = x509.load_der_x509_certificate(_FFI.buffer(start[0], size_bytes)[:])
         units = certificate.subject.get_attributes_for_oid(x509.NameOID.ORGANIZATIONAL_UNIT_NAME)
-        return Peer(certificate.issuer.public_bytes(), str(units[-1].value) if units else "")
+        lists = (
+            it.value for it in certificate.extensions if it.oid == x509.SubjectAlternativeName.oid
+        )
+        names = tuple(name for it in lists for name in it.get_values_for_type(x509.DNSName))
+        return Peer(certificate.issuer.public_bytes(), str(units[-1].value) if units else "", names)
 
 
 def _new_bio() -> Any:

@@ -56,15 +56,16 @@ class Claims:
     """A relay's record."""
 
     def __init__(self) -> None:
-        self._by_address: dict[str, tuple[Candidacy, float]] = {}  # the longest silent first
+        # By replica too, so that none can end another's. The longest silent come first.
+        self._by_address: dict[tuple[str, str], tuple[Candidacy, float]] = {}
 
     def take(self, asked: Candidacy, now_s: float, head_lease_s: float) -> list[Host]:
         """Returns that replica's claimants."""
-        self._by_address.pop(asked.host.address, None)
+        self._by_address.pop(key := (asked.replica, asked.host.address), None)
         if len(self._by_address) >= MAX_WORKERS:
             del self._by_address[next(iter(self._by_address))]
         if asked.claims:
-            self._by_address[asked.host.address] = asked, now_s
+            self._by_address[key] = asked, now_s
         since_s = now_s - term_s(head_lease_s) * DRIFT_MARGIN
         live = (claim for claim, at_s in self._by_address.values() if at_s > since_s)
         return [claim.host for claim in live if claim.replica == asked.replica][:MAX_PARTS]

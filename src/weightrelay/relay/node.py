@@ -13,12 +13,13 @@ from aiohttp import web
 from weightrelay.codec.piece import Attempt, Item, is_compacted
 from weightrelay.config import Cluster, RegionNode, addresses_of, find_node
 from weightrelay.errors import BadConfig, Corrupt
-from weightrelay.net.access import Routes
+from weightrelay.net.access import Routes, check_hosts, names_in
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Advice, PendingVersion, Series, Waiting, locate
+from weightrelay.protocol.election import Candidacy
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
@@ -163,7 +164,7 @@ class Relay:
             (Role.WORKER,): [
                 self._seeder.route("/subscribe/worker"),
                 web.post("/goodbye", self._goodbye),
-                web.post("/replica", self._registry.get_replica),
+                web.post("/replica", self._replica),
                 web.post("/restart", self._registry.get_restart),
             ],
             (Role.OPERATOR,): [web.post("/forget", self._registry.post_forget)],
@@ -256,13 +257,24 @@ class Relay:
 
     async def _goodbye(self, request: web.Request) -> web.Response:
         condition = messages.decode(await request.read(), Condition)
+        self._check_speaks_for(condition.replica, request)
         self._registry.take_goodbye(condition, request.query.get("address"))
         return web.Response()
+
+    async def _replica(self, request: web.Request) -> web.Response:
+        self._check_speaks_for(messages.decode(await request.read(), Candidacy).replica, request)
+        return await self._registry.get_replica(request)
+
+    def _check_speaks_for(self, replica: str | None, request: web.Request) -> None:
+        if replica and self._client.keys.is_secure:
+            check_hosts(self._client.keys, replica, names_in(request))
 
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)
         keys = self._client.keys
         role = keys.role_of(request.get_extra_info("peercert")) if keys.is_secure else Role.WORKER
+        if query.report and role == Role.WORKER:
+            self._check_speaks_for(query.report.condition.replica, request)
         # The report is taken first: the worker counts it as told even if it is then refused.
         with self._registry.attending(query.address, query.report if role == Role.WORKER else None):
             if not query.urgent:  # One in a hurry may have no other relay.

@@ -7,7 +7,7 @@ from aiohttp import web
 
 from weightrelay.config import Cluster, WorkerNode, split_address
 from weightrelay.errors import BadConfig, Stale
-from weightrelay.net.access import ANYONE, API_KEY, Routes
+from weightrelay.net.access import ANYONE, API_KEY, OWN_REPLICA, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.server import check_probe
@@ -139,7 +139,7 @@ class EngineWorker(Worker):
             **routes,
             (ANYONE,): [web.get("/health", self._answer_health)],
             (API_KEY,): self._gateway.routes(self._open_requests),
-            (Role.WORKER,): [*routes[Role.WORKER,], *self._stage.routes()],
+            (Role.WORKER, OWN_REPLICA): [*routes[Role.WORKER, OWN_REPLICA], *self._stage.routes()],
         }
 
     async def more_metrics(self) -> bytes:

@@ -71,7 +71,9 @@ class Following:
             async with contextlib.AsyncExitStack() as links:
                 while True:
                     async with links.pop_all():
-                        opening = self._client.connect(host.address, "/replica/follow", SILENCE_S)
+                        opening = self._client.connect(
+                            host.address, "/replica/follow", SILENCE_S, in_replica=True
+                        )
                         link = await links.enter_async_context(opening)
                         await link.send([self._replica.holding()])
                         await self._take_order(link)

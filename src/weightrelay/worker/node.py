@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from weightrelay.config import Cluster, WorkerNode, addresses_of
 from weightrelay.errors import Missing, Stale
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.net.access import API_KEY, Routes
+from weightrelay.net.access import API_KEY, OWN_REPLICA, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import Role
@@ -175,8 +175,8 @@ class Worker:
                 web.post("/rollout", self._open_requests.counted(rollouts.handle)),
                 web.route("*", "/v1/{rest:.*}", _lacks_engine),
             ],
-            (Role.WORKER,): [
-                *(self._swarm.routes() if self._is_live else ()),
+            (Role.WORKER,): self._swarm.routes() if self._is_live else [],
+            (Role.WORKER, OWN_REPLICA): [
                 *self._leading.routes(),
                 web.post(
                     "/replica/rollout", self._open_requests.counted(rollouts.handle_forwarded)

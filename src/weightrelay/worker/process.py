@@ -41,7 +41,7 @@ async def run_worker(
         own_folder(cluster.data_dir(node)),
         _own_shared_memory(shm_dir, will_restart) as restore_folder,
     ):
-        async with Client(cluster, Keyring(cluster, Role.WORKER), node) as client:
+        async with Client(cluster, Keyring(cluster, Role.WORKER, node.replica), node) as client:
             if make_engine is None:
                 worker = Worker(cluster, node, client, version)
             else:  # Most of a worker's start is imports, so only one with an engine pays for these.

@@ -201,7 +201,13 @@ class Replica:
         Raises Stale, with the host's name."""
         body = messages.encode(question)
         request = self._client.request(
-            host.address, "POST", path, body, timeout_s=None, limit_bytes=_MAX_REPLY_BYTES
+            host.address,
+            "POST",
+            path,
+            body,
+            timeout_s=None,
+            limit_bytes=_MAX_REPLY_BYTES,
+            in_replica=True,
         )
         try:
             return messages.decode(await first_of(request, self._fail_when_lost(host)), kind)
