@@ -226,6 +226,18 @@ class Pace(_Message, frozen=True, tag=40):
     bytes_per_s: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)] | None  # None lifts the cap.
 
 
+class Fitness(_Message, frozen=True, tag=44):
+    """A relay tells another of its region whether its NIC is too slow for a share of the link.
+
+    It says so as a subscriber. As a source it could only queue the news behind the very pieces that
+    it is slow to send. See `yielding.py`.
+    """
+
+    relay: Address
+    is_slow: bool
+    is_downloading: bool  # although it is slow, so it needs its part of any limit on the link
+
+
 # From a source to a subscriber.
 
 
@@ -309,9 +321,8 @@ class Note(_Message, frozen=True, tag=21):
     is_fresh: bool = True  # If not, a store has kept it for a relay that has only now subscribed.
 
 
-FromSubscriber = (
-    Ping | Leaving | Hello | Request | StandingRequest | Due | Stalled | Waiting | Note | Pace
-)
+FromRelay = StandingRequest | Due | Note | Pace | Fitness
+FromSubscriber = Ping | Leaving | Hello | Request | Stalled | Waiting | FromRelay
 Advice = PeerList | PendingVersion | Lacking
 LinkNews = Intake | Congested | WindowFull
 FromSource = Ping | Leaving | Announcement | Block | Refusal | Advice | Note | LinkNews

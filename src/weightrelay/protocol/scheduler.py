@@ -423,6 +423,8 @@ class Scheduler:
         crossing_version = self.link.oldest_held_up(now_s)
         stalled, left = [], []
         for series, want in list(self._wants.items()):
+            if self.link.siblings.slow and self._is_needed(series):
+                want.stalled |= self.link.siblings.owed_by_slow(series)
             if not want.bits:
                 del self._wants[series]
                 self.link.update_claims(series)

@@ -19,17 +19,23 @@ class Sibling(Enum):
     -> DISTRUSTED   Its claims have caused two stalls in a row, or one while it was PARTED. That
                     ends after two minutes, or if it is heard and this relay has caught up, or if it
                     comes back within reach.
+    UP <-> SLOW     It says that its NIC is too slow to pass pieces on, or that it no longer is.
     """
 
     UP = "is heard directly, owns a share, and is believed"
     PARTED = "is heard only through the stores, and is believed"
     DISTRUSTED = "may be using the link, but owns no share and is not believed"
+    SLOW = "is heard, but owns no share, and what it holds is not counted on"
     DOWN = "is not heard at all"
 
     @classmethod
-    def of(cls, *, is_heard: bool, sends_notes: bool, is_distrusted: bool) -> "Sibling":
+    def of(
+        cls, *, is_heard: bool, sends_notes: bool, is_distrusted: bool, is_slow: bool
+    ) -> "Sibling":
         if not (is_heard or sends_notes):
             return cls.DOWN
+        if is_slow:
+            return cls.SLOW
         if is_distrusted:
             return cls.DISTRUSTED
         return cls.UP if is_heard else cls.PARTED
@@ -44,6 +50,7 @@ class Siblings:
         self._table, self._wants = table, table.wants
         self._parted: dict[str, Source] = {}  # by sibling: what its notes say
         self.distrusted: Collection[str] = ()
+        self.slow: Collection[str] = ()
 
     def parted(self, relays: Mapping[str, Iterable[Announcement]]) -> None:
         """These are now the relays that are up but out of reach, with what they have announced.
@@ -79,7 +86,12 @@ class Siblings:
             is_heard=not is_noted and not sibling.refusals and sibling.silent_ticks < 2,
             sends_notes=is_noted,
             is_distrusted=sibling.name in self.distrusted,
+            is_slow=sibling.name in self.slow,
         )
+
+    def owed_by_slow(self, series: Series) -> int:
+        slow = (it for it in self._table.in_region() if it.name in self.slow)
+        return union([it.requested[series] for it in slow])
 
     def taken(self, series: Series) -> int:
         """What another relay holds or has requested."""

@@ -2,8 +2,9 @@
 
 What a relay downloads and can't pass on has to cross again. Its sibling can't tell it so in time,
 since that sees the same late replies from either end. So a relay counts the bytes that it has sent.
-One that *yields* owns nothing. It still seeds what the others give it, and that shows when its NIC
-has recovered, at no cost to the link.
+One that *yields* owns nothing. If it is slow it also takes back its requests, and tells the others
+to count on nothing that it holds. It still seeds what they give it, and that shows when its NIC has
+recovered, at no cost to the link.
 
 A relay that runs only in short bursts yields too. Its kernel would go on downloading, and its
 pauses may be too short for it to be taken for frozen.
@@ -38,7 +39,11 @@ class Yielding:
     @property
     def is_on(self) -> bool:
         runs_in_bursts = self._keeps_freezing or self._pauses >= _PAUSES_IN_A_ROW
-        return self._failed_bytes < math.inf or runs_in_bursts
+        return self.is_slow or runs_in_bursts
+
+    @property
+    def is_slow(self) -> bool:
+        return self._failed_bytes < math.inf
 
     def end(self) -> None:
         self._failed_bytes = math.inf

@@ -26,6 +26,7 @@ from weightrelay.protocol.announcements import (
     NOTE_SERIES,
     Advice,
     Announcement,
+    Fitness,
     Hello,
     ItemSet,
     Note,
@@ -102,6 +103,10 @@ class Link:
         self._first_store = cluster.relays.index(node)  # So relays share the load among them.
         self._waited_at_s: dict[Series, float] = {}  # when a worker last said that it was waiting
         self._yielding = Yielding()
+        self._fitness: dict[str, Fitness] = {}  # what each sibling has last said of itself
+        self._told: dict[str, tuple[object, Fitness]] = {}  # to each, and on which connection
+        self._has_withdrawn = False
+        for_siblings.on_fitness = self._on_fitness
         self._new_deltas = Recent[Series, None](STANDING_SERIES)
         self._stalls: dict[str, tuple[int, float]] = {}  # each sibling's last: its version and time
         self._distrusted_until_s: dict[str, float] = {}
@@ -223,15 +228,19 @@ class Link:
                 is_heard=it not in unheard,
                 sends_notes=it in parted,
                 is_distrusted=it in self._distrusted_until_s,
+                is_slow=it in self.scheduler.link.siblings.slow,
             )
             for it in self._siblings(self._client.cluster)
         }
 
-    def _count_running_relays(self) -> int:
-        return 1 + sum(state is not Sibling.DOWN for state in self._states().values())
+    def _count_users_of_link(self) -> int:
+        return 1 + sum(
+            self._fitness[it].is_downloading if state is Sibling.SLOW else state is not Sibling.DOWN
+            for it, state in self._states().items()
+        )
 
     def _own_limit_bytes_per_s(self) -> float:
-        return self._limit_bits_per_s / _WIRE_BITS_PER_BYTE / self._count_running_relays()
+        return self._limit_bits_per_s / _WIRE_BITS_PER_BYTE / self._count_users_of_link()
 
     def _living_relays(self) -> list[str]:
         """Those that own a share. Sorted, since their cluster files may list them in any order."""
@@ -243,9 +252,8 @@ class Link:
         living = self._living_relays()
         followers = self._for_siblings.count_settled() + len(self._parted_siblings())
         is_agreed = self.knows_siblings() and followers >= len(living) - 1
-        is_yielding = self._yielding.is_on and self._can_yield()
         is_isolated = bool(self._parted_siblings()) and not self._for_workers.hears_anyone()
-        if is_yielding or is_isolated or not is_agreed:
+        if self._is_yielding() or is_isolated or not is_agreed:
             return self._unshared[series]
         share = owned_by(living.index(self._node.address), len(living), series)
         if self._parted_siblings() and len(living) == 2:  # One must be able to compact.
@@ -254,8 +262,19 @@ class Link:
         return share | manifest | self._unshared[series]
 
     def _can_yield(self) -> bool:
-        """Only to other relays that are heard and trusted."""
-        return len(self._living_relays()) > 1 and not self._unheard_siblings()
+        """Only to other relays that are heard and trusted, and are not slow themselves."""
+        fit = set(self._living_relays()) - self._slow_siblings()
+        return len(fit) > 1 and not self._unheard_siblings()
+
+    def _is_yielding(self) -> bool:
+        """A relay that only runs in bursts keeps its part of a limit, and so must use it."""
+        is_limited = self._limit_bits_per_s < math.inf
+        return (
+            self._yielding.is_slow if is_limited else self._yielding.is_on
+        ) and self._can_yield()
+
+    def _slow_siblings(self) -> set[str]:
+        return {relay for relay, fitness in self._fitness.items() if fitness.is_slow}
 
     def _is_needed(self, series: Series) -> bool:
         since_s = now_s() - TIMING.link_deadline_s
@@ -302,14 +321,12 @@ class Link:
         self._review_distrust()
         self.scheduler.link.limit_bytes_per_s = self._own_limit_bytes_per_s()
         self._yield_if_slow()
+        self._share_fitness()
         self._pacer.tick()
         self._take_notes()
         self._send_notes()
 
     def _yield_if_slow(self) -> None:
-        """Not under a limit, of which it would keep its part, so the others would be too slow."""
-        if self._limit_bits_per_s < math.inf:
-            return
         siblings, was_on = self._siblings(self._client.cluster), self._yielding.is_on
 
         def copies_due(piece: Item) -> int:
@@ -324,8 +341,28 @@ class Link:
         link_bytes_per_s = self.scheduler.link.bytes_per_s()
         sent_bytes = self._for_workers.count_sent_bytes() + self._for_siblings.count_sent_bytes()
         self._yielding.tick(now_s(), sent_bytes, link_bytes_per_s, copies_due)
-        if self._yielding.is_on and not was_on and self._can_yield():
+        if self._is_yielding() and not was_on:
             logger.warning("this relay is slow to pass pieces on, so it gives up its share")
+
+    def _share_fitness(self) -> None:
+        """What a slow relay has requested would only cross twice, so it takes that back. Relays
+        that are all slow share the link as usual."""
+        is_slow, crossing = self._yielding.is_slow, self.scheduler.link
+        had_withdrawn, self._has_withdrawn = self._has_withdrawn, is_slow and self._can_yield()
+        owing = [store.name for store in crossing.stores if store.owes_pieces]
+        while owing and self._has_withdrawn and not had_withdrawn:
+            self.fetcher.hang_up(owing.pop())
+        crossing.siblings.slow = () if is_slow else self._slow_siblings()
+        fitness = Fitness(self._node.address, is_slow, is_slow and bool(owing))
+        told, self._told = self._told, {}
+        for sibling in self._siblings(self._client.cluster):
+            self._told[sibling] = self.fetcher.connection_to(sibling), fitness
+            if self._told[sibling] != told.get(sibling):
+                self.fetcher.send(sibling, fitness)
+
+    def _on_fitness(self, fitness: Fitness) -> None:
+        if fitness.relay in self._siblings(self._client.cluster):
+            self._fitness[fitness.relay] = fitness
 
     # Notes.
 

@@ -261,7 +261,11 @@ class Fetcher(Generic[T]):
         for address in addresses:
             subscription = self._subscriptions.get(address)
             if subscription is None or subscription.heard_at_s < since_s:
-                self._redials.get(address, asyncio.Event()).set()
+                self.hang_up(address)
+
+    def hang_up(self, address: str) -> None:
+        """And dials again. Nothing else takes requests back."""
+        self._redials.get(address, asyncio.Event()).set()
 
     async def _until_redialled(self, address: str) -> None:
         self._redials[address] = asyncio.Event()

@@ -19,6 +19,7 @@ from weightrelay.protocol.announcements import (
     Block,
     Congested,
     Due,
+    Fitness,
     FromSource,
     FromSubscriber,
     Hello,
@@ -137,6 +138,7 @@ class Uploader:
         # While this raises, subscribers are turned away, and so take this node to be down.
         self.check_is_of_use: Callable[[], None] = lambda: None
         self.on_request: Callable[[Item], None] = lambda _: None  # It may be read much later.
+        self.on_fitness: Callable[[Fitness], None] = lambda _: None
         held.listeners.append(self.announce)
         self.crossing.listeners.append(self.announce)
 
@@ -267,6 +269,8 @@ class Uploader:
                     self.check_is_of_use()
                     subscriber.has_pinged = True
                     subscriber.send(message)
+                elif isinstance(message, Fitness):
+                    self.on_fitness(message)
                 else:
                     if isinstance(message, Stalled):
                         subscriber.announced.pop(message.series, None)
