@@ -407,13 +407,18 @@ def test_a_piece_that_needs_over_15_s_on_the_link_crosses_once() -> None:
 
 def _slow_down_relay(fleet: Linked, share: float) -> None:
     """Its NIC takes in as much as ever, and sends at this share of the link's rate."""
-    free_s = 0.0
+    _slow_down(fleet, share, lambda end: end.name == fleet.relays[0])
+
+
+def _slow_down(fleet: Linked, share: float, is_slow: Callable[[Socket], bool]) -> None:
+    """These ends together send at this share of the link's present rate."""
+    free_s, bytes_per_s = 0.0, share * fleet.bytes_per_s
 
     def queue(end: Socket, message: object) -> Iterable[object]:
         nonlocal free_s
-        if end.name == fleet.relays[0] and isinstance(message, Block):
+        if is_slow(end) and isinstance(message, Block):
             now_s = fleet.world.now_s
-            free_s = max(free_s, now_s) + len(message.data) / (share * fleet.bytes_per_s)
+            free_s = max(free_s, now_s) + len(message.data) / bytes_per_s
             fleet.world.after(free_s - now_s, end.process, fleet._forger.deliver, end, message)
             return []
         return [message]

@@ -128,7 +128,6 @@ def _serves_what_it_was_copying() -> bool:
             return world.run_until(lambda: fleet.ledger.active[joiner] == copied, 19)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a bootstrap serves only the head")
 def test_a_new_worker_serves_what_its_peer_has_while_the_head_is_crossing() -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
         if not pool.apply(_serves_what_it_was_copying):

@@ -2,6 +2,7 @@
 
 They are due within 30 s like any others, and the keyframe may need minutes. So a relay or a worker
 that is on its way to them goes on as if the keyframe had not been committed, until it has them.
+So does a worker that is gathering a version of that chain, from its keyframe or from peers.
 
 A trainer also sends a keyframe because the chain is lost, or its key has leaked. Those deltas will
 never come, so the node gives them up once they have stopped arriving.
@@ -21,6 +22,7 @@ from weightrelay.runtime.waiting import Notifier
 from weightrelay.transfer.fetcher import Fetcher
 
 _MOST_STALLS = 2  # A relay helps a worker at its first.
+_MOST_KEYFRAME_STALLS = 6  # A keyframe's pieces may each need seconds on the link.
 
 
 class EndedChain:
@@ -34,17 +36,20 @@ class EndedChain:
         """`reached` gives the last version that the node has whole."""
         self._fetcher, self._held, self._reached, self._stall_s = fetcher, held, reached, stall_s
         self.given_up_before = 0
+        self.gathering = 0  # the version that a worker's bootstrap is on its way to
 
     def due(self, state: LogState) -> LogState:
         """The state whose head the node is to reach next. It is usually `state` itself."""
         reached = self._reached()
-        oldest = max(state.version - MAX_BEHIND, self.given_up_before)
+        lacked = reached.version + 1 if reached else 1
+        oldest = max(lacked, state.version - MAX_BEHIND, self.given_up_before)
         for chain in state.ended:
-            if reached and max(reached.version + 1, oldest) <= chain.head.version:
+            if oldest <= chain.head.version:
                 before = replace(
                     state, head=chain.head, keyframes=chain.keyframes, compacting=None, ended=()
                 )
-                if choose_keyframe(before, reached) is None:
+                is_begun = chain.floor <= self.gathering <= chain.head.version
+                if is_begun or (reached and choose_keyframe(before, reached) is None):
                     return before
         return state
 
@@ -66,11 +71,21 @@ class EndedChain:
                 return None
             return [(it, self._held[it]) for it in self._held.series if it.version < now.floor]
 
+        def has_link_moved_on() -> bool:
+            """Versions cross in order, so what is still missing then is not on its way."""
+            now = state()
+            return not now or self._fetcher.announced(Series(now.keyframes[0].entry.attempt)) > 1
+
         await changes.until(lambda: progress() is not None)
         before = progress()
         await self._fetcher.changes.until(
             lambda: progress() != before, _MOST_STALLS * self._stall_s
         )
+        if self.gathering:
+            await self._fetcher.changes.until(
+                lambda: progress() != before or has_link_moved_on(),
+                (_MOST_KEYFRAME_STALLS - _MOST_STALLS) * self._stall_s,
+            )
         if (now := state()) and progress() == before and not is_held_up():
             self.give_up(now)
             changes.announce()

@@ -4,7 +4,8 @@ Each span is taken from a peer's snapshot of the head at that moment, so nothing
 many versions the whole takes, and neither the relay nor the link is involved. A span that no peer
 announces is built from the newest keyframe and its chain instead. Finished spans are announced at
 once, and each bootstrapping worker takes them in an order of its own, so workers that start
-together feed each other. They follow the head by deltas.
+together feed each other. They follow the head by deltas. Here the head is that of `goal.py`, which
+leaves out versions that are still crossing the link.
 
 The buffer need not be empty. It may be the last process's, or have had pieces before their commit.
 Spans whose hashes match a kept version take only the deltas since. The others are first looked for
@@ -50,9 +51,9 @@ from weightrelay.storage.matching import find_starts, numbers_of, starts_among
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.checkpoints import read_checkpoint
+from weightrelay.worker.building.goal import Goal
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.relayout import claim_with_chunks
-from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.swarm.supply import Swarm
 
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
@@ -65,10 +66,10 @@ _PACE_S = 3 * TIMING.stall_s - 1
 
 class Bootstrap:
     def __init__(
-        self, swarm: Swarm, watcher: HeadWatcher, buffers: Buffers, build: Build, passes: Passes
+        self, swarm: Swarm, goal: Goal, buffers: Buffers, build: Build, passes: Passes
     ) -> None:
         self._swarm = swarm
-        self._watcher = watcher
+        self._goal = goal
         self._buffers = buffers
         self._build = build
         self._passes, self._width = passes, passes.width
@@ -200,11 +201,11 @@ class Bootstrap:
             nonlocal is_over
             await map_bounded(range(len(lacking)), take_one, width=self._width)
             is_over = True
-            self._watcher.changes.announce()
+            self._goal.changes.announce()
 
         async def follow() -> None:
             while (
-                await self._watcher.changes.until(lambda: is_over or self._behind()) and not is_over
+                await self._goal.changes.until(lambda: is_over or self._behind()) and not is_over
             ):
                 await self._advance(standby)
                 if self._is_outdated:
@@ -231,8 +232,7 @@ class Bootstrap:
 
     @property
     def _state(self) -> LogState:
-        assert self._watcher.state is not None
-        return self._watcher.state
+        return self._goal.state
 
     async def _head(self) -> Manifest:
         assert self._state.head is not None
@@ -250,7 +250,7 @@ class Bootstrap:
 
     async def _keyframe_before_head(self) -> Manifest:
         await asyncio.sleep(TIMING.stall_s)
-        await self._watcher.changes.until(self._lacks_trainers_keyframe)
+        await self._goal.changes.until(self._lacks_trainers_keyframe)
         return await named_manifest(self._swarm, self._state.keyframes[-1].entry)
 
     def _lacks_trainers_keyframe(self) -> bool:
@@ -366,7 +366,7 @@ class Bootstrap:
     # Following the head.
 
     def _behind(self) -> list[int]:
-        head_version = self._watcher.version
+        head_version = self._goal.version
         return [number for number, held in self._built.items() if held.version < head_version]
 
     async def _advance(self, standby: Buffer) -> None:

@@ -16,7 +16,7 @@ import numpy as np
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, Unavailable, WeightRelayError, WrongBase
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.protocol.catchup import Route, Step, choose_keyframe, join_spans, newest_keyframe
+from weightrelay.protocol.catchup import Route, choose_keyframe, join_spans, newest_keyframe
 from weightrelay.protocol.detour import Way
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
@@ -32,6 +32,7 @@ from weightrelay.storage.rebuild import Held, Rebuilder
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
+from weightrelay.worker.building.goal import Goal, has_arrived
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.pre_applier import PreApplier
 from weightrelay.worker.building.relayout import claim_with_chunks
@@ -65,7 +66,9 @@ class Builder:
         self._passes = passes = Passes(settings.threads or core_count())
         self._rebuilder = Rebuilder(swarm, passes.pool, passes.threads)
         self._pre_applier = PreApplier(swarm, buffers, passes)
-        self._bootstrap = Bootstrap(swarm, watcher, buffers, self._build, passes)
+        self._goal = Goal(swarm, watcher, buffers, replica)
+        self._has_arrived = partial(has_arrived, swarm, buffers)
+        self._bootstrap = Bootstrap(swarm, self._goal, buffers, self._build, passes)
         self.scrubber = Scrubber(
             buffers,
             settings.scrub_pause_s,
@@ -162,9 +165,8 @@ class Builder:
         began_s, held, gathered = now_s(), self._buffers.manifest, None
         takes_snapshots = self._swarm.detour.way is Way.SNAPSHOTS
         if takes_snapshots or choose_keyframe(self._due_state, held.entry if held else None):
-            gathered = await self._bootstrap.fill()
-            self._replica.note_bootstrap()
-        state = self._due_state
+            gathered = await first_of(self._bootstrap.fill(), self._goal.follow_arrivals())
+        state = self._goal.state if gathered else self._due_state
         assert state.head is not None
         preferred = state.head if gathered else await self._choose_target(state, awaited)
         if (entry := self._replica.choose(preferred)) is None:
@@ -205,6 +207,7 @@ class Builder:
         start = ("peers" if self._swarm.used_peers else "a keyframe") if gathered else None
         self._swarm.on_swap(target, former_version)
         self._bootstrap.forget()
+        self._goal.forget()
         built_s = self._watcher.timeline.since_s(target.version, "receive")
         ahead = 1 - lacking / max(1, standby.layout.chunk_count)
         _log_swap(target, route, now_s() - began_s, built_s, ahead, start)
@@ -261,13 +264,6 @@ class Builder:
         await self._swarm.changes.until(lambda: self._due_before(state))
         if await self._has_arrived(state.head):
             await asyncio.Event().wait()
-
-    async def _has_arrived(self, entry: Entry) -> bool:
-        if not self._swarm.is_within_reach(entry.attempt):
-            return False
-        step = Step(await named_manifest(self._swarm, entry))
-        pieces = map(step.piece, self._buffers.selection(step.manifest).touching(step.piece_chunks))
-        return all(map(self._swarm.is_within_reach, pieces))
 
     async def _build_the_rest(self, standby: Buffer, route: Route, target: Manifest) -> None:
         spans = join_spans(route, target, standby.contents.lacking(target, target.spans))

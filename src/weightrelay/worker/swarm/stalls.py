@@ -184,7 +184,7 @@ class Stalls:
             self._report_late_deltas()
 
     def _is_keyframe(self, series: Series) -> bool:
-        keyframes = self._watcher.state.keyframes if self._watcher.state else ()
+        keyframes = self._watcher.state.kept_keyframes if self._watcher.state else ()
         whole = (keyframe.entry.attempt for keyframe in keyframes if not keyframe.compacted)
         return series.compacted or series.attempt in whole
 

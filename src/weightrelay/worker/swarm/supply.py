@@ -227,7 +227,8 @@ class Swarm:
     def on_swap(self, manifest: Manifest, former_version: int) -> None:
         """A keyframe's pieces go now, as the buffer can supply the same bits."""
         state = self._watcher.state
-        keyframes = [k.entry.attempt for k in state.keyframes if not k.compacted] if state else []
+        kept = state.kept_keyframes if state else []
+        keyframes = [it.entry.attempt for it in kept if not it.compacted]
 
         def is_spent(item: Item) -> bool:
             is_of_keyframe = isinstance(item, PieceName) and (
