@@ -100,11 +100,6 @@ def test_a_link_is_paced_before_it_first_overflows() -> None:
     assert Region().receive(*[LINK] * 5) <= LINK
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a long wait lifts the cap, though the cap isn't its cause",
-)
 def test_slow_stores_do_not_lift_the_cap() -> None:
     region = Region()
     region.receive(*[LINK] * 5, is_congested=True)

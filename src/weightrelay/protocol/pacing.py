@@ -12,6 +12,7 @@ arrived in all is the link's *capacity*. It may only show how fast the trainer w
 3. While the cap is reached without congestion it rises, by twice as much each time.
 4. Random loss, a bad hour or another relay's word may leave the cap far too low. So one that has
    kept pieces waiting for 5 s on end is put on *trial*: it is lifted, to measure afresh.
+   Pieces that arrive well under the cap are waiting for something else, such as slow stores.
 5. The first cap is the least sure, since even a slow sender's bursts can overflow a queue. So until
    a trial has found little more, the wait is only 2 s.
 
@@ -35,6 +36,7 @@ _TOGETHER_S = 2.0  # Congestion and a steady rate this close together are of one
 _TICKS_BEFORE_TRIAL, _TRIAL_TICKS = round(5 / TIMING.tick_s), round(4 / TIMING.tick_s)
 _TICKS_BEFORE_EARLY_TRIAL, _TELLING_GAIN = round(2 / TIMING.tick_s), 1.25
 _TRIAL_EVERY_TICKS = round(60 / TIMING.tick_s)  # of one long wait
+_REACHED_SHARE = 0.6  # of a cap. Below this it is not the cap that holds the stores back.
 
 
 class Pacing:
@@ -56,8 +58,11 @@ class Pacing:
             0 < self._waiting_ticks % _TRIAL_EVERY_TICKS - self._ticks_before_trial <= _TRIAL_TICKS
         )
 
-    def tick_own(self, bytes_per_s: float, now_s: float, *, is_waiting: bool) -> None:
-        """With what this relay has received since the last, and whether a store owes it pieces."""
+    def tick_own(
+        self, bytes_per_s: float, now_s: float, *, is_waiting: bool, share: float = 0.5
+    ) -> None:
+        """With what this relay has received since the last, whether stores owe it pieces, and what
+        `share` of the cap those have."""
         self._own_rates.append(bytes_per_s)
         if self.is_on_trial:  # With no cap, rates are seldom steady.
             least = max(min(self._own_rates), min(self._rates))
@@ -69,7 +74,11 @@ class Pacing:
             self._untried_bytes_per_s = self.bytes_per_s
         elif not counts and self.bytes_per_s < _TELLING_GAIN * self._untried_bytes_per_s:
             self._ticks_before_trial = _TICKS_BEFORE_TRIAL
-        self._waiting_ticks = self._waiting_ticks + 1 if counts else 0
+        is_held_back = max(self._own_rates) >= _REACHED_SHARE * share * self.bytes_per_s
+        if not counts:
+            self._waiting_ticks = 0
+        elif is_held_back or self.is_on_trial:
+            self._waiting_ticks += 1
 
     def tick(self, bytes_per_s: float, now_s: float) -> None:
         """With what the whole region has received since the last, or 0 if that isn't known."""

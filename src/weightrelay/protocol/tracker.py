@@ -192,10 +192,18 @@ class Tracker(Generic[W]):
                 hosts.add(self._host_of(worker))
                 self._workers[worker].seeded.add(item)
 
-    def seed_among(self, item: Item, workers: Iterable[W]) -> None:
+    def seed_among(self, item: Item, workers: Iterable[W], *, is_owner: bool) -> None:
         """For a keyframe's piece that only these workers want. Each relay gives it one seed: the
-        link may be full for minutes, and a second would leave the relay's NIC nothing to spare."""
-        for worker in self._one_of_each_host(workers)[:1]:
+        link may be full for minutes, and a second would leave the relay's NIC nothing to spare.
+
+        The owner draws from one half of the hosts and the other relays from the other, or both
+        seeds could be the same frozen worker.
+        """
+        drawn = self._one_of_each_host(workers)
+        ranked = sorted(drawn, key=lambda it: (self._workers[it].host, self._workers[it].address))
+        middle = len(ranked) // 2
+        half = set(ranked[middle:] if is_owner else ranked[: max(middle, 1)])
+        for worker in [it for it in drawn if it in half][:1]:
             self._workers[worker].seeded.add(item)
 
     def forget(self, series: Series) -> None:

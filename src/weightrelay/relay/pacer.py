@@ -50,10 +50,13 @@ class Pacer:
         if self._ticked_at_s - before_s > TIMING.deadline_s:
             self._woke_at_s = self._ticked_at_s
         new_bytes = self._said_bytes - before_bytes
+        shares = self._crossing.shares()
+        owing = [shares[store.name] for store in self._crossing.stores if store.owes_pieces]
         self._pacing.tick_own(
             new_bytes / max(self._ticked_at_s - before_s, TIMING.tick_s),
             self._ticked_at_s,
-            is_waiting=any(store.owes_pieces for store in self._crossing.stores),
+            is_waiting=bool(owing),
+            share=sum(owing),
         )
         if new_bytes > _IDLE_BYTES:
             capacity = round(self._pacing.capacity_bytes_per_s)

@@ -9,7 +9,7 @@ import asyncio
 import math
 import random
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 
 from msgspec.structs import replace
@@ -46,9 +46,11 @@ class Seeder(Uploader):
         on_lacking: Callable[[Series, int, bool], None],
         on_waiting: Callable[[Waiting], None],
         is_keyframe: Callable[[Series], bool] = lambda series: series.compacted,
+        listed: Callable[[], Collection[str]] = tuple,
     ) -> None:
         """`on_lacking` is told of the items that a stalled worker needs and this relay lacks, and
-        whether it needs the later versions too."""
+        whether it needs the later versions too. `listed` gives the addresses of the region's
+        workers in the cluster's file."""
         ahead = ReadAhead(read, lambda item: is_keyframe(locate(item)[0]))
         super().__init__(held, ahead.read)
         self.on_request = ahead.prepare
@@ -67,6 +69,9 @@ class Seeder(Uploader):
         self._awaited: dict[Subscriber, tuple[int, float]] = {}  # the last version named, and when
         self._is_keyframe = is_keyframe
         self._gathering_at_s: dict[Subscriber, float] = {}  # when each last awaited a keyframe
+        self._listed = listed
+        self._addresses: dict[Subscriber, str] = {}
+        self._empty_at_s: dict[Subscriber, float] = {}  # when each last said that it has nothing
         held.listeners.append(self._on_change)
 
     def seed(self, item: Item, *, has_crossed: bool) -> None:
@@ -75,12 +80,12 @@ class Seeder(Uploader):
             for tracker in self._trackers.values():
                 tracker.seed(item, is_owner=has_crossed)
 
-    def seed_among_waiting(self, piece: Item) -> None:
+    def seed_among_waiting(self, piece: Item, *, has_crossed: bool) -> None:
         """For a piece of an old keyframe, which the region's other workers would not take."""
         since_s = now_s() - 2 * self._stall_s
         waiting = [it for it, at_s in self._gathering_at_s.items() if at_s > since_s]
         for tracker in self._trackers.values():
-            tracker.seed_among(piece, waiting)
+            tracker.seed_among(piece, waiting, is_owner=has_crossed)
 
     def leave_to_spread(self, piece: Item, wait_s: float) -> None:
         """While more keep coming its seeds may be behind, so it is left three times as long. A
@@ -119,6 +124,8 @@ class Seeder(Uploader):
         elif isinstance(message, Waiting):
             self._note_awaited(subscriber, message.series)
             self._on_waiting(message)
+            if message.has_nothing:
+                self._note_empty(subscriber, message.series)
         elif isinstance(message, Stalled) and message.is_late:
             series, needed = message.series, unpack(message.needed)
             self._tracker_of(subscriber).make_up(
@@ -150,7 +157,7 @@ class Seeder(Uploader):
         tag = self._part_tags.setdefault(subscriber, hello.part_tag if has_room else 0)
         if tag not in self._trackers:
             self._trackers[tag] = self._new_tracker()
-        tracker = self._trackers[tag]
+        tracker, self._addresses[subscriber] = self._trackers[tag], hello.address
         subscriber.send(PeerList(tracker.join(subscriber, hello.address, subscriber.host)))
         self._refresh_if_few(tracker)
 
@@ -159,6 +166,17 @@ class Seeder(Uploader):
             self._gathering_at_s[subscriber] = now_s()
         if not series.compacted:
             self._awaited[subscriber] = series.version, now_s()
+
+    def _note_empty(self, subscriber: Subscriber, keyframe: Series) -> None:
+        """An old keyframe usually crosses only after a stall, which gives workers that hold the
+        weights time to find this relay. There are none if all that are listed have nothing."""
+        self._empty_at_s[subscriber] = now_s()
+        if len(self._empty_at_s) < len(self._subscribers):
+            return
+        since_s, listed = now_s() - TIMING.link_deadline_s, set(self._listed())
+        are_all_empty = min(self._empty_at_s.values()) > since_s
+        if are_all_empty and listed and listed <= set(self._addresses.values()):
+            self._on_lacking(keyframe, 0, True)
 
     def _do_most_await(self, version: int) -> bool:
         """This version or an older one. One worker can't speak for its region: it may just be
@@ -194,6 +212,8 @@ class Seeder(Uploader):
         self._waiting_for.pop(subscriber, None)
         self._awaited.pop(subscriber, None)
         self._gathering_at_s.pop(subscriber, None)
+        self._addresses.pop(subscriber, None)
+        self._empty_at_s.pop(subscriber, None)
         self._refresh_if_few(tracker)
         if tag and not tracker:
             del self._trackers[tag]

@@ -173,7 +173,7 @@ class Stalls:
             if is_late := waited_s > TIMING.stall_s:
                 self.late_at_s = now_s()
                 self._fetcher.changes.announce()
-            self._tell_relays(Waiting(series, is_late))
+            self._tell_relays(Waiting(series, is_late, self._needs_all_of(series)))
         self._repeat_urgent_reports()
         states = map(self._scheduler.state_of, self._fetcher.sources)
         self._was_receiving.append(State.SENDING in states)
@@ -182,6 +182,10 @@ class Stalls:
             self._report_dripping()
         else:
             self._report_late_deltas()
+
+    def _needs_all_of(self, series: Series) -> bool:
+        has_some = self._buffers.version or self._buffers.is_resuming or series == self._rest_of
+        return not has_some and self._is_keyframe(series) and not self._has_fresh_peer()
 
     def _is_keyframe(self, series: Series) -> bool:
         keyframes = self._watcher.state.kept_keyframes if self._watcher.state else ()
