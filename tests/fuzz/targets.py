@@ -395,7 +395,7 @@ FROM_SUBSCRIBER: list[FromSubscriber] = [
     Due(SERIES, b"\1"),
     Waiting(SERIES, is_late=True),
     Pace(1 << 20),
-    Fitness("a.lab:1", is_slow=True, is_downloading=False),
+    Fitness("a.lab:1", is_slow=True, uses_link=False),
     Note("a.lab:1", None),
     Leaving(),
     Ping(),

@@ -236,7 +236,7 @@ class Fitness(_Message, frozen=True, tag=44):
 
     relay: Address
     is_slow: bool
-    is_downloading: bool  # although it is slow, so it needs its part of any limit on the link
+    uses_link: bool  # If not, the others may have its part of the region's limit.
 
 
 # From a source to a subscriber.

@@ -234,10 +234,10 @@ class Link:
         }
 
     def _count_users_of_link(self) -> int:
-        return 1 + sum(
-            self._fitness[it].is_downloading if state is Sibling.SLOW else state is not Sibling.DOWN
-            for it, state in self._states().items()
-        )
+        """A sibling that is no longer heard may have begun again without saying so."""
+        resting = {relay for relay, fitness in self._fitness.items() if not fitness.uses_link}
+        running = {it for it, state in self._states().items() if state is not Sibling.DOWN}
+        return 1 + len(running - resting.difference(self._unheard_siblings()))
 
     def _own_limit_bytes_per_s(self) -> float:
         return self._limit_bits_per_s / _WIRE_BITS_PER_BYTE / self._count_users_of_link()
@@ -267,11 +267,7 @@ class Link:
         return len(fit) > 1 and not self._unheard_siblings()
 
     def _is_yielding(self) -> bool:
-        """A relay that only runs in bursts keeps its part of a limit, and so must use it."""
-        is_limited = self._limit_bits_per_s < math.inf
-        return (
-            self._yielding.is_slow if is_limited else self._yielding.is_on
-        ) and self._can_yield()
+        return self._yielding.is_on and self._can_yield()
 
     def _slow_siblings(self) -> set[str]:
         return {relay for relay, fitness in self._fitness.items() if fitness.is_slow}
@@ -353,7 +349,7 @@ class Link:
         while owing and self._has_withdrawn and not had_withdrawn:
             self.fetcher.hang_up(owing.pop())
         crossing.siblings.slow = () if is_slow else self._slow_siblings()
-        fitness = Fitness(self._node.address, is_slow, is_slow and bool(owing))
+        fitness = Fitness(self._node.address, is_slow, bool(owing) or not self._is_yielding())
         told, self._told = self._told, {}
         for sibling in self._siblings(self._client.cluster):
             self._told[sibling] = self.fetcher.connection_to(sibling), fitness

@@ -84,7 +84,13 @@ class Relay:
         self._for_siblings.check_is_of_use = _check_disk
         self._stall_s = stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(
-            held, read, stall_s, self._on_lacking, self._on_waiting, self._is_keyframe
+            held,
+            read,
+            stall_s,
+            self._on_lacking,
+            self._on_waiting,
+            self._is_keyframe,
+            self._listed_workers,
         )
         self._link: Link = Link(
             cluster,
@@ -217,14 +223,17 @@ class Relay:
         if has_crossed:
             self._fresh.put(item, data)
         if is_for_joiners:
-            self._seeder.seed_among_waiting(item)
+            self._seeder.seed_among_waiting(item, has_crossed=has_crossed)
         elif self._prefetcher.is_for_workers(item):
             if self._seeder.hears_anyone() and not is_compacted(item):
                 self._seeds.put(item, data)
             self._seeder.seed(item, has_crossed=has_crossed)
 
+    def _listed_workers(self) -> list[str]:
+        return [it.address for it in self._client.cluster.workers if it.region == self._node.region]
+
     def _keyframe_of(self, series: Series) -> Keyframe | None:
-        keyframes = self._watcher.state.keyframes
+        keyframes = self._watcher.state.kept_keyframes
         return next((it for it in keyframes if (it.entry.attempt, it.compacted) == series), None)
 
     def _is_keyframe(self, series: Series) -> bool:

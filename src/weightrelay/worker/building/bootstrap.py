@@ -204,9 +204,7 @@ class Bootstrap:
             self._goal.changes.announce()
 
         async def follow() -> None:
-            while (
-                await self._goal.changes.until(lambda: is_over or self._behind()) and not is_over
-            ):
+            while await self._goal.changes.until(lambda: is_over or self._behind()) and not is_over:
                 await self._advance(standby)
                 if self._is_outdated:
                     return
