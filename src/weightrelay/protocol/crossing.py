@@ -128,6 +128,7 @@ class Crossing:
         self.siblings = Siblings(table)
         self.pace = Pace()
         self.limit_bytes_per_s = math.inf  # this relay's share of the region's
+        self.has_withdrawn = False  # Its NIC is slow, and it leaves the link to its siblings.
         # By how much this relay's own ticks have lately been late.
         self.late_ticks_s = deque([0.0], maxlen=round(timing.disconnect_s / timing.tick_s))
         self._former_s_per_byte = math.inf  # the pace when no store last owed anything

@@ -405,9 +405,10 @@ class Scheduler:
         peers may have evicted those. But a snapshot piece does, as it takes their place.
 
         A relay knows how fast the link is. It counts a delivery for what that would have taken to
-        cross, so that another relay can't hold it up by passing on a piece now and then.
+        cross, so that another relay can't hold it up by passing on a piece now and then. One that
+        has withdrawn could do no better itself, so it counts as a worker does.
         """
-        earned_s = self.link.time_s(size_bytes)
+        earned_s = math.inf if self.link.has_withdrawn else self.link.time_s(size_bytes)
         latest_s = now_s + self._timing.stall_s + (0 if earned_s == math.inf else earned_s)
         for series, want in self._wants.items():
             counts = is_compacted(item) or attempt_of(item).version <= series.version

@@ -13,12 +13,17 @@ pauses may be too short for it to be taken for frozen.
 import math
 from collections import deque
 from collections.abc import Callable
+from operator import sub
 
 from weightrelay.codec.piece import Item
 from weightrelay.protocol.timing import TIMING
 
 # A NIC is not slow if it sends at this share of the rate at which the relay was downloading.
 _ENOUGH_SHARE = 0.75
+# But in a long transfer it is, if it is busy nearly all the time and still sends fewer than these
+# copies of what crosses. Two are for the seeds alone. It has recovered once it does clearly better.
+_LEAST_COPIES, _BUSY_SHARE, _RECOVERY_GAIN = 1.75, 0.8, 1.25
+_KEPT_S = TIMING.stall_s - TIMING.deadline_s
 _RATES_KEPT = 4  # A slow NIC holds up requests, and so soon slows the downloads too.
 _PAUSES_IN_A_ROW = 2
 _SECOND_TICKS, _WINDOW_TICKS = round(1 / TIMING.tick_s), round(TIMING.stall_s / TIMING.tick_s)
@@ -26,14 +31,16 @@ _SECOND_TICKS, _WINDOW_TICKS = round(1 / TIMING.tick_s), round(TIMING.stall_s / 
 
 class Yielding:
     def __init__(self) -> None:
-        # While it yields: what it failed to send. Doing that in a second also shows recovery.
+        # While it is slow: what it has failed to send. Doing that in a second shows recovery.
         self._failed_bytes = math.inf
         self._ticked_at_s, self._pauses = math.inf, 0  # how many ticks in a row have been late
         self._judged_from_s = -math.inf  # A pause, and not its NIC, explains what crossed before.
         # It keeps freezing if it does so again before it has run for `stall_s`, and until it has.
         self._steady_at_s, self._keeps_freezing = -math.inf, False
         self._link_bytes_per_s = deque([0.0], maxlen=_RATES_KEPT)  # at the last few versions
-        self._crossed = deque[tuple[float, Item, int]]()  # in the last `stall_s`
+        self._quick_at_s = -math.inf  # when it last sent enough, which clears what had crossed
+        self._crossed = deque[tuple[float, Item, int]]()  # in the last `_KEPT_S`
+        self._was_busy = deque([False], maxlen=round(_KEPT_S / TIMING.tick_s))  # at those ticks
         self._sent_bytes = deque([0], maxlen=_WINDOW_TICKS + 1)  # in all, by each of its ticks
 
     @property
@@ -75,17 +82,38 @@ class Yielding:
         self._keeps_freezing &= now_s < self._steady_at_s
         sent, crossed = self._sent_bytes, self._crossed
         sent.append(sent_bytes)
-        while crossed and crossed[0][0] < now_s - TIMING.stall_s + TIMING.deadline_s:
-            crossed.popleft()
+        self._was_busy.append(bool(crossed and copies_due(crossed[-1][1])))
+        is_behind = False  # No other relay has a piece that is this old.
+        while crossed and crossed[0][0] < now_s - _KEPT_S:
+            at_s, piece, size_bytes = crossed.popleft()
+            counts = self._judged_from_s < at_s and size_bytes < 2 * link_bytes_per_s
+            is_behind |= counts and copies_due(piece) > 1
+        if is_behind and not self.is_slow:
+            self._judge_long_transfer()
         owed_bytes = sum(
             size_bytes * copies_due(piece)
             for at_s, piece, size_bytes in crossed
-            if self._judged_from_s < at_s < now_s - TIMING.link_deadline_s
+            if max(self._judged_from_s, self._quick_at_s) < at_s < now_s - TIMING.link_deadline_s
             and size_bytes < 2 * link_bytes_per_s
         )
         last_second_bytes = sent_bytes - sent[max(0, len(sent) - 1 - _SECOND_TICKS)]
-        enough_bytes = min(_ENOUGH_SHARE * max(self._link_bytes_per_s), self._failed_bytes)
-        if last_second_bytes >= enough_bytes:
-            self.end()
-        elif sent_bytes - sent[0] < owed_bytes and self._failed_bytes == math.inf:
-            self._failed_bytes = owed_bytes
+        enough_bytes = _ENOUGH_SHARE * max(self._link_bytes_per_s)
+        if self.is_slow:
+            if last_second_bytes >= self._failed_bytes:
+                self.end()
+        elif last_second_bytes >= enough_bytes:
+            self._quick_at_s = now_s
+        elif sent_bytes - sent[0] < owed_bytes:
+            self._failed_bytes = min(owed_bytes, max(enough_bytes, self._better_bytes_per_s()))
+
+    def _judge_long_transfer(self) -> None:
+        sent, was_busy = self._sent_bytes, self._was_busy
+        due_bytes = _LEAST_COPIES * sum(size_bytes for *_, size_bytes in self._crossed)
+        is_busy = sum(was_busy) >= _BUSY_SHARE * len(was_busy)
+        if is_busy and sent[-1] - sent[max(0, len(sent) - 1 - len(was_busy))] < due_bytes:
+            self._failed_bytes = min(due_bytes, self._better_bytes_per_s())
+
+    def _better_bytes_per_s(self) -> float:
+        """Than in any second of the last few."""
+        sent = list(self._sent_bytes)[-3 * _SECOND_TICKS - 1 :]
+        return _RECOVERY_GAIN * max(map(sub, sent[_SECOND_TICKS:], sent), default=0) + 1

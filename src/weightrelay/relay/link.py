@@ -105,7 +105,6 @@ class Link:
         self._yielding = Yielding()
         self._fitness: dict[str, Fitness] = {}  # what each sibling has last said of itself
         self._told: dict[str, tuple[object, Fitness]] = {}  # to each, and on which connection
-        self._has_withdrawn = False
         for_siblings.on_fitness = self._on_fitness
         self._new_deltas = Recent[Series, None](STANDING_SERIES)
         self._stalls: dict[str, tuple[int, float]] = {}  # each sibling's last: its version and time
@@ -344,9 +343,12 @@ class Link:
         """What a slow relay has requested would only cross twice, so it takes that back. Relays
         that are all slow share the link as usual."""
         is_slow, crossing = self._yielding.is_slow, self.scheduler.link
-        had_withdrawn, self._has_withdrawn = self._has_withdrawn, is_slow and self._can_yield()
+        had_withdrawn, crossing.has_withdrawn = (
+            crossing.has_withdrawn,
+            is_slow and self._can_yield(),
+        )
         owing = [store.name for store in crossing.stores if store.owes_pieces]
-        while owing and self._has_withdrawn and not had_withdrawn:
+        while owing and crossing.has_withdrawn and not had_withdrawn:
             self.fetcher.hang_up(owing.pop())
         crossing.siblings.slow = () if is_slow else self._slow_siblings()
         fitness = Fitness(self._node.address, is_slow, bool(owing) or not self._is_yielding())

@@ -1,4 +1,4 @@
-"""Known issues of keyframes, on real processes behind a link that the kernel shapes."""
+"""Two keyframes in a row, on real processes behind a link that the kernel shapes."""
 
 import time
 
@@ -7,16 +7,14 @@ import pytest
 
 import weightrelay
 from tests.conftest import Launch
-from tests.known.test_open_bugs import NEEDS_ROOT, BugShows
 from tests.waiting import wait_until
 from weightrelay.config import Settings
-from weightrelay.local.namespaces import Namespaces
+from weightrelay.local.namespaces import Namespaces, can_make_namespaces
 
 SIZE_BYTES, CROSSING_S, ROUND_TRIP_S = 16 << 20, 65, 0.07
 
 
-@NEEDS_ROOT
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="nodes skip to the newest keyframe")
+@pytest.mark.skipif(not can_make_namespaces(), reason="needs root and iproute2")
 def test_a_keyframe_that_has_nearly_crossed_is_not_given_up_for_the_next(launch: Launch) -> None:
     draws, network = np.random.default_rng(1), Namespaces(100e6, [ROUND_TRIP_S])
     local = launch(settings=Settings(), network=network)
@@ -37,5 +35,4 @@ def test_a_keyframe_that_has_nearly_crossed_is_not_given_up_for_the_next(launch:
             return bool(local.status("us-worker-1")["version"] >= version)
 
         wait_until(lambda: is_served() or time.monotonic() > due_s, timeout_s=2 * CROSSING_S)
-        if not is_served():
-            raise BugShows(f"version {version} is late")
+        assert is_served(), f"version {version} is late"

@@ -1,4 +1,4 @@
-"""The known issues of a region that starts cold, on virtual time. See journal/cold-region.md."""
+"""What is due while a region starts cold. See journal/cold-region.md."""
 
 import contextlib
 from collections.abc import Iterator
@@ -6,9 +6,6 @@ from dataclasses import replace
 from typing import Any
 from unittest.mock import patch
 
-import pytest
-
-from tests.known.test_simulated_bugs import BugShows
 from tests.simulation.test_link import _ELEMENTS, _SHAPE, _USUAL, Linked, _started
 from tests.simulation.test_returning_relays import _apart
 from weightrelay.protocol.tracker import Tracker
@@ -51,12 +48,10 @@ def _ideal_and_real_lag_s() -> tuple[float, float]:
         return ideal_end_s - fleet.world.now_s, _until_served_s(fleet, fleet.workers)
 
 
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="the link idles until the first stall")
 def test_a_version_that_is_published_during_a_cold_start_is_in_time() -> None:
     ideal_s, lag_s = _apart(_ideal_and_real_lag_s)
     assert ideal_s <= 30, "it would be excused"
-    if lag_s > 30:
-        raise BugShows(f"it took {lag_s:.1f} s, where an ideal link needs {ideal_s:.1f}")
+    assert lag_s <= 30
 
 
 def _the_others_need_s(freezes: int) -> float:
@@ -73,8 +68,6 @@ def _the_others_need_s(freezes: int) -> float:
             return _until_served_s(fleet, fleet.workers[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="a piece's two seeds may be one worker")
 def test_a_worker_that_freezes_during_a_cold_start_costs_3_seconds_at_most() -> None:
     late_s = _apart(_the_others_need_s, 1) - _apart(_the_others_need_s, 0)
-    if late_s > 3:
-        raise BugShows(f"they took {late_s:.1f} s more")
+    assert late_s <= 3

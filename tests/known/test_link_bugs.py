@@ -1,0 +1,87 @@
+"""The known issues of how relays share the link, on virtual time."""
+
+from collections.abc import Iterable
+from dataclasses import replace
+
+import pytest
+
+from tests.known.test_simulated_bugs import BugShows
+from tests.simulation.test_link import _LOST_S, _SHAPE, _USUAL, _relays_are_parted, _started
+from tests.simulation.test_returning_relays import _apart
+from tests.simulation.wire import Socket
+from weightrelay.protocol.announcements import Block
+
+_HEADERS = 1.06  # what real packets add to the simulated link's bytes
+
+
+def _wasted_s_beside_a_crawling_relay() -> float:
+    """All that it is sent waits in one queue, which has a twentieth of the link's rate."""
+    free_s = 0.0
+
+    def queue(end: Socket, message: object) -> Iterable[object]:
+        nonlocal free_s
+        if end.other.name != fleet.relays[0]:
+            return [message]
+        now_s, size_bytes = (
+            fleet.world.now_s,
+            len(message.data) if isinstance(message, Block) else 0,
+        )
+        free_s = max(free_s, now_s) + size_bytes / (0.05 * fleet.bytes_per_s)
+        fleet.world.after(free_s - now_s, end.process, fleet._forger.deliver, end, message)
+        return []
+
+    with _started() as fleet:
+        fleet.lie = queue
+        for _ in range(6):
+            fleet.publish(3 * _USUAL)
+            fleet.world.run(8)
+        outcome = fleet.outcome()
+        assert outcome.worst_lag_s < 30
+        return outcome.wasted_s
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="T14: it takes its sibling for dead")
+def test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link() -> None:
+    if (wasted_s := _apart(_wasted_s_beside_a_crawling_relay)) > _LOST_S:
+        raise BugShows(f"it wasted {wasted_s:.1f} s")
+
+
+def _wasted_s_for_new_workers_of_parted_relays() -> float:
+    with _started(replace(_SHAPE, keyframe_every=6)) as fleet:
+        _relays_are_parted(fleet)
+        for _ in range(12):
+            fleet.publish(_USUAL)
+        fleet.outcome()
+        for worker in fleet.workers:
+            fleet.kill(worker)
+            fleet.replace_disk(worker, None)
+        for worker in fleet.workers:
+            fleet.start(worker)
+        (active := fleet.ledger.active).clear()
+        assert fleet.world.run_until(lambda: all(map(active.get, fleet.workers)), 90)
+        fleet.world.run(20)
+        return fleet.link_bytes / fleet.bytes_per_s
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="T1: notes leave out compacted keyframes")
+def test_a_parted_relay_does_not_fetch_a_keyframe_that_the_other_has() -> None:
+    if (wasted_s := _apart(_wasted_s_for_new_workers_of_parted_relays)) > _LOST_S:
+        raise BugShows(f"it wasted {wasted_s:.1f} s")
+
+
+def _lag_s_of_the_largest_delta(freezes: int) -> float:
+    """An ideal link needs 29.9 s for it, so it is only just not excused."""
+    with _started() as fleet:
+        fleet.publish(0.29)
+        size_bytes = fleet.published[fleet.ledger.head][1]
+        fleet.bytes_per_s = 1.1 * size_bytes / 29.9 / _HEADERS
+        fleet.world.run(27)
+        fleet.processes[fleet.relays[0]].freezes += freezes
+        return fleet.outcome().worst_lag_s
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="T13: no time is left to notice a freeze")
+def test_the_largest_delta_is_in_time_though_a_relay_freezes_near_its_end() -> None:
+    assert _apart(_lag_s_of_the_largest_delta, 0) < 30
+    if (lag_s := _apart(_lag_s_of_the_largest_delta, 1)) > 30:
+        raise BugShows(f"it took {lag_s:.1f} s")
