@@ -9,29 +9,23 @@ from tests.known.test_simulated_bugs import BugShows
 from tests.simulation.test_link import _LOST_S, _SHAPE, _USUAL, _relays_are_parted, _started
 from tests.simulation.test_returning_relays import _apart
 from tests.simulation.wire import Socket
-from weightrelay.protocol.announcements import Block
+from weightrelay.protocol.announcements import Announcement, Stalled
 
 _HEADERS = 1.06  # what real packets add to the simulated link's bytes
 
 
 def _wasted_s_beside_a_crawling_relay() -> float:
-    """All that it is sent waits in one queue, which has a twentieth of the link's rate."""
-    free_s = 0.0
+    """Its NIC's queue overflows, and TCP backs off on the connection that brings it its sibling's
+    pieces and heartbeats. The sibling still hears it, and so sends no notes."""
+    backed_off = set[Socket]()
 
-    def queue(end: Socket, message: object) -> Iterable[object]:
-        nonlocal free_s
-        if end.other.name != fleet.relays[0]:
-            return [message]
-        now_s, size_bytes = (
-            fleet.world.now_s,
-            len(message.data) if isinstance(message, Block) else 0,
-        )
-        free_s = max(free_s, now_s) + size_bytes / (0.05 * fleet.bytes_per_s)
-        fleet.world.after(free_s - now_s, end.process, fleet._forger.deliver, end, message)
-        return []
+    def hold_up(end: Socket, message: object) -> Iterable[object]:
+        if [end.other.name, end.name] == fleet.relays and isinstance(message, Announcement):
+            backed_off.add(end)
+        return [] if end in backed_off else [message]
 
     with _started() as fleet:
-        fleet.lie = queue
+        fleet.lie = hold_up
         for _ in range(6):
             fleet.publish(3 * _USUAL)
             fleet.world.run(8)
@@ -47,6 +41,15 @@ def test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link() -> None:
 
 
 def _wasted_s_for_new_workers_of_parted_relays() -> float:
+    """They stall once on the keyframe, as any do that the first relay has yet to unchoke."""
+    has_stalled = False
+
+    def choke(_: Socket, message: object) -> Iterable[object]:
+        nonlocal has_stalled
+        has_stalled |= isinstance(message, Stalled) and message.series.compacted
+        is_hidden = isinstance(message, Announcement) and message.series.compacted
+        return [] if is_hidden and not has_stalled else [message]
+
     with _started(replace(_SHAPE, keyframe_every=6)) as fleet:
         _relays_are_parted(fleet)
         for _ in range(12):
@@ -57,6 +60,7 @@ def _wasted_s_for_new_workers_of_parted_relays() -> float:
             fleet.replace_disk(worker, None)
         for worker in fleet.workers:
             fleet.start(worker)
+        fleet.lie = choke
         (active := fleet.ledger.active).clear()
         assert fleet.world.run_until(lambda: all(map(active.get, fleet.workers)), 90)
         fleet.world.run(20)

@@ -218,7 +218,7 @@ class Waiting(_Message, frozen=True, tag=20):
 
     series: Series
     is_late: bool  # It has been saying so for as long as a stall takes.
-    has_nothing: bool = False  # It needs this whole keyframe, and none of its peers is serving.
+    has_nothing: bool = False  # It needs this whole keyframe, and nobody offers it any weights.
 
 
 class Pace(_Message, frozen=True, tag=40):

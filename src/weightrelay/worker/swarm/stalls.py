@@ -185,7 +185,9 @@ class Stalls:
 
     def _needs_all_of(self, series: Series) -> bool:
         has_some = self._buffers.version or self._buffers.is_resuming or series == self._rest_of
-        return not has_some and self._is_keyframe(series) and not self._has_fresh_peer()
+        if has_some or not self._is_keyframe(series):
+            return False
+        return not (self._scheduler.available(series) > 1 or self._has_fresh_peer())
 
     def _is_keyframe(self, series: Series) -> bool:
         keyframes = self._watcher.state.kept_keyframes if self._watcher.state else ()
