@@ -122,9 +122,9 @@ So one frozen worker cost the others about 10 s, probably because a relay shows 
 
 A rotten chunk was repaired within 2.6 s, also when one peer had the same rot and the other was frozen, and when every worker had it.
 
-## Two faults that stay open
+## Two faults that were left open
 
-Both show on virtual time, in `tests/known/test_cold_region_bugs.py`.
+Both have [since been fixed](bugs/t44-cold-region.md). This is how they stood.
 
 **A version that is published meanwhile can miss its 30 s.** The audit once saw 34.3 s, where an ideal link needed 29.7. In the simulator the link is busy for 80.1 s, finishes after 85.8, and the last worker serves 0.3 s later.
 So the time is lost before the link begins, in the first stall. B8 allows a tenth of the link's time beyond the bytes, and that stall, the packet headers and Python's start together take more.

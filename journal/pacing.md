@@ -112,4 +112,4 @@ So we kept neither. **The first trial now begins after 2 s, and counts both rela
 
 With no cap at all, noise crossed on separate machines in 6.5 to 8.2 s with 1.06 to 1.31 copies, against 6.9 to 7.3 s with 1.01 to 1.05. So the cap stays.
 
-**Still open.** A trial comes in every delta that takes over 5 s, even if the stores and not the cap are what is slow. Such a delta is sent 1.1 to 1.3 times.
+**Left open then.** A trial came in every delta that took over 5 s, even if the stores and not the cap were what was slow. Such a delta was sent 1.1 to 1.3 times. [Slow stores no longer cause one](bugs/t43-slow-stores-lifted-the-cap.md).

@@ -23,3 +23,6 @@ We did try shorter queues, of a quarter of a second and two spare pieces. The fr
 **Cost.** See T3.
 
 **Trying to break it.** The audit's `frozen_relay` held with a fresh seed, at 29.5 s.
+
+**A certain trigger.** The script's freeze cost about as much as its runs differed. `test_the_largest_delta_is_in_time_though_a_relay_freezes_near_its_end` replaces it, on virtual time: 31.1 s, and under 30 with no fault.
+The largest delta that is not excused leaves 1.1 s, and a relay is taken for frozen after 1 s at the soonest. Only sending the last pieces twice could cover that, which B12 has no room for. No fix was tried.

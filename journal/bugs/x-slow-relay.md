@@ -18,7 +18,7 @@ and the same case cost 1.06 copies (`test_a_relay_that_runs_only_in_bursts_…`)
 
 A tester then found that a region's only relay yielded too, as it sends its only worker one copy and not two. A relay now yields only to one that it hears and trusts, and owes no more copies than it has workers.
 
-**Still open.** Under a link limit no relay yields, so a slow one made a delta of 17 s take 36 to 42, at 1.8 copies. The limit would have to be divided among those that are downloading, which we haven't tried.
+**Left open then.** Under a link limit no relay yielded, so a slow one made a delta of 17 s take 36 to 42, at 1.8 copies. [That is fixed](t42-a-slow-relay-s-pieces.md).
 
 In the first half of the audit's `slow_relay`, a NIC that crawls outwards held B13 with three seeds. One that crawls both ways broke it in two runs of four, with 1.3 copies. A tester saw 1.66 in the audit, and 1.8 with three relays.
 Such a relay no longer hears its sibling, and downloads as if that were dead.
@@ -43,6 +43,6 @@ or two after each such moment, and not only every two minutes. On virtual time t
 If the trainer publishes at full speed, a version is always pending and the two minutes remain, which is open under T14. Ending it then too would bring those 14 s again and again, where workers refuse at 15.
 
 **Trying to break it again.** No sound relay yielded beside slow, frozen or killed workers, or a dead or restarting sibling. A relay that kept freezing for seconds, and one that had recovered, made dense deltas late. Both are fixed.
-**The first dense delta after a relay turns slow** is often late, which is open under T14. Found by a tester of the link. With a NIC at a fifth of the link's rate, a delta that needs 21.4 s took 31 to 35 in 6 runs of 14,
-and in 4 of 11 at 8a99d39, some of them short of CPU. With no fault it takes 22 to 23. The cause is not established: the relay usually yields within 5 s, and putting back the old `has_backlog` or the old scheduler did not remove it.
+**The first dense delta after a relay turns slow** was often late, which [has since been traced and fixed](t42-a-slow-relay-s-pieces.md). Found by a tester of the link. With a NIC at a fifth of the link's rate, a delta that needs 21.4 s took 31 to 35 in 6 runs of 14,
+and in 4 of 11 at 8a99d39, some of them short of CPU. With no fault it takes 22 to 23. The cause was not established then: the relay usually yields within 5 s, and putting back the old `has_backlog` or the old scheduler did not remove it.
 `the_first_dense_delta_after_a_relay_turns_slow_is_often_late.py` makes one such run.

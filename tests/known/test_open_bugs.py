@@ -28,10 +28,6 @@ def bug(name: str, script: str, *, always_shows: bool = True, needs_root: bool =
 
 
 BUGS = [
-    bug("T1", "parted_relays_fetch_a_keyframe_that_one_has", always_shows=False, needs_root=True),
-    bug("T13", "a_frozen_relay_makes_a_dense_delta_late", always_shows=False, needs_root=True),
-    bug("T14", "a_crawling_relay_makes_deltas_cross_twice 1", always_shows=False, needs_root=True),
-    bug("T14", "a_crawling_relay_makes_deltas_cross_twice 3", always_shows=False, needs_root=True),
     bug(
         "T14",
         "under_a_link_limit_one_slow_relay_still_makes_a_dense_delta_late",

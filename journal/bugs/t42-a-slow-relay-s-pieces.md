@@ -1,0 +1,36 @@
+# T42: a sibling counted on what a slow relay held
+
+**Found by** an independent test of the link. [Earlier work](x-slow-relay.md) had not found the cause.
+
+**How it showed.** With one relay's NIC at a fifth of the link's rate, a delta that needs 21.4 s took 35.6, 28.7 and 35.7. Under a link limit, one of 17 s took 40.
+
+**Cause.** A relay yielded by itself, and told nobody. The relays' logs showed three results of that.
+
+- It still downloaded the eight pieces that it had requested.
+- Its sibling took its share only once that seemed to lie untaken. The news of that waited up to 8 s behind the slow relay's pieces, and the link idled.
+- The twelve pieces that it held counted as being in the region, until a stall.
+
+Under a limit no relay could yield at all, since it would have kept its half.
+
+**Fix.** A slow relay is out, and the others know it. It hangs up on the stores that owe it pieces, and sends `Fitness` on its own subscription, which carries no pieces.
+Its sibling then owns everything, has the whole limit, and fetches whatever the slow one holds or owes. If all are slow, they share as usual.
+
+**Two more of the kind** showed on virtual time.
+
+- The slow relay stalled by its own old measure of the link, and began to download again, which wasted 7.8 s. It now counts any delivery as progress.
+- A NIC at 0.4 to 0.8 of the link's rate was never found slow, or only for moments, and the delta took 34 to 37 s. A relay is now also slow if it has been busy for 4 s, has sent under 1.75 copies of what crossed in them,
+  and no sibling has a piece that old. Only widening the old rule's window cured 0.4 and 0.5, but not 0.8.
+
+| Seconds for that delta | Before | After |
+|---|---|---|
+| Real processes, a NIC of 0.2 | 35.6, 28.7, 35.7 | 27.3, 24.4, 23.9 |
+| Real processes under a limit, 17 s on the link | 36 to 42, from the earlier page | 18.1, 17.0 |
+| Virtual time, a NIC of 0.05 and of 0.2 | 35.9, 35.0 | 22 or less |
+
+**Tests.** `tests/simulation/test_slow_relay.py`, and the two scripts that first showed it.
+
+**Cost.** A new message between relays. A relay that is wrongly found slow loses what was on its way, about half a second of the link, and what its sibling had yet to copy crosses again.
+At a NIC of 0.8, 3.6 s of the link are wasted, where B13 allows 3. None of this has been measured at full size.
+
+**Still open.** A relay that *receives* at a crawl is not found slow, since it has nothing to send. Its connections back off, it takes its sibling for dead, and each store that it tries sends a burst that its NIC drops.
+On real processes that broke B13 in one run of two, with 1.2 and 1.3 copies. `test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link` makes the backoff certain, and replaces that script. No fix was tried.

@@ -1,0 +1,26 @@
+# T44: a cold region's link idled, and one frozen worker held a piece up
+
+**Found by** the audit's `cold_region`, and an independent test of [cold starts](../cold-region.md).
+
+**How it showed.** A version that was published during a cold start took 34 s, where an ideal link needed 29.7. A worker that froze cost the others 13 s.
+
+**Causes.** A relay fetched an old keyframe only after a worker had stalled for 5 s, in case a worker with the weights had yet to find it. And each relay drew a piece's seed by itself, so both could draw the same.
+
+**Fix.** A waiting worker says if it has nothing. Once every worker that the cluster's file lists in the region has joined, and all that have joined say so, there is nobody to wait for.
+And a piece's owner draws its seed from one half of the hosts, and the other relays from the other half.
+
+**Tests.** `tests/simulation/test_cold_deadlines.py`, whose two were expected to fail, and `test_an_old_keyframe_is_fetched_at_once_only_if_no_worker_can_have_the_weights`.
+
+**Cost.** A new field in `Waiting`. If both relays and all listed workers lose everything while an unlisted one serves, and that one is slow to find a relay, a keyframe crosses needlessly.
+
+**Still open.** A region with no listed workers, or with one that is down, still waits for the stall.
+
+## What no fix can remove
+
+The promises' ideal link carries each version once, so it excuses nothing for a region that has lost every copy. But the bytes have to cross again.
+At the brief's ratio the keyframe needs 74.7 s, each usual delta after it about 1.6, and packet headers 5.5% more.
+
+- With seven deltas that is 90.6 s, so D15's 90 s can't hold, even if starting and the last piece's way through the mesh took no time. They take about 3 s, which leaves room for five.
+- A version that is published t seconds after the start can't be served before the keyframe has crossed, after 79 s or more. So it misses B8's 30 s if t is under 49.
+
+The audit's `cold_region` has five deltas, and publishes after 10 to 70 s. So it is at the edge of D15, and breaks B8 for most seeds. We have not given it an excuse.
