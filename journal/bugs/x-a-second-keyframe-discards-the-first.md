@@ -10,5 +10,7 @@
 
 **Tests.** `test_a_keyframe_that_has_nearly_crossed_is_not_given_up_for_the_next` on real processes, and `test_a_keyframe_is_not_given_up_for_the_next` on virtual time.
 
-**Cost.** If the first keyframe is lost, the worker turns to the second after 10 s without a piece. It waits 30 s if no piece of the second has reached it either, since one piece may need seconds.
+**A failed attempt.** The worker gave the first up after 10 s without a piece, once a piece of the second was announced. But relays end their shares at different times, and on real processes the last piece came 0.5 s too late.
+
+**Cost.** If the version that it is gathering is lost, a worker turns to the keyframe that replaces it only after 20 s without a piece. The relays fetch that meanwhile.
 A worker that had not begun the first keyframe when it heard of the second still skips it, as does one that would be over 3 behind.

@@ -22,7 +22,7 @@ from weightrelay.runtime.waiting import Notifier
 from weightrelay.transfer.fetcher import Fetcher
 
 _MOST_STALLS = 2  # A relay helps a worker at its first.
-_MOST_KEYFRAME_STALLS = 6  # A keyframe's pieces may each need seconds on the link.
+_MOST_KEYFRAME_STALLS = 4  # A keyframe's pieces may each need seconds on the link.
 
 
 class EndedChain:
@@ -71,21 +71,10 @@ class EndedChain:
                 return None
             return [(it, self._held[it]) for it in self._held.series if it.version < now.floor]
 
-        def has_link_moved_on() -> bool:
-            """Versions cross in order, so what is still missing then is not on its way."""
-            now = state()
-            return not now or self._fetcher.announced(Series(now.keyframes[0].entry.attempt)) > 1
-
         await changes.until(lambda: progress() is not None)
         before = progress()
-        await self._fetcher.changes.until(
-            lambda: progress() != before, _MOST_STALLS * self._stall_s
-        )
-        if self.gathering:
-            await self._fetcher.changes.until(
-                lambda: progress() != before or has_link_moved_on(),
-                (_MOST_KEYFRAME_STALLS - _MOST_STALLS) * self._stall_s,
-            )
+        stalls = _MOST_KEYFRAME_STALLS if self.gathering else _MOST_STALLS
+        await self._fetcher.changes.until(lambda: progress() != before, stalls * self._stall_s)
         if (now := state()) and progress() == before and not is_held_up():
             self.give_up(now)
             changes.announce()

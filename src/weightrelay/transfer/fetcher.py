@@ -276,9 +276,6 @@ class Fetcher(Generic[T]):
         has_hung_up = presence is Presence.UP and address not in self._subscriptions
         return Presence.UNKNOWN if has_hung_up else presence
 
-    def announced(self, series: Series) -> int:
-        return self._scheduler.announced_by_any(series)
-
     def last_announced(self, address: str, series: Series) -> int:
         """What a member of the cluster holds, or held before it failed."""
         if address in self._subscriptions or address not in self._last_announced:
