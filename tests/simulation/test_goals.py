@@ -61,4 +61,5 @@ def _join_s(next_is_keyframe: bool) -> float:
 def test_a_new_worker_finishes_its_copy_while_a_long_version_crosses(
     next_is_keyframe: bool,
 ) -> None:
-    assert _apart(_join_s, next_is_keyframe) < 55
+    """Its NIC also carries what has crossed of a delta, so it needs 60 s. Waiting takes 100."""
+    assert _apart(_join_s, next_is_keyframe) < 70
