@@ -4,6 +4,8 @@ An audit saw that once, on a link of 8 Mbit/s.
 
 **Cause.** A relay that doesn't read fills a buffer of any size, and a store then reports a full window.
 
-**Fix.** It had been made already, in 1a293c09: a relay ignores that report just after a pause. The known issues still listed it.
+**Fix.** A first fix ignored that report for 15 s after a pause. But a store judges only as it sends, which may be a step later. So each store's first report after a pause is ignored too.
 
-**Test.** The test of a pause in `tests/relay/test_pacer.py`.
+**Test.** `test_a_pause_that_a_store_tells_of_a_step_later_is_not_blamed_on_the_buffers`.
+
+**Cost.** After a pause, a true warning comes one report later.

@@ -142,3 +142,18 @@ def test_a_relay_that_was_frozen_does_not_blame_its_buffers() -> None:
         pacer.tick()
         pacer.hear("a", WindowFull())
     assert not warn.called
+
+
+def test_a_pause_that_a_store_tells_of_a_step_later_is_not_blamed_on_the_buffers() -> None:
+    with (
+        patch("weightrelay.relay.pacer.now_s", return_value=0) as clock,
+        patch("weightrelay.relay.pacer.warn_if_small") as warn,
+    ):
+        pacer = Pacer(Mock(), Scheduler().link, Mock())
+        for at_s in range(12, 100):
+            clock.return_value = at_s
+            pacer.tick()
+        pacer.hear("a", WindowFull())
+        assert not warn.called
+        pacer.hear("a", WindowFull())
+    assert warn.call_count == 1

@@ -168,7 +168,10 @@ class Relays:
 
 @pytest.fixture
 def relays(tmp_path: Path) -> Iterator[Relays]:
-    with patch("weightrelay.relay.registry.now_s", return_value=100.0) as clock:
+    with (
+        patch("weightrelay.relay.registry.now_s", return_value=100.0) as clock,
+        patch("weightrelay.relay.registry.wall_clock_s", lambda: 1.8e9 + clock()),
+    ):
         yield Relays(tmp_path, clock)
 
 
@@ -273,16 +276,35 @@ def test_a_worker_that_keeps_crashing_as_it_starts_does_not_stay_new(relays: Rel
     assert report("serving").connected_s == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K37: goodbyes are not saved")
-def test_a_goodbye_outlasts_the_restart_of_the_only_relay_that_heard_it(relays: Relays) -> None:
+@pytest.mark.parametrize("was_frozen", [False, True])
+def test_a_goodbye_outlasts_the_restart_of_the_only_relay_that_heard_it(
+    relays: Relays, was_frozen: bool
+) -> None:
     relays.hear("w")
     relays.let_pass(0)
-    del relays.running["a"]
+    away = relays.running.pop("a")
     relays.running["b"].take_goodbye(replace(served("w", 3, 0).condition, state="stopped"))
     relays.let_pass(0)
     relays.start("a", "b")
+    if was_frozen:
+        relays.running["a"] = away
+    for time_s in (0, 1e6):
+        relays.let_pass(time_s)
+        assert relays.shown() == []
+    assert not any(it._entries or it._copies for it in relays.running.values())
+
+
+def test_a_saved_goodbye_hides_no_worker_that_has_come_back_since(relays: Relays) -> None:
+    relays.hear("w")
     relays.let_pass(0)
-    assert relays.shown() == []
+    relays.running["b"].forget({"w"})
+    relays.let_pass(0)
+    del relays.running["b"]
+    relays.hear("w")
+    relays.let_pass(0)
+    relays.start("a", "b")
+    relays.let_pass(0)
+    assert [it.state for it in relays.shown()] == ["unreachable"]
 
 
 def test_a_silent_worker_is_not_hidden_by_one_that_shares_its_name(relays: Relays) -> None:
@@ -321,7 +343,6 @@ def test_a_silent_worker_is_shown_after_every_relay_has_lost_its_disk(
     assert [it.name for it in relays.shown()] == ["w"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: only 64 versions are open")
 def test_a_worker_that_fell_over_64_behind_counts_in_the_versions_that_it_missed(
     tmp_path: Path,
 ) -> None:

@@ -24,7 +24,7 @@ NO_MAJORITY = "it answers, but has no majority"
 UNLISTED = "it still has a vote, though cluster.toml doesn't list it: use `etcdctl member remove`"
 RESTARTING = "restarting"  # the state in the goodbye of a worker that is to come back
 HISTORY_VERSIONS = 1000  # a day, at one every 90 s
-OPEN_VERSIONS = 64  # that are still being timed, for workers that have fallen behind
+OPEN_VERSIONS = 64  # whose ages a store tells
 SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is about to.
 UNKNOWN_SILENCE_S = 10**9  # of a worker that a relay remembers only from before its own restart
 
@@ -192,8 +192,8 @@ class Spreads(_Record, frozen=True):
     """A relay's history."""
 
     spreads: Annotated[list[Spread], msgspec.Meta(max_length=HISTORY_VERSIONS)]
-    # The connected workers that lack each of the last few versions,
-    waiting: Annotated[dict[Natural, Natural], msgspec.Meta(max_length=OPEN_VERSIONS)]
+    # The connected workers that lack each version, if any do,
+    waiting: Annotated[dict[Natural, Natural], msgspec.Meta(max_length=HISTORY_VERSIONS)]
     head: Natural
     connected: Natural  # and all of them, who lack whatever comes after the relay's head
 

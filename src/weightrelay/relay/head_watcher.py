@@ -16,7 +16,7 @@ from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND, lease_in, read_period_s
 from weightrelay.protocol.log import LogState, check_follows
-from weightrelay.protocol.reports import OPEN_VERSIONS
+from weightrelay.protocol.reports import HISTORY_VERSIONS
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     PUBLIC_NONCE,
@@ -57,7 +57,7 @@ class HeadWatcher:
         self._notification: HeadAnswer | None = None  # that shows `state`
         self._round_trips_s = deque([self._timeout_s], maxlen=8)
         self.first_version = 0  # the head when this relay first read the log
-        self.committed_at_s = Recent[int, float](OPEN_VERSIONS)  # by this relay's clock
+        self.committed_at_s = Recent[int, float](HISTORY_VERSIONS)  # by this relay's clock
         self.changes = Notifier()
         self.on_link_restored: Callable[[], None] = lambda: None
 

@@ -25,6 +25,7 @@ class Pacer:
         self._said_bytes = 0  # that had come over the link at the last tick
         self._ticked_at_s, self._woke_at_s = now_s(), -math.inf
         self._counted = now_s(), 0  # when the region's were last counted, and this relay's by then
+        self._full_since_pause = set[str]()  # the stores that have said so of its window
         self._intakes: dict[str, int] = {}  # what each sibling last said that it had received
         self._news: dict[str, int] = {}  # and how much of that is new since the last count
         self._told: dict[object, Pace] = {}  # by connection to a store
@@ -37,7 +38,10 @@ class Pacer:
             self._pacing.adopt(news.capacity_bytes_per_s, now_s())
             self._count()
         elif isinstance(news, WindowFull):
-            if not self._was_lately_paused():  # That fills a buffer of any size.
+            # A pause fills a buffer of any size, and a store may tell of that a whole step later.
+            may_be_late = self._woke_at_s > -math.inf and source not in self._full_since_pause
+            self._full_since_pause.add(source)
+            if not (may_be_late or self._was_lately_paused()):
                 warn_if_small("tcp_rmem")
         else:
             self._pacing.congested(now_s())
@@ -49,6 +53,7 @@ class Pacer:
         before_s, self._ticked_at_s = self._ticked_at_s, now_s()
         if self._ticked_at_s - before_s > TIMING.deadline_s:
             self._woke_at_s = self._ticked_at_s
+            self._full_since_pause.clear()
         new_bytes = self._said_bytes - before_bytes
         shares = self._crossing.shares()
         owing = [shares[store.name] for store in self._crossing.stores if store.owes_pieces]

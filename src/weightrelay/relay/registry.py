@@ -28,9 +28,9 @@ from weightrelay.protocol.election import Candidacy, Claims, Roster, term_s
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.replica import Host
 from weightrelay.protocol.reports import (
+    HISTORY_VERSIONS,
     MAX_REPORT_BYTES,
     MAX_TEXT,
-    OPEN_VERSIONS,
     RESTARTING,
     SILENT_S,
     UNKNOWN_SILENCE_S,
@@ -47,7 +47,7 @@ from weightrelay.protocol.restarts import Restart, may_restart
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.traffic import Traffic
-from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.clock import now_s, wall_clock_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import replace_file
@@ -105,15 +105,16 @@ class WorkerRegistry:
         self._saved = self._read_saved()
         # With when each was last heard. Any row that another relay has is newer than a saved one.
         self._copies = {
-            _key(row): (row, self._began_at_s - UNKNOWN_SILENCE_S) for row in self._saved
+            _key(row): (row, self._began_at_s - UNKNOWN_SILENCE_S - row.silent_s)
+            for row in self._saved
         }
         # These have run beside another of their name, so neither replaces the other.
         self._namesakes = {_key(row) for row in self._saved if row.has_namesake}
-        self._missed_a_sibling_at_s = -math.inf
+        self._missed_a_sibling_at_s = self._began_at_s
         self._claims = Claims()
         # Times here are on this relay's clock, since its idea of when the commit was may improve.
         # Those in the history's copies count from the commit.
-        self._open = Recent[int, Spread](OPEN_VERSIONS)
+        self._open = Recent[int, Spread](HISTORY_VERSIONS)
         self.history = VersionHistory(folder, Spread)
 
     @contextlib.contextmanager
@@ -142,8 +143,9 @@ class WorkerRegistry:
     async def follow(self) -> None:
         """Opens a spread for each new version, and keeps the history's copies up to date."""
         watcher = self._watcher
+        newest = max(self._open, default=watcher.first_version)
         for version in sorted(watcher.committed_at_s):
-            if max(self._open, default=watcher.first_version) < version <= watcher.state.version:
+            if newest < version <= watcher.state.version:
                 self._open[version] = Spread(version, relay_s={"tell": now_s()})
         known = watcher.state, dict(watcher.committed_at_s)
         for spread in list(self._open.values())[-1 - MAX_BEHIND :]:  # Older times are settled.
@@ -172,6 +174,9 @@ class WorkerRegistry:
             known = self._copies.get(key)
             if _has_left(row.condition) and row.silent_s > _VOUCHED_S and key[0] not in names:
                 continue
+            if known and _has_left(known[0].condition) and row.silent_s < UNKNOWN_SILENCE_S:
+                # The other relay was only frozen or cut off, so their true ages must decide.
+                known = self._copies[key] = known[0], _truly(known[1])
             if heard_at_s > known[1] if known else len(self._copies) < MAX_WORKERS:
                 is_hearsay = key not in self._entries and (known is None or known[0].is_hearsay)
                 self._copies[key] = replace(_bare(row), is_hearsay=is_hearsay), heard_at_s
@@ -258,9 +263,11 @@ class WorkerRegistry:
     async def get_history(self, request: web.Request) -> web.Response:
         check_asker(request, self._watcher.state)
         connected = [entry for entry in self._entries.values() if entry.is_connected]
+        oldest = min((it.condition.version for it in connected), default=math.inf)
         waiting = {
             version: sum(self._is_owed(entry, version) for entry in connected)
             for version in self._open
+            if version > oldest
         }
         spreads, head = self.history.asked_for(request), self._watcher.state.version
         return packed(Spreads(spreads, waiting, head, len(connected)))
@@ -343,14 +350,25 @@ class WorkerRegistry:
 
     def _read_saved(self) -> list[Row]:
         with contextlib.suppress(Corrupt, OSError):
-            return messages.unseal(self._path.read_bytes(), list[Row], str(self._path))
+            rows = messages.unseal(self._path.read_bytes(), list[Row], str(self._path))
+            return [replace(it, silent_s=max(int(wall_clock_s()) - it.silent_s, 0)) for it in rows]
         return []
 
     async def _save(self) -> None:
-        """Only when workers have come or gone. A disk that fails is complained of elsewhere."""
-        kept = [row for row, _ in self._newest_rows().values() if not _has_left(row.condition)]
-        kept = list(map(self._marked, kept))
-        new, old = ({(_key(it), it.has_namesake) for it in rows} for rows in (kept, self._saved))
+        """Only when workers have come or gone. A disk that fails is complained of elsewhere.
+
+        In place of its silence, a saved row has the wall clock's time at which it was heard. That
+        orders a goodbye and another relay's row of the same worker, once both have restarted.
+        """
+        known, offset_s = self._newest_rows().values(), wall_clock_s() - now_s()
+        kept = [
+            replace(self._marked(row), silent_s=max(int(_truly(at_s) + offset_s), 0))
+            for row, at_s in known
+        ]
+        new, old = (
+            {(_key(it), it.has_namesake, _has_left(it.condition)) for it in rows}
+            for rows in (kept, self._saved)
+        )
         if new != old:
             data = messages.seal(list(map(_bare, kept)))
             with contextlib.suppress(OSError):
@@ -435,6 +453,11 @@ def _recency(known: tuple[Row, float]) -> float:
     """Rounding may have made a goodbye's copy older than the last question before it."""
     row, heard_at_s = known
     return heard_at_s + SILENT_S * _has_left(row.condition)
+
+
+def _truly(heard_at_s: float) -> float:
+    """A saved row passes for far older than it is."""
+    return heard_at_s + UNKNOWN_SILENCE_S * (now_s() - heard_at_s >= UNKNOWN_SILENCE_S)
 
 
 def _stopped(condition: Condition) -> Condition:

@@ -3,7 +3,7 @@
 import math
 
 from weightrelay.codec.piece import Item, attempt_of, is_compacted
-from weightrelay.protocol.reports import OPEN_VERSIONS
+from weightrelay.protocol.reports import HISTORY_VERSIONS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 
@@ -14,7 +14,7 @@ class Traffic:
     def __init__(self) -> None:
         self._began_at_s = now_s()
         self._bytes_by_second = Recent[int, int](_WINDOW_S)
-        self._by_version = Recent[int, tuple[int, float]](OPEN_VERSIONS)
+        self._by_version = Recent[int, tuple[int, float]](HISTORY_VERSIONS)
 
     def add(self, item: Item, size_bytes: int) -> None:
         second, version = int(now_s()), attempt_of(item).version
