@@ -348,3 +348,12 @@ def test_a_worker_that_fell_over_64_behind_counts_in_the_versions_that_it_missed
 ) -> None:
     timed = spreads(tmp_path, served("slow", 70, 0, connected_s=999), head=70)
     assert sum(it.workers for it in timed) == 69
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: no other relay has a copy")
+def test_a_relay_s_times_outlast_its_disk(relays: Relays) -> None:
+    relays.running["a"].history.put(Spread(3, workers=1))
+    relays.let_pass(0)
+    relays.start("a")
+    relays.let_pass(0)
+    assert any(it.history.asked_for(EVERYTHING) for it in relays.running.values())
