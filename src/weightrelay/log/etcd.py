@@ -11,6 +11,7 @@ import asyncio
 import base64
 import contextlib
 import json
+import math
 import re
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
@@ -24,12 +25,13 @@ from weightrelay.errors import BadLog, Missing, Unavailable, WeightRelayError
 from weightrelay.log.comparison import DAMAGED, Comparison, Copy
 from weightrelay.log.record import decode_state, decode_value, encode_state, has_checksum
 from weightrelay.net.client import Client, Post, PostWithHeaders
-from weightrelay.net.hedging import Sources
+from weightrelay.net.hedging import Patience, Sources
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.holder import Holder
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.manifest import Entry, Natural
 from weightrelay.protocol.reports import ALARMED, NO_MAJORITY
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import cancel
 
 V = TypeVar("V")
@@ -125,6 +127,8 @@ class Log:
         self._is_lagging = is_lagging
         self._name = cluster.cluster
         self._members = Sources(client, lambda now: now.etcd, first)
+        self.patience = Patience()
+        self._timed_at_s = -math.inf
         self._headers: dict[str, dict[str, str]] = {}  # by address, of its last answer
         self._known: Copy | None = None  # the record that was last believed
 
@@ -302,18 +306,22 @@ class Log:
         async def ask(address: str) -> T:
             if self._is_lagging(address):
                 raise Unavailable(f"{address}: no answer in time")
+            asked_at_s = now_s()
             try:
                 answer = await self._ask(address, verb, arguments, kind)
             except _Unfit as error:
                 unfit.append(f"etcd can't be used: {error}")
                 raise
+            if asked_at_s >= self._timed_at_s:  # All that waited out one election count once.
+                self._timed_at_s = now_s()
+                self.patience.note(now_s() - asked_at_s)
             if not self._is_among_most(address):
                 await self._compare_with_the_others(address)
             check(address, answer)
             return answer
 
         try:
-            return await self._members.hedged(ask, hedge_s=_HEDGE_S)
+            return await self._members.hedged(ask, hedge_s=self.patience.at_least(_HEDGE_S))
         except Unavailable as error:
             raise Unavailable(unfit[0] if unfit else f"{_NO_MAJORITY} ({error})") from None
 

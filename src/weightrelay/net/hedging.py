@@ -2,8 +2,9 @@
 
 import asyncio
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Sequence
+from statistics import median
 from typing import TypeVar
 
 from weightrelay.config import Cluster
@@ -16,6 +17,24 @@ T = TypeVar("T")
 
 Pick = Callable[[Cluster], Sequence[str]]  # some of its members' addresses
 _ASK_AGAIN_S = 0.25
+_TIMES_USUAL, _MOST_PATIENCE_S = 8, 1.0
+
+
+class Patience:
+    """How long to wait for one node before asking another.
+
+    If most answers are slow, the cores or the network are full, and more questions would make them
+    slower still. A node that is silent gives no answer, and so adds nothing to the wait.
+    """
+
+    def __init__(self) -> None:
+        self._took_s = deque([0.0] * 5, maxlen=5)
+
+    def note(self, took_s: float) -> None:
+        self._took_s.append(took_s)
+
+    def at_least(self, least_s: float) -> float:
+        return max(least_s, min(_TIMES_USUAL * median(self._took_s), _MOST_PATIENCE_S))
 
 
 class Sources:

@@ -232,7 +232,8 @@ class Reader:
                 except TimeoutError:
                     raise Unavailable("too few of etcd's members answer") from None
 
-        await first_of(asyncio.sleep(_SECOND_HEAD_START_S), is_alone.wait())
+        head_start_s = self._log.patience.at_least(_SECOND_HEAD_START_S)
+        await first_of(asyncio.sleep(head_start_s), is_alone.wait())
         # A failure here would end the wait for a second store too, so this gives up later.
         return await retry(
             lambda: self._asking_etcd.join(self._etcd_round, ask), 2 * _SECOND_TIMEOUT_S
