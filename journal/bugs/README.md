@@ -306,3 +306,35 @@
 - [l26-own-etcd-on-an-old-disk](l26-own-etcd-on-an-old-disk.md): L26 (K4), in an etcd that a lab runs, a member on an old disk voted at once
 - [x-leftover-permit](x-leftover-permit.md): An `accept-loss` that came too late let an old disk vote at a later start
 - [x-unreadable-wal](x-unreadable-wal.md): A member of etcd whose log file gave EIO never joined again
+- [f-rot-found-after-a-vouch](f-rot-found-after-a-vouch.md): The simulation blamed a commit for rot that was found after the store had vouched
+- [h46-a-slow-keep](h46-a-slow-keep.md): A slow `Publisher.keep` held up `publish` in another thread (H46)
+- [h46-a-stopping-store](h46-a-stopping-store.md): A store that is told to stop doesn't check the other two (H46, K77)
+- [h46-etcd-fills](h46-etcd-fills.md): An etcd without auto-compaction filled up (H46, K73)
+- [h46-small-stores](h46-small-stores.md): A small store took too few older pieces, or too many (H46)
+- [j16-frozen-relay-blames-its-buffers](j16-frozen-relay-blames-its-buffers.md): A relay that had been frozen warned of its socket buffers (J16)
+- [k31-vllm-logprobs-under-a-grammar](k31-vllm-logprobs-under-a-grammar.md): K31, under a grammar, vLLM's logprobs were among the allowed tokens alone
+- [k32-byte-fallback-at-a-cut](k32-byte-fallback-at-a-cut.md): K32 (W50), with byte fallback, a cut rollout's text differed from the uncut one's
+- [l30-a-damaged-object-counted](l30-a-damaged-object-counted.md): A damaged object in the bucket counted as a copy (L30, K5)
+- [l30-an-old-key-s-keyframe](l30-an-old-key-s-keyframe.md): A store took a keyframe that the old key signed (L30, J4)
+- [l30-the-local-bucket](l30-the-local-bucket.md): `up --bucket local` didn't sync (L30, K6)
+- [l30-two-stores-on-one-host](l30-two-stores-on-one-host.md): Two stores that rest on one machine counted as two copies (L30, K2)
+- [l31-instance-of-the-unit](l31-instance-of-the-unit.md): L31, stores started empty if the unit's instance was not the host's name
+- [s28-a-false-mark](s28-a-false-mark.md): One false mark in the bucket stopped the whole cluster (S28, K51)
+- [x-a-member-that-stops-applying](x-a-member-that-stops-applying.md): One member that had stopped applying writes stopped publishing
+- [x-a-note-that-is-no-json](x-a-note-that-is-no-json.md): A note on `model.config` made `publish` raise `TypeError`
+- [x-a-pin-s-files-after-its-block](x-a-pin-s-files-after-its-block.md): A pin's `files` were a later version's if first read after the block
+- [x-a-preempted-image-kills-vllm](x-a-preempted-image-kills-vllm.md): A rollout whose image was cached killed vLLM once its cache was full
+- [x-a-rendered-image-kills-vllm](x-a-rendered-image-kills-vllm.md): A rendered chat with an image killed vLLM at `/generate`
+- [x-doctor-and-etcd-s-room](x-doctor-and-etcd-s-room.md): `doctor` passed a disk on which `publish` had no room
+- [x-if-changed-after-an-uncertain-commit](x-if-changed-after-an-uncertain-commit.md): `if_changed` confirmed weights that the fleet had left
+- [x-later-host-ready-beside-a-dead-engine](x-later-host-ready-beside-a-dead-engine.md): A later host said `serving` while its replica's engine was dead
+- [x-marks-under-a-retired-key](x-marks-under-a-retired-key.md): A rotation could leave the bucket's marks under the retired key
+- [x-member-waits-for-itself](x-member-waits-for-itself.md): A member that was listed by a name in place of its address waited for itself
+- [x-permit-beside-a-hung-disk](x-permit-beside-a-hung-disk.md): Beside a member with a hung disk, a restart stopped the log, and `accept-loss` was ignored
+- [x-real-log-erased](x-real-log-erased.md): `run` erased the real log to join an empty one
+- [x-replicas-publish-half-of-the-experts](x-replicas-publish-half-of-the-experts.md): Ranks that were each other's replicas published half of the experts
+- [x-restore-with-a-machine-off](x-restore-with-a-machine-off.md): Under `run`, `restore` could not work with one machine off
+- [x-rollouts-drawn-again](x-rollouts-drawn-again.md): A rollout that started again favoured short replies
+- [x-sglang-refused-models](x-sglang-refused-models.md): SGLang was refused for OLMo 3, for dynamic rotary scaling, and for Llama in FP8 (K99)
+- [x-trl-s-loss-off-policy](x-trl-s-loss-off-policy.md): Nothing corrected TRL's loss for FP8 or unpublished steps (K22)
+- [x-wait-and-a-rollback-s-version](x-wait-and-a-rollback-s-version.md): `wait` didn't count the copies of every version that must stay

@@ -10,7 +10,10 @@ import weightrelay
 from tests.cluster.kit import assert_one_clear_line, cli
 from tests.machine.kit import Site, publish
 from tests.waiting import wait_until
+from weightrelay.config import load_cluster
+from weightrelay.doctor.host import check_disk
 from weightrelay.local.synth import Synth
+from weightrelay.net.keyring import Role
 from weightrelay.net.service import lock_folder
 from weightrelay.storage.disk_files import DiskFiles
 
@@ -69,7 +72,10 @@ def test_the_doctor_checks_the_disk_that_run_would_use(lab: Site) -> None:
 
 
 def test_stores_keep_their_versions_from_one_kind_of_unit_to_the_other(lab: Site) -> None:
+    """The unit of `run` may have any instance."""
     stores, config = {"store-1": lab.hosts[0], "store-2": lab.hosts[1]}, lab.lab / "cluster.toml"
+
+    instance = {lab.hosts[0]: lab.hosts[0], lab.hosts[1]: "maths"}
 
     def start(as_roles: bool) -> None:
         for name, host in stores.items():
@@ -79,7 +85,7 @@ def test_stores_keep_their_versions_from_one_kind_of_unit_to_the_other(lab: Site
                     host, "store", f"--config={config}", f"--name={name}", f"--data-root={root}"
                 )
             else:
-                lab.start(host, f"--data-root={root}/{host}")
+                lab.start(host, f"--data-root={root}/{instance[host]}")
         for host in stores.values():
             lab.wait_for(host, "listening on")
 
@@ -94,7 +100,9 @@ def test_stores_keep_their_versions_from_one_kind_of_unit_to_the_other(lab: Site
             lab.kill(host)
         start(as_roles)
         for name, host in stores.items():
-            assert any(lab.home(host).glob(f"var/{'.' if as_roles else host}/{name}/attempts/*"))
+            assert any(
+                lab.home(host).glob(f"var/{'.' if as_roles else instance[host]}/{name}/attempts/*")
+            )
         lab.settle()
     assert cli("export", "--config", config, "-o", lab.folder / "w.safetensors").returncode == 0
     assert_one_clear_line(cli("store", "--config", config, "--name=store-1", beside), "is in use")
@@ -114,3 +122,11 @@ def test_a_store_leaves_room_for_the_member_of_etcd_beside_it(
         for number, host in enumerate(lab.hosts[:2], 1)
     )
     assert alone - beside == 1_000_000_000
+
+
+def test_the_doctor_counts_that_room(lab: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    lab.edit(f"{lab.hosts[2]}:2379", f"{lab.hosts[0]}:2379")
+    cluster = load_cluster(lab.lab / "cluster.toml")
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=900_000_000))
+    findings = [check_disk(cluster, Role.STORE, it, 1_000_000) for it in cluster.stores]
+    assert [it.verdict for it in findings] == ["fail", "ok"]

@@ -1,12 +1,15 @@
 """Whose turn it is to start, when the members of etcd have no majority."""
 
+import socket
+from ipaddress import ip_address
 from itertools import product
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from tests.machine.kit import Site
-from weightrelay.local.etcd import Member
+from weightrelay.local.etcd import Member, encode
 from weightrelay.machine.membership import Membership
 from weightrelay.machine.peers import Peer, Running, Waiting, unheard, why_not_next
 from weightrelay.machine.turn import Look, Turn
@@ -92,3 +95,28 @@ def test_a_file_that_the_disk_cannot_read_is_damage(tmp_path: Path) -> None:
     (wal := tmp_path / "member/wal").mkdir(parents=True)
     (wal / "0.wal").symlink_to("/proc/self/mem")  # Its first byte gives EIO.
     assert read_disk(tmp_path) == Disk(0, 0, (0, 0))
+
+
+def test_the_operator_can_pass_over_two_that_run_and_do_not_work(site: Site) -> None:
+    """One of them may have a disk that hangs."""
+    a, b, c = site.hosts[:3]
+    site.init("--name=lab", f"--etcd={a},{b},{c}", f"--store={a},{b}", f"--relay=eu={c}")
+    member = Membership(site.lab / "cluster.toml", f"{a}:2379", a, site.folder, [])
+    states: list[Peer] = [waiting((2, 5)), RUNNING, RUNNING]
+    peers = {f"{host}:2380": it for host, it in zip((a, b, c), states, strict=True)}
+    assert not member._turn._is_next(peers)
+    (site.folder / "accept-loss").touch()
+    assert member._turn._is_next(peers)
+
+
+def test_a_member_that_is_listed_by_another_name_does_not_wait_for_itself(site: Site) -> None:
+    a, b, c = site.hosts[:3]
+    site.init("--name=lab", f"--etcd={a},{b},{c}", f"--store={a},{b}", f"--relay=eu={c}")
+    member = Membership(site.lab / "cluster.toml", f"{a}:2379", a, site.folder, [])
+    others, alias = member._turn.read_config()[1], int(ip_address(a))  # It resolves to the same.
+    listed = [{"ID": it, "peerURLs": [f"https://{it}:2380"]} for it in (alias, b, c)]
+    files = [{"value": encode(" ".join(f"https://{it}:2380" for it in (a, b, c)))}]
+    majority = Mock(ask_json=lambda *_: {"members": listed, "kvs": files})
+    with socket.create_server((a, 2380)):
+        assert member._make_room(others, majority)
+    majority.ask.assert_called_once_with("/v3/cluster/member/remove", {"ID": alias})

@@ -14,7 +14,7 @@ DataRoot = Annotated[
     Path | None,
     typer.Option(help="Holds a folder for each node.", show_default="data, beside the file"),
 ]
-Threads = Annotated[int | None, typer.Option(min=1, help="Default: the cores, to 16.")]
+Threads = Annotated[int | None, typer.Option(min=1, help="Default: every core.")]
 WeightsPath = Annotated[
     Path, typer.Argument(help="A Hugging Face folder, a safetensors file, or an index of shards.")
 ]

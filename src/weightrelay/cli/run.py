@@ -7,7 +7,7 @@ from weightrelay.cli import worker
 from weightrelay.errors import BadConfig
 from weightrelay.local.folder import locked
 from weightrelay.local.processes import Processes
-from weightrelay.machine.data import check_outside, in_home, load_for_machine
+from weightrelay.machine.data import RUNNING, check_outside, in_home, load_for_machine
 from weightrelay.machine.folders import CONFIG, read_machine
 from weightrelay.machine.roles import check_ports, servers, workers
 from weightrelay.machine.supervisor import Supervisor
@@ -54,7 +54,7 @@ def run(
     check_outside(folder, own_dirs if is_default else [root, *own_dirs])
     name = machine.host or roles[0].name
     # A worker of one version may have the live worker's name, but never its address.
-    lock = root / ".running" / (machine.host or roles[0].addresses[0])
+    lock = root / RUNNING / (machine.host or roles[0].addresses[0])
     try:
         make_folder(lock)
     except OSError as error:

@@ -1,4 +1,4 @@
-"""Tells a region's relays that a worker is on its way back.
+"""Tells a region's relays that a worker is on its way, or no longer is.
 
 One that fails as it starts never reaches them itself, and its last goodbye would have `status` and
 `wait` take it for retired.
@@ -20,7 +20,17 @@ _TIMEOUT_S = 5.0
 
 def announce(cluster: Cluster, node: WorkerNode) -> None:
     """It returns at once. If the worker gets there first, its next report puts things right."""
-    condition = Condition(node.name, 0, None, RESTARTING, None, False, 0, cluster.members_tag)
+    _tell_relays(cluster, node, RESTARTING)
+
+
+def say_goodbye(cluster: Cluster, node: WorkerNode) -> None:
+    """For one that was stopped for good before it got going."""
+    for telling in _tell_relays(cluster, node, "stopped"):
+        telling.join(_TIMEOUT_S)
+
+
+def _tell_relays(cluster: Cluster, node: WorkerNode, state: str) -> list[threading.Thread]:
+    condition = Condition(node.name, 0, None, state, None, False, 0, cluster.members_tag)
 
     async def tell(relay: str) -> None:
         with contextlib.suppress(WeightRelayError):
@@ -30,5 +40,10 @@ def announce(cluster: Cluster, node: WorkerNode) -> None:
                     relay, "POST", f"/goodbye?address={node.address}", body, timeout_s=_TIMEOUT_S
                 )
 
-    for relay in cluster.relays_of(node.region):
-        threading.Thread(target=asyncio.run, args=[tell(relay.address)], daemon=True).start()
+    threads = [
+        threading.Thread(target=asyncio.run, args=[tell(relay.address)], daemon=True)
+        for relay in cluster.relays_of(node.region)
+    ]
+    for thread in threads:
+        thread.start()
+    return threads

@@ -7,9 +7,10 @@ from pathlib import Path
 from weightrelay.config import Cluster, Node, load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.machine.folders import host_of, plan_folders
 from weightrelay.net.service import lock_folder
 from weightrelay.runtime.writing import make_folder, sync_folder
+
+RUNNING = ".running"  # the folder of `run`'s locks, in its root
 
 
 def load_for_machine(config: Path, data_root: Path | None) -> Cluster:
@@ -44,15 +45,11 @@ def take_over_data(cluster: Cluster, node: Node) -> None:
     own = cluster.data_dir(node)
     if node.data_dir or any(own.glob("*")):
         return
-    [machine] = (
-        it.name for it in plan_folders(cluster) if it.machine.host == host_of(node.address)
-    )
     root = own.parent
-    other = (root.parent if root.name == machine else root / machine) / node.name
-    try:
-        if not HighWaterMark(cluster.cluster, other).seen.revision:
-            return
-    except (BadConfig, NotADirectoryError):  # It is another cluster's, or no node's.
+    roots = [it.parent for it in root.glob(f"*/{RUNNING}")]
+    roots += [root.parent] if (root / RUNNING).exists() else []
+    other = next((it / node.name for it in roots if _has_data(cluster, it / node.name)), None)
+    if other is None:
         return
     try:
         with lock_folder(other):
@@ -62,3 +59,10 @@ def take_over_data(cluster: Cluster, node: Node) -> None:
         raise BadConfig(f"{node.name}'s data is in {other}: move it to {own} ({error})") from None
     for parent in (root, other.parent):
         sync_folder(parent)
+
+
+def _has_data(cluster: Cluster, folder: Path) -> bool:
+    try:
+        return bool(HighWaterMark(cluster.cluster, folder).seen.revision)
+    except (BadConfig, NotADirectoryError):  # It is another cluster's, or no node's.
+        return False

@@ -22,6 +22,7 @@ import json
 import os
 import secrets
 import shutil
+import socket
 import ssl
 import time
 from dataclasses import replace
@@ -35,9 +36,10 @@ from weightrelay.local.folder import locked
 from weightrelay.local.probe import Probe
 from weightrelay.local.processes import Processes
 from weightrelay.machine.peer_port import ASK_S, look_at
-from weightrelay.machine.peers import Peer, Running, Waiting
+from weightrelay.machine.peers import Peer, Running, Waiting, majority_of
 from weightrelay.machine.turn import POLL_S, Look, Turn
 from weightrelay.machine.wal import Disk, read_disk, wal_files
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import make_folder, replace_file, sync_folder
 
 _TRIAL_S = 30.0
@@ -55,13 +57,13 @@ class Membership:
         self, config: Path, address: str, listen_ip: str, folder: Path, flags: list[str]
     ) -> None:
         self._config, self._folder, self._ip, self._flags = config, folder, listen_ip, flags
-        self._ticket_path = folder / "ticket"
+        self._ticket_path, self._permit_path = folder / "ticket", folder / "accept-loss"
         if (keys := load_cluster(config).keys_dir) is None:
             raise BadConfig(f"`run` starts etcd only with keys: set keys_dir in {config}")
         self._own = etcd.Member(
             folder.name, address, peer_address(address), folder / "data", keys, listen_ip
         )
-        self._turn = Turn(config, self._own, folder / "accept-loss")
+        self._turn = Turn(config, self._own, self._permit_path)
         self._failures = 0
         self._has_passed_trial = False  # before its last start
         self._announced: list[str] | None = None  # by the etcd that runs now
@@ -166,7 +168,8 @@ class Membership:
         self, cluster: Cluster, others: list[etcd.Member], peers: dict[str, Peer], ticket: str
     ) -> list[str] | None:
         own, absent = replace(self._own, name=ticket), []
-        founders = [own]
+        founders, heard = [own], 1 + sum(it is not None for it in peers.values())
+        is_permitted = heard >= majority_of(len(cluster.etcd)) and self._permit_path.exists()
         for other in others:
             match peers[other.peer_address]:
                 case Waiting(ticket=None):
@@ -180,6 +183,8 @@ class Membership:
                     if any(it.get("name") == ticket and not it.get("clientURLs") for it in listed):
                         return self._found(own, self._members(listed))  # It saw all tickets first.
                     absent.append(f"{other.peer_address} has a log but no majority")
+                case None if is_permitted:  # It joins as a new member, once it is back.
+                    founders.append(other)
                 case None:
                     absent.append(f"{other.peer_address} doesn't answer, or has other keys")
         if not absent:
@@ -214,8 +219,13 @@ class Membership:
             if not etcd.readmit(self._own, through):
                 return None
             members = self._members(etcd.list_members(through))
+            log = int(through.ask_json("/v3/cluster/member/list", {})["header"]["cluster_id"])
         except Unavailable:
             return None
+        if (own_log := read_disk(self._own.data_dir).cluster_id) not in (0, log):
+            aside = self._folder / f"log-{own_log:x}-{secrets.token_hex(2)}"
+            logger.warning("the others have another log, so this member's is kept in %s", aside)
+            self._own.data_dir.rename(aside)
         with contextlib.suppress(FileNotFoundError):
             shutil.rmtree(self._own.data_dir)
         self._failures, self._has_passed_trial = 0, False
@@ -268,7 +278,7 @@ class Membership:
         ]
         for url in strangers:
             address = url.partition("//")[2]
-            if against or not files or Probe(address).listens():
+            if against or not files or self._does_another_listen(address):
                 self._turn.say(
                     f"etcd waits, as {address} is a member that {self._config} doesn't list: if"
                     " this machine replaces it, stop it, and copy the other members' folders to"
@@ -281,6 +291,17 @@ class Membership:
                 f"etcd waits, as the cluster.toml of {against[0]} doesn't list this member"
             )
         return not against
+
+    def _does_another_listen(self, address: str) -> bool:
+        """It may be this member's own port, by another name."""
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection(split_address(address), 1) as it,
+        ):
+            return bool(
+                it.getpeername()[:2] != (self._ip, split_address(self._own.peer_address)[1])
+            )
+        return False
 
     def _announced_by(self, other: etcd.Member, through: Probe) -> set[str]:
         """The peer URLs of the members in its cluster.toml."""

@@ -13,6 +13,8 @@ import msgspec
 
 from weightrelay.machine.wal import Disk
 
+NO_LEADER = "have yet to elect a leader"
+
 
 class Waiting(msgspec.Struct, frozen=True):
     """`run` shows this at its member's peer port, until it starts etcd there."""
@@ -64,7 +66,7 @@ def why_not_next(own: str, peers: Mapping[str, Peer]) -> str | None:
     running = {at: it for at, it in running.items() if logs[at] == logs[own]}
     voters = max([len(peers), *(len(it.voters) for it in running.values())])
     if len(running) >= majority_of(voters):
-        return f"{', '.join(running)} have yet to elect a leader"
+        return f"{', '.join(running)} {NO_LEADER}"
 
     def rank(address: str) -> tuple[bool, tuple[int, int], int, str]:
         peer, disk = waiting[address]

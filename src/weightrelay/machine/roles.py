@@ -16,7 +16,7 @@ from weightrelay.doctor.etcd import judge_release
 from weightrelay.errors import BadConfig
 from weightrelay.local.etcd import direct_environment, etcd_on_path
 from weightrelay.local.probe import Probe
-from weightrelay.machine.announcing import announce
+from weightrelay.machine.announcing import announce, say_goodbye
 from weightrelay.machine.folders import host_of
 from weightrelay.machine.membership import Membership, peer_address
 from weightrelay.machine.supervisor import Role
@@ -88,7 +88,9 @@ def _announced(role: Role, config: Path, node: WorkerNode) -> Role:
         announce(load_cluster(config), node)
         return role.command()
 
-    return replace(role, command=command)
+    return replace(
+        role, command=command, say_goodbye=lambda: say_goodbye(load_cluster(config), node)
+    )
 
 
 def check_ports(roles: Sequence[Role]) -> None:

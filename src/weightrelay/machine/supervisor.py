@@ -31,6 +31,7 @@ class Role:
     environment: Callable[[], Mapping[str, str]] = os.environ.copy
     attend: Callable[[], None] = lambda: None  # It is called again and again once it has started.
     note_exit: Callable[[int], None] = lambda _: None
+    say_goodbye: Callable[[], None] = lambda: None  # for it, if it is stopped while it is not up
 
 
 class Supervisor:
@@ -40,6 +41,7 @@ class Supervisor:
         self._stopping = threading.Event()
         self._starting = threading.Lock()  # Nothing starts once `_stopping` is set.
         self._hopeless: set[str] = set()
+        self._up: set[str] = set()
 
     def run(self) -> None:
         """Raises if no role has ever been able to start. While one has, it tries the rest too."""
@@ -55,7 +57,11 @@ class Supervisor:
                 self._stop(signal.SIGTERM)
                 names = ", ".join(role.name for role in self._roles)
                 raise BadConfig(f"can't run {names}: the lines above say why")
+        down = [role for role in self._roles if role.name not in self._up]
         self._stop(received)
+        for role in down if received != RESTART_SIGNAL else ():
+            with suppress(WeightRelayError):
+                role.say_goodbye()
 
     def _next_signal(self) -> int | None:
         with suppress(queue.Empty):
@@ -114,7 +120,9 @@ class Supervisor:
                 elif role.has_started():
                     started_s = time.monotonic()
                     self._hopeless.discard(role.name)
+                    self._up.add(role.name)
             time.sleep(_POLL_S)
+        self._up.discard(role.name)
         role.note_exit(code := self._processes.exit_code(role.name))
         ending = f"was killed by signal {-code}" if code < 0 else f"exited with {code}"
         return None if started_s is None else time.monotonic() - started_s, ending

@@ -13,7 +13,15 @@ from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.local import etcd
 from weightrelay.local.probe import Probe
 from weightrelay.machine.peer_port import ASK_S, look_at, showing
-from weightrelay.machine.peers import Peer, Running, Waiting, majority_of, unheard, why_not_next
+from weightrelay.machine.peers import (
+    NO_LEADER,
+    Peer,
+    Running,
+    Waiting,
+    majority_of,
+    unheard,
+    why_not_next,
+)
 from weightrelay.net.keyring import tls_context
 from weightrelay.runtime.logging import logger
 
@@ -121,13 +129,17 @@ class Turn:
         if failing:
             self._ask_for_commits(peers)
         if reason := why_not_next(own, peers):
-            if own in failing or why_not_next(own, peers | dict.fromkeys(failing)):
+            if reason.endswith(NO_LEADER):  # It lasts if the disk of one of them hangs.
+                risk = f"{reason}, or to take a write. One of them"
+            elif own in failing or why_not_next(own, peers | dict.fromkeys(failing)):
                 self.say(f"etcd waits, as {reason}")
                 return False
+            else:
+                risk = f"{', '.join(failing)} can't start, and"
             if not self._permit_path.exists():
                 self.say(
-                    f"etcd waits, as {', '.join(failing)} can't start, and may alone have the last"
-                    f" commits. Mend it or, to accept that risk: touch {self._permit_path}"
+                    f"etcd waits, as {risk} may alone have the last commits. If that lasts, mend"
+                    f" it or, to accept that risk: touch {self._permit_path}"
                 )
                 return False
         self.say("etcd starts from its own disk, as no member that waits has a longer log")

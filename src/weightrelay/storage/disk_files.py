@@ -30,7 +30,7 @@ from weightrelay.storage.rot import Rot
 _SMALL_FILES_BYTES = 256 << 10
 # Nor the room of a member of etcd that `run` keeps beside it, which exits when a write fails. Its
 # WAL grows to six or seven files of 64 MB.
-_ETCD_BYTES = 1_000_000_000
+ETCD_BYTES = 1_000_000_000
 _NAME_LOCKS = 64
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 NOT_THE_DISKS_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
@@ -51,7 +51,7 @@ class DiskFiles:
         self.rot = Rot(folder)
         self.write_trouble: str | None = None  # why the last write failed, unless for want of room
         self._limit_bytes = limit_bytes
-        self._spared_bytes = _SMALL_FILES_BYTES + _ETCD_BYTES * _count_etcd_members(folder)
+        self._spared_bytes = _SMALL_FILES_BYTES + ETCD_BYTES * _count_etcd_members(folder)
         self.durable = durable
         self._lock = threading.Lock()  # for the counts of bytes, and held only for a moment
         # One is held while a file gets its name and is counted. Under a single lock, every writer
