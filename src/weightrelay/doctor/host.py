@@ -8,9 +8,8 @@ from pathlib import Path
 
 from rich.filesize import decimal
 
-from weightrelay.config import Cluster, Node
+from weightrelay.config import Cluster, Node, split_address
 from weightrelay.doctor.findings import Finding
-from weightrelay.machine.folders import host_of
 from weightrelay.net.keyring import Role
 from weightrelay.runtime.host import MODELS_IN_A_WORKER, PAGE_TABLE_SHARE, memory_limits
 from weightrelay.storage.disk_files import ETCD_BYTES
@@ -61,7 +60,8 @@ def check_disk(cluster: Cluster, role: Role, node: Node, size_bytes: int) -> Fin
     if limit_bytes < (need_bytes := _MODELS_ON_DISK * size_bytes):
         return _room("disk", limit_bytes, need_bytes, "raise disk_limit_bytes under [settings]")
     free_bytes = shutil.disk_usage(_nearest(folder)).free + bytes_under(folder)
-    if not cluster.own_etcd and host_of(node.address) in map(host_of, cluster.etcd):
+    host, *members = (split_address(it)[0] for it in (node.address, *cluster.etcd))
+    if host in members and not cluster.own_etcd:
         free_bytes = max(free_bytes - ETCD_BYTES, 0)
     return _room("disk", free_bytes, need_bytes, f"make room in {folder}, or set --data-root")
 
