@@ -338,3 +338,7 @@
 - [x-sglang-refused-models](x-sglang-refused-models.md): SGLang was refused for OLMo 3, for dynamic rotary scaling, and for Llama in FP8 (K99)
 - [x-trl-s-loss-off-policy](x-trl-s-loss-off-policy.md): Nothing corrected TRL's loss for FP8 or unpublished steps (K22)
 - [x-wait-and-a-rollback-s-version](x-wait-and-a-rollback-s-version.md): `wait` didn't count the copies of every version that must stay
+- [k37-k7-k33-what-relays-remember](k37-k7-k33-what-relays-remember.md): Relays forgot goodbyes, and workers that fell far behind (K37, K7, K33)
+- [t42-a-slow-relay-s-pieces](t42-a-slow-relay-s-pieces.md): T42, a sibling counted on what a slow relay held
+- [t43-slow-stores-lifted-the-cap](t43-slow-stores-lifted-the-cap.md): T43, slow stores lifted the link's cap
+- [t44-cold-region](t44-cold-region.md): T44, a cold region's link idled, and one frozen worker held a piece up
