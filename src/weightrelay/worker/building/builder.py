@@ -154,7 +154,9 @@ class Builder:
         if self._due_before(state) or choose_keyframe(state, held.entry if held else None):
             return None
         await first_of(
-            self._swarm.manifest(entry.attempt), self._until_earlier_is_due(state, entry)
+            self._swarm.manifest(entry.attempt),
+            self._until_earlier_is_due(state, entry),
+            self._fail_on_restore(state),
         )
         await self._passes.until_none_is_applied()  # A change of hands leaves threads idle.
         return state
