@@ -23,4 +23,6 @@ It also leaves a certificate of the retired generation in `authority/`, and `wai
 
 **Test.** `test_no_stage_of_a_rotation_goes_past_a_member_that_lacks_the_last`.
 
+An independent test then found that nobody asked the monitor for its stage. `wait`, `switch` and `retire` do now (`test_wait_names_a_monitor_whose_keys_were_never_copied`).
+
 **Not covered.** `retire` only writes files, so the old keys open a node until those are copied, and a member of etcd until it is restarted. `run` could restart it, but all three would then go at once.

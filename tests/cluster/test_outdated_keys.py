@@ -1,10 +1,19 @@
 """Nodes whose files of keys don't load."""
 
+import asyncio
+import shutil
+from pathlib import Path
+
 import pytest
 
 from tests.cluster.kit import Trainer, assert_one_clear_line, cli
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.config import load_cluster
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.monitor.collector import open_collector
+from weightrelay.monitor.fleet import FleetStatus
+from weightrelay.monitor.settling import with_other_keys
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition
 
@@ -35,3 +44,17 @@ def test_a_worker_tells_its_relay_of_outdated_keys() -> None:
     status |= {"delay": None, "staging": False, "connected_s": 0, "members_tag": 1, "part": None}
     told = messages.encode(Condition.of("worker", status, None))
     assert messages.decode(told, Condition).has_outdated_keys
+
+
+def test_wait_names_a_monitor_whose_keys_were_never_copied(tmp_path: Path) -> None:
+    with LocalCluster(tmp_path / "cluster", 0, 0, monitor=True) as local:
+        shutil.copytree(local.dir / "keys", tmp_path / "keys")
+        config = f"--config={shutil.copy(local.config_path, tmp_path)}"
+        assert cli("rotate", "trust", config).returncode == 0
+
+        async def lacks() -> list[str]:
+            async with open_collector(load_cluster(tmp_path / "cluster.toml")) as collector:
+                monitors = await collector.monitors()
+                return list(with_other_keys(FleetStatus(), collector.keys_tag, monitors))
+
+        wait_until(lambda: "monitor has the keys of another stage" in str(asyncio.run(lacks())))

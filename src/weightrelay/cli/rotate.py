@@ -94,7 +94,8 @@ async def _check_loaded(cluster: Cluster) -> None:
             is_last_look, found = now_s() > deadline_s, await collector.collect()
             if trouble := key_trouble(found):
                 raise BadConfig(f"{trouble}, and mend them, or give --force to cut that node off")
-            if not (lack := next(with_other_keys(found, collector.keys_tag), None)):
+            lacks = with_other_keys(found, collector.keys_tag, await collector.monitors())
+            if not (lack := next(lacks, None)):
                 return
             if is_last_look:
                 raise BadConfig(f"{lack}, or give --force to cut that node off")

@@ -51,7 +51,7 @@ async def _settle(
             reasons = list(unsettled(fleet_status, version or 0))
             if checks_members:
                 reasons += unaware(fleet_status, records, cluster.members_tag, lost_workers)
-            reasons += with_other_keys(fleet_status, collector.keys_tag)
+            reasons += with_other_keys(fleet_status, collector.keys_tag, await collector.monitors())
             reasons += awaited.reasons(fleet_status, now_s() - began_at_s)
             reasons = reasons or await in_thread(None, open_to_retired_keys, cluster)
             if not reasons:

@@ -22,7 +22,7 @@ from weightrelay.monitor.history import Account, VersionRecord, tell
 from weightrelay.monitor.questions import TIMEOUT_S, Questions
 from weightrelay.monitor.roster import Roster, is_heard
 from weightrelay.net.client import Client
-from weightrelay.net.keyring import Keyring
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import (
     ALARMED,
@@ -88,6 +88,13 @@ class StatusCollector:
         self._joined = {_at(worker): worker.name for worker in fleet_status.workers}
         make_readable(fleet_status, self._names())
         return fleet.conclude(fleet_status, ages_s, cluster.settings.missing_workers_share)
+
+    async def monitors(self) -> list[NodeReport]:
+        """The one that is listed, if any. It is no part of the fleet, but has keys like a node."""
+        if (address := self._client.cluster.monitor) is None:
+            return []
+        self._client.introduce(address, Role.OPERATOR)
+        return [await self._ask.status(Node(name="monitor", address=address), NodeReport)]
 
     async def history(self, count: int, up_to: int | None = None) -> list[VersionRecord]:
         """The last `count` versions that are remembered, oldest first."""

@@ -58,7 +58,7 @@ class Monitor:
         )
 
     def status(self, ready: bool) -> dict[str, object]:
-        return {"state": "up" if ready else "unready"}
+        return {"state": "up" if ready else "unready", "keys_tag": self._collector.keys_tag}
 
     async def check_ready(self) -> None:
         if self.found is None:

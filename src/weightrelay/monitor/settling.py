@@ -1,7 +1,7 @@
 """Whether a cluster has got over the last change, so that the next machine may be taken away."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from weightrelay.monitor.fleet import (
     FleetStatus,
@@ -128,12 +128,14 @@ def unaware(
         yield "the trainer's last version went by other members, and it may still be running"
 
 
-def with_other_keys(fleet_status: FleetStatus, tag: int | None) -> Iterator[str]:
+def with_other_keys(
+    fleet_status: FleetStatus, tag: int | None, monitors: Sequence[NodeReport] = ()
+) -> Iterator[str]:
     """The nodes that answer, and lack the stage of a rotation that has this `tag`."""
     workers: list[NodeReport] = [
         it for it in fleet_status.workers if it.state not in ("stopped", "draining", *_SILENT)
     ]
-    for node in [*fleet_status.stores, *fleet_status.relays, *workers]:
+    for node in [*fleet_status.stores, *fleet_status.relays, *workers, *monitors]:
         if node.keys_tag not in (None, tag):
             yield f"{node.name} has the keys of another stage of a rotation: copy the newest to all"
     for store in fleet_status.stores:
