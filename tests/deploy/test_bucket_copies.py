@@ -1,5 +1,6 @@
 """What a bucket is counted for, and whose it is, on a real S3 server."""
 
+import asyncio
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,8 +20,13 @@ from weightrelay.errors import Corrupt
 from weightrelay.local import s3
 from weightrelay.local.folder import write_config
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.log.etcd import Log
 from weightrelay.net.authority import write_text
-from weightrelay.net.keyring import is_signed_by
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role, is_signed_by
+from weightrelay.protocol.keeps import add_keep
+from weightrelay.protocol.log import Chain, LogState
+from weightrelay.runtime.retries import retry
 from weightrelay.storage.bucket import BucketHighWaterMarks
 
 # No scrub comes to anyone's aid.
@@ -146,3 +152,24 @@ def test_the_newest_mark_is_signed_again_once_the_stores_have_a_new_key(lab: Lab
     marks = BucketHighWaterMarks(lab.bucket)
     wait_until(lambda: (mark := marks.newest_signed(verify)) and mark.keep_versions == [1])
     lab.wait_for_stores("has_old_mark", False)
+
+
+def test_a_keep_holds_no_later_keyframe_of_its_chain_in_the_bucket(lab: Lab) -> None:
+    async def keep_from_the_first_keyframe() -> None:
+        """As a `keep` does that comes while version 5 is being compacted."""
+        cluster = lab.local.cluster
+
+        def keep(state: LogState) -> LogState:
+            assert state.head
+            return add_keep(state, Chain(state.keyframes[:1], state.head))
+
+        async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
+            await retry(lambda: Log(cluster, client).change(keep), 60)
+
+    lab.trainer.publish(5)
+    wait_until(lambda: len(lab.mark().keyframes) == 2, "the compaction")
+    asyncio.run(keep_from_the_first_keyframe())
+    lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
+    _run(lab, "prune")
+    folder = lab.key(5, 0).rpartition("/")[0]
+    wait_until(lambda: {it[0] for it in lab.bucket.sizes_in(folder)} == {"m", "p"}, "it to go")

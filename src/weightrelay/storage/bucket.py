@@ -16,7 +16,7 @@ from datetime import timedelta
 from typing import Any, NamedTuple
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, Item, attempt_of
+from weightrelay.codec.piece import Attempt, Item, attempt_of, is_compacted
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt, Forbidden, Missing, Unavailable
 from weightrelay.protocol import messages
@@ -24,7 +24,7 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
-from weightrelay.storage.blobs import MANIFEST, BlobStore, key_of
+from weightrelay.storage.blobs import MANIFEST, BlobStore, items_named, key_of
 from weightrelay.storage.checks import is_misnamed
 
 # A request that hangs must leave `publish` the time to try it again.
@@ -214,6 +214,11 @@ class BucketBlobStore(BlobStore):
         self._bucket.delete([f"{folder}/{MANIFEST}"])
         self._bucket.delete([f"{folder}/{leaf}" for leaf in self._bucket.sizes_in(folder)])
         self._bucket.delete([folder])  # Some servers have real folders, and list empty ones.
+
+    def remove_compacted(self, attempt: Attempt) -> None:
+        leaves = list(self._bucket.sizes_in(f"attempts/{attempt}"))
+        if names := list(filter(is_compacted, items_named(attempt, leaves))):
+            self._bucket.delete([f"attempts/{key_of(it)}" for it in names])
 
     def _folders(self) -> list[str]:
         return self._bucket.folders_in("attempts")

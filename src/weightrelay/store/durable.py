@@ -30,6 +30,7 @@ from weightrelay.protocol.log import (
 )
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Inventory
+from weightrelay.protocol.retention import is_superseded
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.blobs import BlobStore
@@ -116,6 +117,7 @@ class DurableBucket(DurableStore):
         self._high_water = high_water
         self._log, self._keys = log, keys
         self._proving = SingleFlight[Item, None]()
+        self._thinned: set[Attempt] = set()  # those of keeps that have no compacted keyframe left
         self._is_own = False  # as far as is known
         self._refusal: str | None = None  # if it has been found to be another cluster's
         self._has_agreed = False  # with the log, since this store started and caught up
@@ -272,11 +274,21 @@ class DurableBucket(DurableStore):
     async def collect(self, state: LogState, spared: range) -> None:
         """By a listing, so that an upload which lands late goes the next time."""
         is_doomed = await self._cache.find_garbage(state, spared)
-        for attempt in filter(is_doomed, await self._bucket.ask(self.blobs.attempts)):
+        for attempt in await self._bucket.ask(self.blobs.attempts):
+            # A keep needs the deltas of its chain, but no later keyframe that was made of them.
+            is_in_a_keep = attempt.version < state.oldest_kept and attempt.version not in spared
+            if is_doomed(attempt):
+                remove = self.blobs.remove
+            elif is_in_a_keep and is_superseded(attempt, state) and attempt not in self._thinned:
+                remove = self._bucket.blobs.remove_compacted
+            else:
+                continue
             # What is garbage stays so within an epoch, but a restore may build on any of it.
             if (await self._reader.read()).epoch != state.epoch:
                 return
-            await self._bucket.ask(self.blobs.remove, attempt)
+            await self._bucket.ask(remove, attempt)
+            self._thinned.add(attempt)
+        self._thinned -= set(filter(is_doomed, self._thinned))
         self.uploads.forget(is_doomed)
         await in_thread(self.pool, self._bucket.blobs.forget, is_doomed)
         await self._bucket.ask(self._bucket.marks.prune)
