@@ -133,7 +133,7 @@ class Publisher:
         rollback printed. Say that only once the trainer has loaded a good checkpoint."""
         self._cluster = load_cluster(config)
         self._resources = contextlib.AsyncExitStack()
-        self._one_at_a_time = asyncio.Lock()
+        self._one_at_a_time, self._keeping = asyncio.Lock(), asyncio.Lock()
         self._calls = itertools.count(1, 3)  # Each has three parts, and is counted in one step.
         self._calling = threading.RLock()  # held by whichever thread is giving the loop work
         self._is_closing = self._is_closed = False
@@ -338,8 +338,21 @@ class Publisher:
             return self._hand_over(weights, form, prepare, on_end)
 
     def _run_alone(self, work: Callable[[], Awaitable[object]]) -> None:
+        """It waits for the calls before it, but of later ones only `close` waits for it."""
+
+        async def in_turn() -> None:
+            async with self._one_at_a_time:
+                pass
+            async with self._keeping:
+                await work()
+
         with self._while_open():
-            self._job(work).run()
+            (job := _Job(self._loop, in_turn)).start()
+        job.result()
+
+    async def _close_keeper(self) -> None:
+        async with self._keeping:
+            await self._keeper.close()
 
     @contextlib.contextmanager
     def _while_open(self) -> Iterator[None]:
@@ -439,7 +452,7 @@ class Publisher:
         self._keys = Keyring(cluster, Role.TRAINER)
         client = await enter(Client(cluster, self._keys))
         self._keeper = Keeper(cluster, client)
-        self._resources.push_async_callback(self._keeper.close)
+        self._resources.push_async_callback(self._close_keeper)
         self._group = Group(cluster, client, ranks)
         await enter(self._group.joined())
         role = Leader if ranks.rank == LEADER else Follower
