@@ -1,10 +1,15 @@
 """`weightrelay keep`, and the publisher's."""
 
+import asyncio
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
 
 from tests.cluster.kit import QUICK, Train, assert_one_clear_line, cli, versions_on_disk
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.publisher.keeping import Keeper
 
 
 def test_a_version_that_the_trainer_keeps_stays_until_it_is_let_go(
@@ -29,3 +34,28 @@ def test_a_version_that_the_trainer_keeps_stays_until_it_is_let_go(
     assert "let version 2 go" in cli("keep", 2, "--let-go", *config).stdout
     wait_until(lambda: versions_on_disk(local, "store-1") == [5], "its room to be freed")
     assert_one_clear_line(cli("keep", 2, *config), "(5 to 5)")
+
+
+def test_a_slow_keep_holds_up_close_but_no_publish(launch: Launch, train: Train) -> None:
+    local = launch(regions=0, settings=QUICK)
+    trainer, keep = train(local, size_bytes=1_000_000), Keeper.keep
+    trainer.publish()
+    has_begun, may_end = threading.Event(), threading.Event()
+
+    async def keep_slowly(keeper: Keeper, version: int) -> None:
+        has_begun.set()
+        while not may_end.is_set():
+            await asyncio.sleep(0.01)
+        await keep(keeper, version)
+
+    with patch.object(Keeper, "keep", keep_slowly), ThreadPoolExecutor(2) as threads:
+        keeping = threads.submit(trainer.publisher.keep, 1)
+        try:
+            assert has_begun.wait(60)
+            assert threads.submit(trainer.publish).result(60).number == 2
+            closing = threads.submit(trainer.publisher.close)
+        finally:
+            may_end.set()
+        closing.result()
+        keeping.result()
+    assert len(json.loads(cli("keep", "--json", "--config", local.config_path).stdout)) == 1
