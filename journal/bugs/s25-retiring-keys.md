@@ -19,7 +19,8 @@ A lead said that a kept HTTP connection goes on trusting its server. It doesn't:
 `switch` succeeded though a member had not been restarted after `trust`, and publishing then failed. Nothing checked the restart after `retire` either. Found by reading.
 
 **Fix.** Members are asked by the only means that they have, a handshake. `switch` refuses if one admits the old keys and not the new. `retire` refuses if one still shows its old certificate.
-It also leaves a certificate of the retired generation in `authority/`, and `wait` names each member that still admits that.
+It also leaves a certificate of the retired generation in `authority/`, and a second `retire` fails while a member still admits that.
+At first `wait` failed for it. An independent test showed that this stopped the restarts in turn after the first, so `wait` only names such members.
 
 **Test.** `test_no_stage_of_a_rotation_goes_past_a_member_that_lacks_the_last`.
 

@@ -43,9 +43,12 @@ def test_no_stage_of_a_rotation_goes_past_a_member_that_lacks_the_last(launch: L
     assert_one_clear_line(cli("rotate", "retire", config), "still shows its old certificate")
     own.write_text(new)
     assert cli("rotate", "retire", config).returncode == 0
-    wait_until(lambda: "admits the retired keys" in cli("wait", config, "--timeout=0").stderr)
-    restart(*MEMBERS)
-    assert cli("wait", config).returncode == 0
+    restart(MEMBERS[0])
+    waited = cli("wait", config)
+    assert (waited.returncode, waited.stderr.count("admits the retired keys")) == (0, 2)
+    assert_one_clear_line(cli("rotate", "retire", config), "admits the retired keys")
+    restart(*MEMBERS[1:])
+    assert cli("rotate", "retire", config).returncode == 0
 
 
 def test_an_etcd_that_never_compacts_itself_is_compacted_once_it_is_half_full(

@@ -97,7 +97,7 @@ def test_a_kept_version_outlasts_its_key_and_that_key_signs_nothing_more(launch:
         assert result.returncode == 0, result.stderr
 
     local.wipe("store-1")
-    restart(local, "etcd-1", "etcd-2", "etcd-3", "store-1", "store-2", "store-3")
+    restart(local, "store-1", "store-2", "store-3")
     assert cli("wait", "--timeout=100", config).returncode == 0
     assert files_of(local, "store-1", 1)
     assert kept.hash in cli("export", "--version=2", "-o", local.dir / "kept", config).stdout

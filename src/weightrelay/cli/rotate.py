@@ -66,10 +66,12 @@ def run(
             if not force:
                 asyncio.run(_check_loaded(cluster))
                 etcd_keys.check_members_have_new_keys(cluster, authority)
+                if not authority.is_rotating and (lacks := etcd_keys.open_to_retired_keys(cluster)):
+                    raise BadConfig(lacks[0])
             authority.retire(endorsed)
             changed, then = (
                 "keys/trust",
-                "restart etcd's members in turn, and run `weightrelay wait`",
+                "restart etcd's members in turn, and retire again to check",
             )
     if (machines := config.parent / MACHINES).is_dir():
         write_folders(config)

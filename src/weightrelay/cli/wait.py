@@ -1,4 +1,5 @@
 import asyncio
+import sys
 from typing import Annotated
 
 import typer
@@ -12,7 +13,6 @@ from weightrelay.monitor.collector import open_collector
 from weightrelay.monitor.settling import Awaited, unaware, unsettled, with_other_keys
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
-from weightrelay.runtime.threads import in_thread
 
 _LOOK_EVERY_S = 0.5
 
@@ -35,6 +35,9 @@ def run(
         version = asyncio.run(
             _settle(load_cluster(config), now_s() + timeout, members, lost_workers)
         )
+    # That is no reason to wait, as this is also run between the restarts that end it.
+    for warning in open_to_retired_keys(load_cluster(config)):
+        print(f"warning: {warning}", file=sys.stderr)
     print(f"settled at version {version}")
 
 
@@ -53,7 +56,6 @@ async def _settle(
                 reasons += unaware(fleet_status, records, cluster.members_tag, lost_workers)
             reasons += with_other_keys(fleet_status, collector.keys_tag, await collector.monitors())
             reasons += awaited.reasons(fleet_status, now_s() - began_at_s)
-            reasons = reasons or await in_thread(None, open_to_retired_keys, cluster)
             if not reasons:
                 return version or 0
             if now_s() > deadline_s:
