@@ -288,7 +288,7 @@ class DurableBucket(DurableStore):
                 return
             await self._bucket.ask(remove, attempt)
             self._thinned.add(attempt)
-        self._thinned -= set(filter(is_doomed, self._thinned))
+        self._thinned = {it for it in self._thinned if not is_doomed(it)}
         self.uploads.forget(is_doomed)
         await in_thread(self.pool, self._bucket.blobs.forget, is_doomed)
         await self._bucket.ask(self._bucket.marks.prune)
