@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -464,6 +465,10 @@ def test_a_pipeline_s_ranks_must_have_every_layer_between_them(launch: Launch) -
     assert on_two_ranks(launch(regions=0), train) == [1, 1]
 
 
+def in_place(heat: float, _: Any, __: Any, logits: Any) -> None:
+    logits.div_(heat)
+
+
 def by_a_subclass(model: Any, heat: float) -> None:
     class Heated(type(model)):  # type: ignore[misc]
         def forward(self, *inputs: Any, **more: Any) -> Any:
@@ -478,6 +483,9 @@ def by_a_subclass(model: Any, heat: float) -> None:
     "heat_up",
     [
         by_a_subclass,
+        lambda it, heat: it.lm_head.register_forward_hook(partial(in_place, heat)),
+        lambda it, heat: it.lm_head.register_forward_pre_hook(lambda _, given: given[0] / heat),
+        lambda it, heat: setattr(it, "forward", lambda own=it.forward, **k: own(**k).logits / heat),
         lambda it, heat: it.lm_head.register_forward_hook(lambda _, __, logits: logits / heat),
         lambda it, heat: setattr(it.lm_head, "forward", lambda x: x @ it.lm_head.weight.T / heat),
     ],
@@ -556,3 +564,16 @@ def test_a_wrapper_that_works_on_an_image_first_is_tried() -> None:
 
     with pytest.raises(BadWeights, match="changes the logits"):
         published(Wrapper({"net": tiny_model()}))
+
+
+def test_a_wrapper_that_calls_the_head_must_scale_the_logits_as_the_model_does() -> None:
+    class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
+        def forward(self, ids: Any) -> Any:
+            return self.net.lm_head(self.net.model(ids)[0]) / self.scale
+
+    model = tiny_model("granite", logits_scaling=8.0)
+    sound, forgetful = Wrapper({"net": model}), Wrapper({"net": model})
+    sound.scale, forgetful.scale = 8, 1
+    assert published(sound) == published(model)
+    with pytest.raises(BadWeights, match="changes the logits"):
+        published(forgetful)

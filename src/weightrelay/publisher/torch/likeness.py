@@ -7,10 +7,12 @@ once, on a copy of its module, around stand-ins that give known logits. It never
 import copy
 import dis
 import inspect
+import re
 import weakref
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import pairwise
 from types import ModuleType
 from typing import Any
@@ -27,6 +29,7 @@ _LIBRARIES = {"torch", "transformers", "accelerate", "deepspeed", "peft", "trl",
 _LIBRARIES |= {"bitsandbytes", "compressed_tensors", "torchao", "tokenizers"}
 # Modules that were not seen to change the logits, and the trainer's code that was in them.
 _TRIED = weakref.WeakKeyDictionary[Any, list[object]]()
+_IN_PLACE = re.compile(r"STORE_SUBSCR |STORE_ATTR logits|BINARY_OP .+=|LOAD_\w+ .*\b[a-z]\w*_\b.*")
 _LIKELY, _NEGLIGIBLE = -12, -40  # logprobs
 _SHAPE = 2, 3  # of the token ids that a wrapper is tried on
 _ROUNDING = 0.5  # A wrapper may cast logprobs, which reach -90 here, to BF16.
@@ -61,62 +64,102 @@ def check_keeps_the_logits(root: Any, policy: Policy) -> None:
 
 
 def _trainers_code_in(model: Any, head: Any) -> list[object]:
-    functions = type(model).forward, head.forward, *_hooks_of(head), *_hooks_of(model)
-    return [it.__code__ for it in functions if _is_the_trainers(it)]
+    hooks = (*_hooks_of(head), *_hooks_of(model), *_hooks_of(head, "_forward_pre_hooks"))
+    return list(
+        filter(
+            None, map(_trainers_code, (model.forward, type(model).forward, head.forward, *hooks))
+        )
+    )
 
 
-def _is_the_trainers(function: Any) -> bool:
+def _trainers_code(function: Any) -> Any:
+    """None if it is a library's."""
+    while isinstance(function, partial):
+        function = function.func
+    if not hasattr(function, "__code__"):
+        function = type(function).__call__
     package = (getattr(function, "__module__", None) or "").partition(".")[0]
-    return hasattr(function, "__code__") and package not in _LIBRARIES
+    return None if package in _LIBRARIES else getattr(function, "__code__", None)
 
 
-def _hooks_of(layer: Any) -> list[Any]:
-    """Those that may replace its output. One that only keeps a record is left alone."""
+def _hooks_of(layer: Any, kind: str = "_forward_hooks") -> list[Any]:
+    """Those that may change a value. One that only adds to a record is left alone."""
 
-    def returns_a_value(hook: Any) -> bool:
-        pairs = pairwise(dis.get_instructions(hook.__code__))
-        return any(b.opname == "RETURN_VALUE" and a.opname != "LOAD_CONST" for a, b in pairs)
+    def may_change(code: Any) -> bool:
+        return any(
+            (b.opname == "RETURN_VALUE" and a.opname != "LOAD_CONST")
+            or _IN_PLACE.fullmatch(f"{b.opname} {b.argrepr}")
+            for a, b in pairwise(dis.get_instructions(code))
+        )
 
-    hooks = layer._forward_hooks.values()
-    return [it for it in hooks if _is_the_trainers(it) and returns_a_value(it)]
+    hooks = getattr(layer, kind).values()
+    return [it for it in hooks if (code := _trainers_code(it)) and may_change(code)]
 
 
 def _changes_its_logits(model: Any, head: Any, size: int) -> bool:
     """Compared with its class in transformers, which may scale or cap them as engines do too."""
-    ids, known = torch.ones(_SHAPE, dtype=torch.long), _known_logits(size).repeat(*_SHAPE, 1)
+    ids, known = torch.ones(_SHAPE, dtype=torch.long), _known_logits(size)
 
     def hooked(layer: Any, given: Any, made: Any) -> Any:
         for hook in _hooks_of(layer):
             made = made if (new := hook(layer, (given,), made)) is None else new
         return made
 
-    def called(kind: Any, logits: Any) -> Any:
-        tried = _copy_of(model)
-        tried._modules = {
-            name: _StandIn(logits if it is head else _States(states), model.config)
-            for name, it in model._modules.items()
-        }
-        return kind.forward(tried, input_ids=ids)
-
     with suppress(Exception), _apart():  # It is anyone's code.
-        states = torch.zeros(*_SHAPE, model.config.get_text_config().hidden_size)
-        logits = known.clone()
-        if _is_the_trainers(head.forward) and [*dict(head.named_parameters())] == ["weight"]:
-            with _Multiplying(logits):
+        states, logits = _states_of(model), known.repeat(*_SHAPE, 1)
+        for hook in _hooks_of(head, "_forward_pre_hooks"):
+            states = states if (new := hook(head, (states,))) is None else _parts_of(new)[0]
+        if not (states == 1).all():
+            return True
+        if _trainers_code(head.forward) and {*dict(head.named_parameters())} <= {"weight", "bias"}:
+            with _Multiplying(logits, getattr(head, "bias", None)):
                 logits = head.forward(states)
-        made = hooked(model, ids, called(type(model), hooked(head, states, logits)))
-        plain = called(architecture_of(model), known).logits[0, 0]
-        return _are_others(_parts_of(made), plain) is True
+        # A patched `forward` is bound to the model itself, so no copy would do.
+        tried = model if _trainers_code(vars(model).get("forward")) else _copy_of(model)
+        forward = model.forward if tried is model else partial(type(model).forward, tried)
+        with _around(tried, hooked(head, states, logits)):
+            made = hooked(model, ids, forward(**dict.fromkeys(_inputs_of(model), ids)))
+        return _are_others(_parts_of(made), _after_the_head(model, known)) is True
     return False
+
+
+def _after_the_head(model: Any, logits: Any) -> Any:
+    """What its class in transformers makes of one token's. That may raise anything."""
+    with _around(tried := _copy_of(model), logits.repeat(*_SHAPE, 1)):
+        ids = torch.ones(_SHAPE, dtype=torch.long)
+        return architecture_of(model).forward(tried, input_ids=ids).logits[0, 0]
+
+
+@contextmanager
+def _around(model: Any, logits: Any) -> Iterator[None]:
+    own, stand_ins = model._modules, _stand_ins_for(model, logits)
+    try:
+        model._modules = stand_ins
+        yield
+    finally:
+        model._modules = own
+
+
+def _stand_ins_for(model: Any, logits: Any) -> dict[str, Any]:
+    """For its backbone, and for a head that gives these logits."""
+    head, states = model.get_output_embeddings(), _States(_states_of(model))
+    parts = model._modules.items()
+    return {name: _StandIn(logits if it is head else states, model.config) for name, it in parts}
+
+
+def _states_of(model: Any) -> Any:
+    return torch.ones(*_SHAPE, model.config.get_text_config().hidden_size)
 
 
 def _changes_logits(wrapper: Any, name: str, model: Any, size: int) -> bool:
     """False too if it can't be called, or neither returns scores of tokens nor normalises any."""
     ids, own = torch.ones(_SHAPE, dtype=torch.long), _known_logits(size)
     for given in ids, _Batch(input_ids=ids, attention_mask=ids):
-        for scores in _scores_in_a_call(wrapper, name, model, given, own):
-            if (are_others := _are_others(scores, own)) is not None:
-                return are_others
+        with suppress(Exception):
+            right, *both = _scores_in_a_call(wrapper, name, model, given, own)
+            for scores in both:
+                if (are_others := _are_others(scores, right)) is not None:
+                    return are_others
     return False
 
 
@@ -171,8 +214,8 @@ def _copy_of(value: Any, depth: int = 2) -> Any:
 
 def _scores_in_a_call(
     wrapper: Any, name: str, model: Any, given: object, own: Any
-) -> tuple[list[Any], list[Any]]:
-    """What it returns, and what it makes of the logits and then normalises, as for a loss."""
+) -> tuple[Any, list[Any], list[Any]]:
+    """The model's logits, what the wrapper returns, and what it normalises, as for a loss."""
     from transformers.modeling_outputs import CausalLMOutputWithPast
 
     config, head = model.config, model.get_output_embeddings()
@@ -195,14 +238,16 @@ def _scores_in_a_call(
         is_a_model = any(map(is_from_transformers, part.modules()))
         return giving(own.flip(0)) if is_a_model else _StandIn(torch.zeros(*_SHAPE, 1), config)
 
-    made, normalising = None, _Normalising()
+    made, normalising, whole_calls = None, _Normalising(), list[object]()
     with suppress(Exception), _apart():  # It is anyone's code.
         tried = _copy_of(wrapper)
         tried._modules = {n: in_place_of(it) for n, it in wrapper._modules.items()}
         tried._modules[name] = giving(own.clone().requires_grad_())
+        whole_calls = tried._modules[name].calls
         with normalising:
             made = type(wrapper).forward(tried, **dict.fromkeys(_inputs_of(wrapper), given))
-    return [it for it in _parts_of(made) if not _is_all(it, own.flip(0))], normalising.scores
+    right = own if whole_calls else _after_the_head(model, own)
+    return right, [it for it in _parts_of(made) if not _is_all(it, own.flip(0))], normalising.scores
 
 
 def _is_all(value: Any, row: Any) -> bool:
@@ -231,13 +276,14 @@ class _Normalising(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
 
 
 class _Multiplying(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    """Every product is the known logits, and is not computed."""
+    """Every product is the known logits, with the bias in them, and is not computed."""
 
-    def __init__(self, logits: Any) -> None:
+    def __init__(self, logits: Any, bias: Any) -> None:
         super().__init__()
-        self._logits = logits
+        self._logits, self._bias = logits, bias
 
     def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        args = [torch.zeros(len(it)) if it is self._bias is not None else it for it in args]
         return self._logits if function.__name__ in PRODUCTS else function(*args, **(kwargs or {}))
 
 
@@ -282,8 +328,9 @@ def _as_logprobs(scores: Any) -> Any:
 class _StandIn(torch.nn.Module):  # type: ignore[misc]
     def __init__(self, output: object, config: Any) -> None:
         super().__init__()
-        self.output, self.config = output, config
+        self.output, self.config, self.calls = output, config, list[object]()
         self.device, self.dtype = torch.get_default_device(), torch.float32
 
-    def forward(self, *_: object, **__: object) -> object:
+    def forward(self, *inputs: object, **_: object) -> object:
+        self.calls.append(inputs)
         return self.output
