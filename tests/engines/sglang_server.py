@@ -70,13 +70,17 @@ class Server:
         """It then looks as if no worker had met it yet."""
         self.post("/update_weight_version", {"new_version": "default"})
 
+    def process(self, part: str) -> Any:
+        assert self._process is not None
+        children = psutil.Process(self._process.pid).children()
+        # By the order of their starts, since in some environments it fails to set their titles.
+        started = sorted(children, key=lambda it: (it.create_time(), it.pid))
+        return dict(zip(("scheduler", "detokenizer"), started[-2:], strict=True))[part]
+
     @contextlib.contextmanager
     def frozen(self, part: str) -> Iterator[None]:
         """The others go on."""
-        assert self._process is not None
-        children = psutil.Process(self._process.pid).children()
-        [process] = [it for it in children if f"sglang::{part}" in it.cmdline()[0]]
-        process.suspend()
+        (process := self.process(part)).suspend()
         try:
             yield
         finally:

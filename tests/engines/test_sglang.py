@@ -34,6 +34,7 @@ from tests.engines.contract import (
     text_of,
 )
 from tests.engines.models import EOS, edited, greedy, save, tiny_model
+from tests.engines.rot import assert_rot_is_found
 from tests.engines.sglang_server import API_KEY, Server
 from tests.waiting import wait_until
 from weightrelay import segments
@@ -338,6 +339,13 @@ class TestSglang(Contract):
         for temperature in 0, 1:
             with pytest.raises(Rejected, match="NaN"):
                 driver.ask(load, prompt=[280], max_tokens=1, temperature=temperature)
+
+    def test_rot_in_its_own_copy_is_found_and_loaded_over(
+        self, driver: Driver, server: Server, tmp_path: Path
+    ) -> None:
+        model, version = adapted(driver.subject.versions[0], tmp_path, target_modules=["q_proj"])
+        assert_rot_is_found(driver, driver.load(version), server.process("scheduler").pid)
+        assert_has_logprobs_of(model, driver, driver.load(version))
 
     def test_an_empty_prompt_is_rejected_and_harms_nothing(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])

@@ -221,6 +221,14 @@ class TestContract(Contract):
     def test_logprobs_under_a_grammar_are_the_models_own(self, driver: Driver) -> None:
         assert_grammar_changes_no_logprob(driver)
 
+    def test_prompt_logprobs_are_bounded(self, driver: Driver) -> None:
+        ask = partial(driver.ask, driver.load(driver.subject.versions[0]), max_tokens=1)
+        for more in {"prompt_logprobs": 20}, {"echo": True, "logprobs": 20}:
+            assert ask(prompt="a" * 20, n=2, **more)
+            with pytest.raises(Rejected, match="logprobs of prompts"):
+                ask(prompt="a" * 2000, n=32, **more)
+        assert ask(echo=True, logprobs=0, max_tokens=0)
+
     def test_a_long_decoding_holds_up_no_rollout(self, driver: Driver) -> None:
         """Each of these bytes begins a character, so vLLM decodes all of them again for each."""
         load, engine = driver.load(driver.subject.versions[0]), driver.engine

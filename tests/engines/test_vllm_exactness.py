@@ -9,19 +9,20 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 import torch
 
 from tests.engines import models
 from tests.engines import vllm_kit as kit
-from tests.engines.contract import MODEL, Driver, Subject, choices, ids
+from tests.engines.contract import MODEL, Driver, Subject, choices, ids, logprobs_of
 from weightrelay.errors import BadConfig, BadWeights, Rejected
-from weightrelay.integrations.reference import reference_of
+from weightrelay.integrations.vllm.attached import AttachedVllm
 from weightrelay.integrations.vllm.description import CPU_WORKER, RANK, _unusable
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.integrations.vllm.server import Options, model_arguments
-from weightrelay.integrations.vllm.settings import unsound_setting
+from weightrelay.integrations.vllm.settings import longest_refused, unsound_setting
 from weightrelay.publisher.files import read_files
 from weightrelay.worker.engine import Json, Load, Setup
 
@@ -109,6 +110,27 @@ def test_a_model_that_ignores_a_setting_on_no_list_is_refused(tmp_path: Path) ->
         with pytest.raises(BadConfig, match="otherwise than transformers"):
             driver.run(driver.engine.load(load := driver.offer(version)))
         driver.assert_refuses(load)
+
+
+def test_so_is_it_on_a_server_that_the_user_has_started(tmp_path: Path) -> None:
+    """It fails on the weights that it was started on, so no reload is at fault."""
+    version = models.save(models.tiny_model(1, rms_norm_eps=0.01), tmp_path / "version")
+    other = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Otherwise"})
+    with (
+        kit.UsersServer(version, "--model-class-overrides", other) as server,
+        asyncio.Runner() as runner,
+        patch.object(AttachedVllm, "_check_reload", return_value=None),  # It needs a second start.
+    ):
+        server.wait()
+        setup = Setup("worker", MODEL, server.options, tmp_path / "data")
+        subject = Subject(lambda: AttachedVllm(setup), (version, version), models.greedy)
+        driver = Driver(subject, runner, tmp_path)
+        try:
+            with pytest.raises(BadConfig, match="otherwise than transformers"):
+                driver.run(driver.engine.load(load := driver.offer(version)))
+            driver.assert_refuses(load)
+        finally:
+            driver.run(driver.engine.close())
 
 
 class TestAFaultInTheValues:
@@ -245,16 +267,19 @@ def test_its_context_ends_where_the_trainers_rotary_frequencies_change(
     )
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(os, "environ", dict(os.environ))
-        why = unsound_setting(EngineArgs.from_cli_args(given).create_engine_config())
-    assert "--max-model-len 2048" in str(why) if arguments else why is None
+        why = unsound_setting(made := EngineArgs.from_cli_args(given).create_engine_config())
+    assert "--max-model-len 2048" in str(why) if arguments and kind == "dynamic" else why is None
+    assert longest_refused(made) == (2048 if arguments and kind == "longrope" else 0)
 
 
-def test_the_reference_rounds_as_most_weights_do_beside_a_wider_head(tmp_path: Path) -> None:
-    plain = models.save(models.tiny_model(1, vocab_size=1000), tmp_path / "plain")
-    name = "lm_head.weight"
-    wider = models.edited(plain, tmp_path / "wider", lambda it: it.update({name: it[name].float()}))
-    config = json.loads((plain / "config.json").read_text())
-    one, other = (
-        reference_of(config, str(it / "model.safetensors"), [5, 6, 7, 8]) for it in (plain, wider)
-    )
-    assert one == other and one.exact != one.rounded
+def test_a_long_context_under_longrope_serves_the_prompts_that_are_long(tmp_path: Path) -> None:
+    rope: Json = {"rope_type": "longrope", "short_factor": [1.0] * 32, "long_factor": [4.0] * 32}
+    rope |= {"rope_theta": 1e4, "original_max_position_embeddings": 64}
+    model = models.tiny_model(1, "llama", rope_parameters=rope).float()
+    with serving(version := models.save(model, tmp_path / "m"), "--max-model-len=2048") as driver:
+        load, prompt = driver.load(version), list(range(65))
+        reply = driver.ask(load, prompt=prompt, logprobs=0)
+        right = model(torch.tensor([prompt + ids(reply)])).logits[0, 64:-1].log_softmax(-1)
+        assert logprobs_of(reply) == pytest.approx(right[range(8), ids(reply)].tolist(), abs=1e-3)
+        with pytest.raises(Rejected, match="--max-model-len 64"):
+            driver.ask(load, prompt=prompt[:-1])

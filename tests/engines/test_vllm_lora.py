@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import json
+import os
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
@@ -26,11 +27,13 @@ from tests.engines.adapters import (
     with_lora,
 )
 from tests.engines.contract import MODEL, Driver, Subject
+from tests.engines.rot import assert_rot_is_found
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.vllm.adapter import model_for, write
 from weightrelay.integrations.vllm.attached import AttachedVllm
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.integrations.vllm.fitness import Model
+from weightrelay.integrations.vllm.self_check import SelfCheck
 from weightrelay.integrations.vllm.server import Options
 from weightrelay.weights.adapter import ADAPTER_FILE, PREFIX, Adapter
 from weightrelay.worker.engine import Setup
@@ -112,6 +115,25 @@ class TestApart:
         assert error_of(driver, rotten, model) > 0.01
         assert error_of(driver, driver.load(version), model) < 1e-3
 
+    def test_nor_is_one_that_rots_in_the_engine(self, driver: Driver, tmp_path: Path) -> None:
+        version = version_of(model := with_lora(llama(3)), tmp_path / "m")
+        load = driver.load(version)
+        assert_rot_is_found(driver, load, kit.processes_under(os.getpid())["rank"].pid)
+        assert error_of(driver, driver.load(version), model) < 1e-3
+
+    def test_a_scale_rounds_no_factor_of_16_bits(self, driver: Driver, tmp_path: Path) -> None:
+        trained = with_lora(llama(), lora_alpha=12, target_modules=["q_proj"]).bfloat16()
+        load = driver.offer(version_of(trained, tmp_path / "m"))
+        assert (adapter := Adapter.of(load.layout, load.data))
+        write(adapter, model_for(adapter, Model.of(load, Options()), None), tmp_path / "given")
+
+        def update_in(path: Path) -> Any:
+            layer, factors = f"{PREFIX}model.layers.0.self_attn.q_proj", load_file(path)
+            a, b = (factors[f"{layer}.lora_{it}.weight"].double() for it in "AB")
+            return b @ a
+
+        assert update_in(tmp_path / "given" / ADAPTER_FILE).allclose(3 * update_in(load.path))
+
     def test_factors_that_it_would_skip_are_refused(self, driver: Driver, tmp_path: Path) -> None:
         def misplace(tensors: dict[str, Any]) -> None:
             for name in [it for it in tensors if "layers.1.mlp.up_proj.lora_" in it]:
@@ -173,8 +195,27 @@ def test_factors_follow_the_rows_that_vllm_reorders(
     )
     sizes = {"num_local_experts": 2, "interleave_moe_layer_step": 9, "intermediate_size_mlp": 64}
     model = with_lora(base_model("llama4_text", **sizes), size=0.1)
-    with serving(tmp_path, self_check=False) as driver:
+    monkeypatch.setattr(SelfCheck, "is_due", AsyncMock(return_value=False))  # It costs a start.
+    with serving(tmp_path, self_check=True) as driver:
         assert error_of(driver, driver.load(version_of(model, tmp_path / "m")), model) < 1e-3
+    assert (tmp_path / "data/vllm/server.log").read_text().count("startup complete") == 1
+    assert len(list((tmp_path / "data/vllm/checked").iterdir())) == 2  # the base, and the adapter
+
+
+def test_factors_that_vllm_computes_otherwise_are_found_with_no_list(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As if nobody knew of Llama 4's rows. A first adapter, whose B is zero, shows nothing."""
+    package = "weightrelay.integrations.vllm"
+    monkeypatch.setattr(f"{package}.engine.ask_vllm", AsyncMock(return_value=None))
+    monkeypatch.setattr(f"{package}.adapter._in_vllms_order", lambda adapter, _: adapter)
+    monkeypatch.setattr(SelfCheck, "is_due", AsyncMock(return_value=False))
+    sizes = {"num_local_experts": 2, "interleave_moe_layer_step": 9, "intermediate_size_mlp": 64}
+    model = with_lora(base_model("llama4_text", **sizes), size=0)
+    with serving(tmp_path, self_check=True) as driver:
+        driver.load(version_of(model, tmp_path / "0"))
+        load = driver.load(version_of(train(model, 0.1), tmp_path / "1"))
+        assert error_of(driver, load, model) < 1e-3
 
 
 def test_a_users_server_keeps_nothing_of_an_adapter_that_has_gone(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """Real vLLM as two pipeline stages, on two workers that each hold only their part of the model."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -103,3 +104,20 @@ class TestLikeAFreshServer:
 
         local.stop(SECOND)
         wait_until(lambda: kit.is_gone(ranks[1]), "the stage to end with its worker")
+
+
+def test_a_pipeline_is_compared_with_transformers(launch: Launch, tmp_path: Path) -> None:
+    """Its hidden states are larger than an ordinary message between hosts."""
+    model = models.tiny_model(1, rms_norm_eps=0.01, hidden_size=4096, tie_word_embeddings=True)
+    other = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Otherwise"})
+    options = kit.options(*ARGUMENTS, "--dtype=float32", "--model-class-overrides", other)
+    engine = EngineSettings("vllm", MODEL, options=options | {"self_check": True})
+    local = launch(engine=engine, hosts_per_replica=2)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish(model.float(), files=models.save(model, tmp_path / "model"))
+
+    def is_refused() -> bool:
+        assert (status := local.status(FIRST))["state"] != "serving"
+        return "otherwise than transformers" in str(status)
+
+    wait_until(is_refused, "a refusal", kit.START_TIMEOUT_S)

@@ -5,27 +5,36 @@ then fits, and no list can name all such settings. Rounding differs too, by an a
 on the model. So transformers computes twice, in FP32 and in the weights' own dtype, and the gap
 between those two says how far off an engine may be.
 
-`reference_in` runs this module in an environment that has transformers, on the CPU.
+`reference_in` runs `reference_model` in an environment that has transformers.
 """
 
 import asyncio
+import contextlib
 import json
-import sys
-from collections import Counter
 from pathlib import Path
 from statistics import median
-from typing import Any
 
 import msgspec
 
-from weightrelay.integrations.fit import ask_python, blank_model
-from weightrelay.worker.engine import Json
+from weightrelay.errors import BadConfig
+from weightrelay.integrations.fit import ask_python
+from weightrelay.runtime.logging import logger
+from weightrelay.weights.hashing import hash_chunk
+from weightrelay.worker.engine import Json, Load
 
 # For the median token. A mean would be ruled by the few that rounding sends to another expert.
 _LEAST_TOLERANCE, _TIMES_ROUNDING = 0.02, 5
-# transformers stacks a model's experts in a copy. All else stays in the buffer.
-_MOST_COPIED_BYTES = 8 << 30
 _TIMEOUT_S = 300  # half of the time that a load has by default
+
+
+class Question(msgspec.Struct, frozen=True):
+    config: Json
+    path: str  # of the weights. An adapter among them is left out.
+    tokens: list[int]
+    adapter: str | None = None  # the path of FP32 factors, with each scale within its B
+    # Each host of a replica computes its own layers, from the `states` of the host before it.
+    states: str = ""
+    is_last: bool = True
 
 
 class Reference(msgspec.Struct, frozen=True):
@@ -34,6 +43,8 @@ class Reference(msgspec.Struct, frozen=True):
     exact: list[float] = []
     rounded: list[float] = []
     unknown: str | None = None  # why transformers can't tell
+    may_tell_later: bool = False
+    states: str = ""  # in place of the logprobs, from a host that is not the last
 
     def departure(self, logprobs: list[float]) -> str | None:
         """Says how far these are off, if rounding doesn't explain it."""
@@ -48,75 +59,51 @@ class Reference(msgspec.Struct, frozen=True):
         return f"its logprobs are off by {gap:.3f}, where rounding explains {rounding:.3f}"
 
 
-async def reference_in(
-    python: str, environment: dict[str, str], config: Json, path: Path, tokens: list[int]
-) -> Reference:
+async def reference_in(python: str, environment: dict[str, str], asked: Question) -> Reference:
+    command = ["-m", "weightrelay.integrations.reference_model"]
     try:
-        given = config, str(path), tokens
         async with asyncio.timeout(_TIMEOUT_S):
-            printed = await ask_python(python, ["-m", __name__], given, environment)
+            printed = await ask_python(python, command, msgspec.to_builtins(asked), environment)
         return msgspec.json.decode(printed, type=Reference)
-    except (ChildProcessError, msgspec.DecodeError) as error:  # It lacks the model, or overflows.
-        return Reference(unknown=str(error))
+    except (ChildProcessError, msgspec.DecodeError) as error:  # It lacked memory, or overflowed.
+        why = str(error)
     except TimeoutError:
-        return Reference(unknown=f"it takes over {_TIMEOUT_S} s on this host's processors")
+        why = f"it took over {_TIMEOUT_S} s on this host's processors"
+    return Reference(unknown=why, may_tell_later=True)
 
 
-def reference_of(config: Json, path: str, tokens: list[int]) -> Reference:
-    import torch
-    from safetensors.torch import load_file
+class Comparisons:
+    """One is made on this host for each setup, which is any JSON. A file remembers that it passed.
+    One that failed by accident is made again after the worker's next start."""
 
-    if config.get("quantization_config") or config.get("compression_config"):
-        return Reference(unknown="engines round a quantized model's activations in their own ways")
-    tensors = load_file(path)  # a private mapping
-    if sum(it.nbytes for name, it in tensors.items() if "experts." in name) > _MOST_COPIED_BYTES:
-        return Reference(unknown="a copy of its experts would take too much memory")
-    counts = Counter[Any]()
-    for tensor in tensors.values():
-        counts[tensor.dtype] += tensor.numel()
-    blank, [(dtype, _)] = blank_model(config), counts.most_common(1)  # as an engine picks its own
-    model, report = type(blank).from_pretrained(
-        None,
-        config=blank.config,
-        state_dict=tensors,
-        dtype=dtype,
-        output_loading_info=True,
-        attn_implementation="eager",  # The default leaves out a cap on the scores.
-    )
-    if report["missing_keys"]:
-        return Reference(unknown=f"its model also has {min(report['missing_keys'])}")
+    def __init__(self, engine: str, advice: str, folder: Path) -> None:
+        self._engine, self._advice, self._folder = engine, advice, folder
+        self._made: set[Path] = set()
+        self._failure: tuple[object, str] = None, ""  # the last: of what, and why
 
-    def logprobs() -> list[float]:
-        with torch.no_grad():
-            logits = model(input_ids=torch.tensor([tokens]), use_cache=False).logits[0, :-1]
-        return list(logits.float().log_softmax(-1)[range(len(logits)), tokens[1:]].tolist())
+    def is_due(self, setup: object, load: Load) -> bool:
+        """Raises if this very version has failed."""
+        mark = self._mark_of(setup)
+        if self._failure[0] == (mark, load.hash):
+            raise BadConfig(self._failure[1])
+        return not (mark in self._made or mark.exists())
 
-    rounded = logprobs()
-    _widen_in_turn(model)
-    return Reference(logprobs(), rounded)
+    def judge(self, setup: object, load: Load, logprobs: list[float], reference: Reference) -> None:
+        mark, engine = self._mark_of(setup), self._engine
+        if reference.unknown:
+            logger.warning("%s can't be compared with transformers: %s", engine, reference.unknown)
+        if how := reference.departure(logprobs):
+            why = (
+                f"{engine} computes this model otherwise than transformers: {how}. {self._advice}."
+                f" If your trainer agrees with {engine}, set self_check = false"
+            )
+            self._failure = (mark, load.hash), why
+            raise BadConfig(why)
+        self._made.add(mark)
+        if not reference.may_tell_later:
+            with contextlib.suppress(OSError):  # A full disk must not keep it from serving.
+                self._folder.mkdir(parents=True, exist_ok=True)
+                mark.touch()
 
-
-def _widen_in_turn(model: Any) -> None:
-    """Has it compute in FP32, with only one of its layers in that dtype at a time."""
-    from transformers.modeling_layers import GradientCheckpointingLayer
-
-    layers = [it for it in model.modules() if isinstance(it, GradientCheckpointingLayer)]
-    narrow = {it: it.data for layer in layers for it in layer.parameters()}
-
-    def widen(layer: Any, *_: object) -> None:
-        for parameter in layer.parameters():
-            parameter.data = parameter.data.float()
-
-    def put_back(layer: Any, *_: object) -> None:
-        for parameter in layer.parameters():
-            parameter.data = narrow[parameter]
-
-    for layer in layers:
-        layer.register_forward_pre_hook(widen)
-        layer.register_forward_hook(put_back)
-    for parameter in set(model.parameters()) - narrow.keys():
-        parameter.data = parameter.data.float()
-
-
-if __name__ == "__main__":
-    print("\n" + msgspec.json.encode(reference_of(*json.load(sys.stdin))).decode(), flush=True)
+    def _mark_of(self, setup: object) -> Path:
+        return self._folder / hash_chunk(json.dumps(setup).encode()).hex()

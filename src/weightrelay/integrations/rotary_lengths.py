@@ -2,8 +2,10 @@
 
 With LongRoPE or dynamic scaling, a trainer rotates all of a sequence otherwise once it has passed
 some length. An engine can't know at the first token how long a rollout will get, so the two agree
-only in a context within that length.
+only in a context within that length, or under LongRoPE after a prompt that is beyond it.
 """
+
+import copy
 
 from weightrelay.worker.engine import Json
 
@@ -17,6 +19,21 @@ def steady_length(config: Json) -> int | None:
         if scaling.get("short_factor") != scaling.get("long_factor"):
             return text.get(name) or scaling.get(name) or text.get("max_position_embeddings")
     return None
+
+
+def long_rope_length(config: Json) -> int | None:
+    """Beyond this, LongRoPE's frequencies are the same at every length again."""
+    return None if any(map(_is_dynamic, _scalings(_text(config)))) else steady_length(config)
+
+
+def with_long_frequencies(config: Json) -> Json:
+    """At every length."""
+    config = copy.deepcopy(config)
+    for scaling in _scalings(_text(config)):
+        for name in {"factor", "mscale"}:
+            if f"long_{name}" in scaling:
+                scaling[f"short_{name}"] = scaling[f"long_{name}"]
+    return config
 
 
 def unsteady_context(config: Json, context_length: int, flag: str) -> str | None:

@@ -21,6 +21,8 @@ from weightrelay.config import Seconds
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.fit import Fit, fit_in, shapes_in
 from weightrelay.integrations.precision import dtype_for
+from weightrelay.integrations.reference import Comparisons, Question, Reference, reference_in
+from weightrelay.integrations.scrub import Checksums, Scrub
 from weightrelay.integrations.sglang import decoding, logprobs
 from weightrelay.integrations.sglang.adapter import Lora, unload_adapters
 from weightrelay.integrations.sglang.departures import check_computes_as_configured
@@ -29,10 +31,9 @@ from weightrelay.integrations.sglang.endings import heed_endings
 from weightrelay.integrations.sglang.fitness import Fitness
 from weightrelay.integrations.sglang.folder import Folder, check_unchanged
 from weightrelay.integrations.sglang.native import OTHER_ROUTES, Generate, choice_of
-from weightrelay.integrations.sglang.probe import Findings, Probe
+from weightrelay.integrations.sglang.probe import Findings, Probe, checksums_of, kind_of
 from weightrelay.integrations.sglang.requests import check_gives_own_logprobs, check_request
 from weightrelay.integrations.sglang.scratch import scratch_in, write_part
-from weightrelay.integrations.sglang.self_check import SelfCheck
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import SANITIZE, Settings
 from weightrelay.integrations.small_files import Comparer
@@ -45,6 +46,7 @@ from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.passing import Call, Event
 
 _IDLE_WAIT_S = 30
+_COMPARED_TOKENS = list(range(10, 58))
 _WHOLE: Json = {"stream": False, "stream_options": None, "return_token_ids": True}
 _TRIAL: Json = {"prompt": "Hello, and how are you?", "max_tokens": 1, "temperature": 0}
 
@@ -103,7 +105,9 @@ class SglangEngine:
         self._comparer = Comparer(self._options.python, heeds_all=True)
         self._held: _Held | None = None
         self._silence_s = 0.0
-        self._self_check = SelfCheck(self._options.python, setup.data_dir / "sglang" / "checked")
+        checked = setup.data_dir / "sglang" / "checked"
+        self._comparisons = Comparisons("SGLang", "Use another engine", checked)
+        self._scrub = Scrub()
         self._update: asyncio.Task[_Held] | None = None
         self._abort: asyncio.Task[None] | None = None
         self._fits: dict[tuple[bytes, Layout], Fit] = {}
@@ -114,7 +118,8 @@ class SglangEngine:
             await self._plan(load)
 
     async def load(self, load: Load) -> None:
-        last, self._held = self._held, None
+        last, self._held = None if self._scrub.found_rot else self._held, None
+        await self._scrub.end()
         # SGLang can't be told to stop an update, and two at once could finish in either order.
         # A late abort would end the next version's requests.
         for task in filter(None, (self._update, self._abort)):
@@ -127,8 +132,10 @@ class SglangEngine:
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
         await self._try(held, plan)
         self._held = held
+        self._scrub.begin(partial(self._checksums, plan.findings))
 
     async def holds(self, token: str) -> bool:
+        self._scrub.check()
         with contextlib.suppress(Unavailable, BadConfig):
             is_held = await self._server.label() == self._holding(token).label
             self._silence_s = self._server.silence_s()
@@ -146,6 +153,7 @@ class SglangEngine:
         await self._check_request(held, request)
         async with aborting(request, self._abort_all):
             reply = await self._ask(held, request)
+        self._scrub.check()
         yield _with_ids_as_asked(reply, request)
 
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
@@ -175,6 +183,7 @@ class SglangEngine:
         await self._check_request(held, request)
         async with aborting(request, self._abort_all):
             said = await self._post(held, call.path, asked.for_server())
+        self._scrub.check()
         for reply in (replies := said if isinstance(said, list) else [said]):
             _check_label(reply["meta_info"].pop("weight_version"), held)
             reply["meta_info"].pop("weight_versions", None)
@@ -188,6 +197,7 @@ class SglangEngine:
 
     async def close(self) -> None:
         await cancel([task for task in (self._update, self._abort) if task])
+        await self._scrub.end()
         await self._server.close()
 
     # Loading.
@@ -268,6 +278,7 @@ class SglangEngine:
             wanted = await in_thread(None, base_hash, load.layout, load.chunk_hashes)
             if wanted == last.base_hash:
                 return last.label, last.base_hash
+        self._scrub.forget()
         probed = await in_thread(None, lambda: plan.fitness.probed)
         await Probe(self._server, plan.label, plan.scratch_dir).extend(plan.findings, probed)
         await in_thread(None, plan.fitness.check_against, plan.findings)
@@ -290,11 +301,7 @@ class SglangEngine:
             if held.settings.is_on(SANITIZE):
                 await self._ask(held, Request(held.token, "completions", _TRIAL))
             if self._options.self_check:
-                base = partial(self._score, replace(held, adapter=None))
-                setup, fitness = (*plan.settings.launch, plan.folder_hash), plan.fitness
-                await self._self_check.run(
-                    setup, fitness.folder.config, fitness.load, base, held.longest_prompt
-                )
+                await self._compare_with_transformers(replace(held, adapter=None), plan)
         except logprobs.NoTokenToPick:
             raise BadWeights(
                 "its logits are NaN, and SGLang would sample at random: roll it back"
@@ -303,6 +310,26 @@ class SglangEngine:
             raise BadConfig(
                 f"SGLang must give a token with its logprob, and said: {error}"
             ) from None
+
+    async def _compare_with_transformers(self, base: _Held, plan: _Plan) -> None:
+        setup, load = (*plan.settings.launch, plan.folder_hash), plan.fitness.load
+        if not self._comparisons.is_due(setup, load):
+            return
+        scores = await self._score(base, tokens := _COMPARED_TOKENS[: base.longest_prompt])
+        if plan.settings.get("kv_cache_dtype") in ("auto", "bf16", "bfloat16"):
+            asked = Question(plan.fitness.folder.config, str(load.path), tokens)
+            reference = await reference_in(self._options.python, {}, asked)
+        else:
+            reference = Reference(unknown="its cache is quantized")
+        self._comparisons.judge(setup, load, scores, reference)
+
+    async def _checksums(self, findings: Findings) -> Checksums:
+        """Of the parameters that a load writes."""
+        written = set[str]().union(*findings.writes.values())
+        found = (await checksums_of(self._server)).items()
+        return {
+            f"{name} on rank {rank}": it for (rank, name), it in found if kind_of(name) in written
+        }
 
     # Answering.
 

@@ -96,13 +96,16 @@ class Probe:
                 None, write_tensors, folder / "model.safetensors", Layout(tensors), starts
             )
             await self.server.update(folder, label, flush=False)
-        told = await self.server.post(
-            "/weights_checker", {"action": "checksum", "selector": "target"}
-        )
+        checksums = await checksums_of(self.server)
         if await self.server.label() != public_name(label):
             raise Unavailable("SGLang has been restarted")
-        ranks = enumerate(it["checksums"] for it in told["ranks"])
-        return {(rank, name): it for rank, checksums in ranks for name, it in checksums.items()}
+        return checksums
+
+
+async def checksums_of(server: Server) -> _Checksums:
+    told = await server.post("/weights_checker", {"action": "checksum", "selector": "target"})
+    ranks = enumerate(it["checksums"] for it in told["ranks"])
+    return {(rank, name): it for rank, checksums in ranks for name, it in checksums.items()}
 
 
 def _moved(before: _Checksums, after: _Checksums) -> set[tuple[int, str]]:

@@ -5,18 +5,21 @@ adapter to its own copy of the base, which loses no more than its arithmetic doe
 See journal/lora.md.
 """
 
+import math
 import re
 import shutil
 from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
+
 from weightrelay.errors import BadConfig
 from weightrelay.integrations.factors import in_dtype, is_experts, target_of, terms_in
 from weightrelay.integrations.vllm.fitness import Model
-from weightrelay.weights.adapter import Adapter
-from weightrelay.weights.arrays import as_array
+from weightrelay.weights.adapter import ADAPTER_FILE, Adapter
+from weightrelay.weights.arrays import as_array, numpy_dtype
 from weightrelay.weights.layout import Layout, Tensor
-from weightrelay.worker.engine import Json
+from weightrelay.worker.engine import Json, Load
 
 TARGETS = "weightrelay_targets"  # in the configuration: the weight that each layer's factors adapt
 NO_PLACE = "it takes no LoRA on"  # How a rank begins that refusal.
@@ -24,13 +27,14 @@ EXPERTS_FLAG = "--enable-mixed-moe-lora-format"
 _RANKS = (8, 16, 32, 64, 128, 256, 320, 512)  # that vLLM can make room for
 # vLLM takes factors for these, but computes from the layers' weights and so leaves them out.
 _BYPASSED = re.compile(r"(^|\.)(kv_b_proj|conv1d|conv|dt_proj)$")
+_MADE_UP_SHARE, _USUAL_WEIGHT = 0.2, 0.02
 _ROTATED = re.compile(r"\.[qk]_proj$")
 
 
 def model_for(adapter: Adapter, model: Model, obstacle: str | None) -> Model:
     """With what its server needs. `obstacle` is why vLLM has no LoRA for this model, if so."""
     adapter.check_is_plain("vLLM")
-    rank = adapter.most_rank * terms_in(model.dtype, adapter)
+    rank = adapter.most_rank * terms_in(model.dtype, _with_exact_scales(adapter))
     if bypassed := next(filter(_BYPASSED.search, adapter.layers), None):
         obstacle = f"vLLM would leave out the LoRA on {bypassed}"
     if rank > _RANKS[-1]:
@@ -65,7 +69,49 @@ def write(adapter: Adapter, model: Model, folder: Path) -> None:
     config = {"peft_type": "LORA", "r": 1, "lora_alpha": 1, "target_modules": [], TARGETS: targets}
     shutil.rmtree(folder, ignore_errors=True)  # A rank may have the last one mapped.
     folder.mkdir(parents=True)
-    replace(in_dtype(model.dtype, adapter), config=config).write(folder)
+    replace(in_dtype(model.dtype, _with_exact_scales(adapter)), config=config).write(folder)
+
+
+def made_up(adapter: Adapter, load: Load) -> Adapter:
+    """With random factors that change each weight by much. `reference` can't adapt a parameter,
+    such as a layer's experts, so those get zeros. It blocks."""
+    rng, data = np.random.default_rng(0), {}
+    weights = {it.name: it for it in load.layout.tensors}
+    for layer in adapter.layers:
+        rank, scale = adapter.rank_and_scale(target := target_of(adapter, layer))
+        size = _USUAL_WEIGHT
+        if (
+            (own := weights.get(f"{layer}.weight"))
+            and own.dtype.exponent_bits
+            and own.dtype.bits > 8
+        ):
+            values = as_array(
+                own, load.data[load.layout.starts_bytes[own.name] :][: own.size_bytes]
+            )
+            size = float(values.reshape(-1)[:4096].astype(np.float32).std())
+        is_plain = scale and target == layer and not is_experts(layer)
+        a, b = adapter.factors(layer)
+        a_size = a.shape[1] ** -0.5
+        b_size = _MADE_UP_SHARE * size / (a_size * rank**0.5 * scale) if is_plain else 0
+        for tensor, spread in (a, a_size), (b, b_size):
+            drawn = spread * rng.standard_normal(tensor.shape, np.float32)
+            data[tensor.name] = memoryview(drawn.astype(numpy_dtype(tensor.dtype)).tobytes())
+    return replace(adapter, data=data)
+
+
+def write_plain(adapter: Adapter, folder: Path) -> str:
+    """For `reference`, into the folder that `write` has made. Returns its path. It blocks."""
+    (plain := folder / "plain").mkdir()
+    in_dtype("float32", adapter).write(plain)
+    return str((plain / ADAPTER_FILE).absolute())
+
+
+def _with_exact_scales(adapter: Adapter) -> Adapter:
+    """vLLM keeps each scale within its B. In 16 bits that rounds B, unless it is a power of two."""
+    scales = {adapter.rank_and_scale(target_of(adapter, it))[1] for it in adapter.layers}
+    is_wide = all(it.dtype.bits > 16 for it in adapter.layout.tensors)
+    is_exact = is_wide or all(math.frexp(it)[0] == 0.5 for it in scales)
+    return adapter if is_exact else in_dtype("float32", adapter)
 
 
 def _in_vllms_order(adapter: Adapter, config: Json) -> Adapter:

@@ -20,7 +20,12 @@ from weightrelay.integrations.vllm.gate import (
     UNSKIPPED,
 )
 from weightrelay.integrations.vllm.generations import MEDIA_LOST
-from weightrelay.integrations.vllm.limits import check_rendering, read_limited
+from weightrelay.integrations.vllm.limits import (
+    check_prompt_logprobs,
+    check_rendering,
+    prompt_logprob_count,
+    read_limited,
+)
 from weightrelay.integrations.vllm.spans import NOTED
 from weightrelay.runtime.tasks import first_of
 from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request
@@ -76,6 +81,8 @@ class Exchange:
 
     async def generate(self) -> AsyncGenerator[Json, None]:
         await self.check_prompts()
+        if not self._request.is_chat and (each := prompt_logprob_count(self._body)):
+            check_prompt_logprobs(each * sum(len(it["token_ids"]) for it in await self._render()))
         for tries_left in reversed(range(_MEDIA_TRIES)):
             try:
                 async with contextlib.aclosing(self._try()) as answers:

@@ -17,11 +17,19 @@ import msgspec
 from weightrelay.config import Seconds
 from weightrelay.errors import BadConfig, BadWeights, Unavailable
 from weightrelay.integrations.fit import Fit, shapes_in
+from weightrelay.integrations.reference import Question, Reference
 from weightrelay.integrations.streams import KEEP_ALIVE_S, key_in
 from weightrelay.integrations.vllm.adapter import EXPERTS_FLAG, model_for
 from weightrelay.integrations.vllm.connection import ANSWER_S, Connection
 from weightrelay.integrations.vllm.description import PROTOCOL, Description
-from weightrelay.integrations.vllm.door import CHECKED, COMPARE_FILES, FIT, UNMOVED, UNTESTED
+from weightrelay.integrations.vllm.door import (
+    CHECKED,
+    COMPARE_FILES,
+    FIT,
+    REFERENCE,
+    UNMOVED,
+    UNTESTED,
+)
 from weightrelay.integrations.vllm.engine import Vllm
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.self_check import Answer, aside, decoy_for, mismatch, probe
@@ -135,6 +143,13 @@ class AttachedVllm(Vllm[Connection]):
                 raise BadConfig(self._failure[1])
             await self._connection.call(CHECKED, self._told.server_id)
         return self._connection
+
+    async def _compared_setup(self, model: Model) -> object:
+        return self._told.setup_hash if self._options.self_check else None
+
+    async def _reference(self, asked: Question, server: Connection, load: Load) -> Reference:
+        """The worker's own environment may have no transformers."""
+        return msgspec.convert(await server.call(REFERENCE, asked), Reference)
 
     async def _check_reload(self, load: Load) -> str | None:
         """Says why its reload can't be trusted, if so.

@@ -42,6 +42,7 @@ class Connection:
         self.is_warm = self.is_stalled = False
         self.base_hash: str | None = None  # of its weights, if an adapter is computed beside them
         self.last_held: str | None = None  # the `public_name` of what it last said it holds
+        self.told = Description(PROTOCOL)  # the latest
         self.epoch = ""  # as of which all that is known
         self._step_timeout_s = step_timeout_s
         self._question: asyncio.Task[None] | None = None
@@ -71,6 +72,7 @@ class Connection:
             raise BadConfig(f"vLLM can't be used as it was started, since {told.fault}")
         if told.epoch != self.epoch:
             self.epoch, self.base_hash = told.epoch, None
+        self.told = told
         return told
 
     @contextlib.contextmanager

@@ -13,7 +13,7 @@ import msgspec
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, Shapes, fit_in
 from weightrelay.integrations.small_files import Comparer, Files, have_changed, started_at_s
-from weightrelay.integrations.vllm.settings import unsound_setting
+from weightrelay.integrations.vllm.settings import longest_refused, unsound_setting
 from weightrelay.publisher.files import read_files
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json
@@ -45,6 +45,8 @@ class Description(msgspec.Struct, frozen=True):
     setup_hash: str = ""  # of its packages, its arguments and its configuration
     folder_hash: str = ""  # which tells one set of weights from another
     began_on_dummies: bool = False
+    has_quantized_cache: bool = False
+    longest_refused: int = 0  # prompt, for its rotary frequencies
     # These change.
     epoch: str = ""
     weights: str = ""  # "own" or "dummy", as it started; "loading", "loaded" or "broken"
@@ -83,6 +85,9 @@ class Start:
             setup_hash=_setup_hash(arguments, own_config),
             folder_hash=hash_chunk(json.dumps(self._stamps, sort_keys=True).encode()).hex(),
             began_on_dummies=config.load_config.load_format == "dummy",
+            has_quantized_cache=config.cache_config.cache_dtype
+            not in ("auto", "bfloat16", "float16"),
+            longest_refused=longest_refused(config),
         )
 
     async def differing_file(self, files: Files) -> str | None:

@@ -13,6 +13,7 @@ import asyncio
 import json
 import math
 import secrets
+import sys
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -20,6 +21,7 @@ from typing import Any
 import msgspec
 
 from weightrelay.integrations.asgi import Message, Receive, Send, again, body_of, reply
+from weightrelay.integrations.reference import Question, reference_in
 from weightrelay.integrations.vllm.byte_fallback import keep_invalid_bytes
 from weightrelay.integrations.vllm.chat_logprobs import ChatLogprobs, take_over_logprobs
 from weightrelay.integrations.vllm.description import RANK, Description, Start, keys_of
@@ -35,6 +37,8 @@ DESCRIBE = "/weightrelay/describe"
 PREPARE = "/weightrelay/prepare"
 COMPARE_FILES = "/weightrelay/compare-files"
 FIT = "/weightrelay/fit"
+REFERENCE = "/weightrelay/reference"
+CHECKSUMS = "/weightrelay/checksums"
 UNMOVED = "/weightrelay/unmoved"
 UNTESTED = "/weightrelay/untested"
 CHECKED = "/weightrelay/checked"
@@ -153,6 +157,13 @@ class Door:
     async def _fit(self, _: Any, body: bytes) -> object:
         return await Start.fit(**json.loads(body))
 
+    async def _reference(self, _: Any, body: bytes) -> object:
+        return await reference_in(sys.executable, {}, msgspec.json.decode(body, type=Question))
+
+    async def _checksums(self, engine: Any, _: bytes) -> dict[str, int]:
+        ranks = enumerate(await engine.collective_rpc("weightrelay_checksums"))
+        return {f"{name} on rank {rank}": it for rank, own in ranks for name, it in own.items()}
+
     async def _unmoved(self, engine: Any, _: bytes) -> list[str]:
         return sorted(set().union(*await engine.collective_rpc("weightrelay_unmoved")))
 
@@ -170,6 +181,8 @@ _CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
     PREPARE: Door._prepare,
     COMPARE_FILES: Door._compare_files,
     FIT: Door._fit,
+    REFERENCE: Door._reference,
+    CHECKSUMS: Door._checksums,
     UNMOVED: Door._unmoved,
     UNTESTED: Door._untested,
     CHECKED: Door._note_checked,

@@ -9,6 +9,7 @@ import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, Awaitable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Generic, NoReturn, TypeVar
 
@@ -17,14 +18,23 @@ import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable, WeightRelayError
 from weightrelay.integrations.fit import Fit
-from weightrelay.integrations.reference import Reference
+from weightrelay.integrations.reference import Comparisons, Question, Reference, reference_in
+from weightrelay.integrations.rotary_lengths import with_long_frequencies
+from weightrelay.integrations.scrub import Scrub
 from weightrelay.integrations.small_files import Comparer
 from weightrelay.integrations.streams import broken_as_unavailable, complaint, getting
-from weightrelay.integrations.vllm.adapter import lacks_a_place, model_for, write
+from weightrelay.integrations.vllm.adapter import (
+    NO_PLACE,
+    lacks_a_place,
+    made_up,
+    model_for,
+    write,
+    write_plain,
+)
 from weightrelay.integrations.vllm.answers import Exchange, check_options
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.connection import Connection
-from weightrelay.integrations.vllm.door import EPOCH_HEADER, PREPARE
+from weightrelay.integrations.vllm.door import CHECKSUMS, EPOCH_HEADER, PREPARE
 from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, UNFIT, public_name
 from weightrelay.integrations.vllm.passing import OTHER_ROUTES, pass_on
@@ -33,6 +43,7 @@ from weightrelay.integrations.vllm.pipeline import (
     check_can_span,
 )
 from weightrelay.integrations.vllm.self_check import (
+    PROBED_TOKENS,
     USUAL_PROMPT,
     Answer,
     SelfCheck,
@@ -43,7 +54,7 @@ from weightrelay.integrations.vllm.self_check import (
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.integrations.vllm.share import write_share
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.tasks import cancel, first_of
+from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data, has_adapter
 from weightrelay.weights.layout import Layout
@@ -73,6 +84,9 @@ class Vllm(ABC, Generic[S]):
         self._fits: tuple[object, list[Fit]] = None, []  # the last: of what, and theirs
         self._placeless: object = None  # the last configuration and layers that it refused
         self._folder = setup.data_dir / "vllm"
+        advice = "Give it --model-impl transformers, or use another engine"
+        self._comparisons = Comparisons(_NAME, advice, self._folder / "checked")
+        self._scrub = Scrub()
 
     async def check(self, load: Load) -> None:
         model, _ = await self._model_of(load)
@@ -92,12 +106,15 @@ class Vllm(ABC, Generic[S]):
                 await self._prepare(self._server, load)
 
     async def load(self, load: Load) -> None:
+        await self._scrub.end()
         model, adapter = await self._model_of(load)
         server = await self._checked_server(model, load)
+        await self._compare_with_transformers(server, model, load)
         if adapter is None:
             await self._fill(server, load)
         else:
             try:
+                await self._compare_with_transformers(server, model, load, adapter)
                 await self._fill_with(adapter, model, server, load)
             except BadWeights as error:
                 if not (model.arguments and lacks_a_place(adapter, error)):
@@ -107,6 +124,7 @@ class Vllm(ABC, Generic[S]):
                 await self.load(load)
                 return
         self._loaded = model
+        self._scrub.begin(partial(server.call, CHECKSUMS))
         if not server.is_warm:
             await self._warm_up(load.token)
             server.is_warm = True
@@ -117,6 +135,7 @@ class Vllm(ABC, Generic[S]):
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         async with contextlib.aclosing(self._exchange(request).generate()) as answers:
             async for answer in answers:
+                self._scrub.check()
                 yield answer | {"model": self._setup.model}
 
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
@@ -129,9 +148,11 @@ class Vllm(ABC, Generic[S]):
         names = self._served_name, self._setup.model
         async with contextlib.aclosing(pass_on(self._session(), call, *names)) as answers:
             async for answer in answers:
+                self._scrub.check()
                 yield answer
 
     async def holds(self, token: str) -> bool:
+        self._scrub.check()
         return self._server is not None and await self._server.held() == public_name(token)
 
     async def answer(self, token: str, question: Json) -> Json:
@@ -141,6 +162,7 @@ class Vllm(ABC, Generic[S]):
         return self._server is not None and self._server.is_stalled
 
     async def close(self) -> None:
+        await self._scrub.end()
         if self._server is not None:
             await self._server.close()
 
@@ -151,6 +173,35 @@ class Vllm(ABC, Generic[S]):
         is_placeless = self._placeless == (model.config, adapter.layers)
         why = "vLLM takes no LoRA on some of these layers" if is_placeless else None
         return await self._model_with(adapter, model, why), adapter
+
+    async def _compare_with_transformers(
+        self, server: S, model: Model, load: Load, adapter: Adapter | None = None
+    ) -> None:
+        """A trained adapter may change too little to show a fault, so a made-up one stands in."""
+        if (setup := await self._compared_setup(model)) is None:
+            return
+        setup = setup, adapter and adapter.layers
+        if not self._comparisons.is_due(setup, load):
+            return
+        trial, factors = aside(load, load.path), None
+        if adapter is None:
+            await self._fill(server, trial)
+        else:
+            like = await in_thread(None, made_up, adapter, load)
+            await self._fill_with(like, model, server, trial)
+            factors = await in_thread(None, write_plain, like, self._adapter_folder(load))
+        prompt, later = await probe(server, trial.token)
+        config = (
+            with_long_frequencies(model.config) if server.told.longest_refused else model.config
+        )
+        asked = Question(config, str(load.path.absolute()), PROBED_TOKENS, factors)
+        if server.told.has_quantized_cache:
+            reference = Reference(unknown="its cache is quantized")
+        else:
+            reference = await self._reference(asked, server, load)
+        if adapter and model.arguments and (how := reference.departure(prompt + later)):
+            raise BadWeights(f"{NO_PLACE} some of these layers: {how}")
+        self._comparisons.judge(setup, load, prompt + later, reference)
 
     async def _prepare(self, server: S, load: Load) -> str | None:
         """Has the ranks map its buffer while they generate. Says why they can't, if so."""
@@ -163,7 +214,7 @@ class Vllm(ABC, Generic[S]):
         folder, is_apart = self._adapter_folder(load).absolute(), bool(model.arguments)
         await in_thread(None, write, adapter, model, folder)
         wanted = await in_thread(None, base_hash, load.layout, load.chunk_hashes)
-        keeps_base = is_apart and server.base_hash == wanted
+        keeps_base = is_apart and server.base_hash == wanted and not self._scrub.found_rot
         await self._fill(server, load, {"folder": str(folder), "is_apart": is_apart}, keeps_base)
         if keeps_base:
             server.base_hash = wanted
@@ -174,6 +225,8 @@ class Vllm(ABC, Generic[S]):
         self, server: S, load: Load, adapter: Json | None = None, keeps_base: bool = False
     ) -> None:
         server.base_hash = None
+        if not keeps_base:
+            self._scrub.forget()
         order: Json = {"token": load.token, "path": str(load.path.absolute())}
         order |= {"adapter": adapter, "keeps_base": keeps_base, "hash": load.hash}
         order["follows"] = load.follows
@@ -229,6 +282,13 @@ class Vllm(ABC, Generic[S]):
     @abstractmethod
     async def _checked_server(self, model: Model, load: Load) -> S:
         """One for that model, whose reload has passed the self-check."""
+
+    @abstractmethod
+    async def _compared_setup(self, model: Model) -> object:
+        """All that decides what the server computes. None if the self-check is off."""
+
+    @abstractmethod
+    async def _reference(self, asked: Question, server: S, load: Load) -> Reference: ...
 
     async def _watching(self, server: S, load: Load, loading: Awaitable[str]) -> str:
         """Giving up before `load_timeout_s` pays only if the server can then be replaced."""
@@ -320,17 +380,18 @@ class VllmEngine(Vllm[Server]):
         if self._setup.part.count > 1:
             await in_thread(None, write_share, load, self._setup.data_dir)
         if await self._self_check.is_due(model, load):
-            base = aside(load, load.path)  # without any adapter
-            reference = asyncio.create_task(self._self_check.reference(model, base))
-            try:
-                await self._compare_with_fresh(model, base, reference)
-            finally:
-                await cancel([reference])
+            await self._compare_with_fresh(model, aside(load, load.path))  # without any adapter
         return await self._server_for(model, load)
 
-    async def _compare_with_fresh(
-        self, model: Model, load: Load, reference: Awaitable[Reference]
-    ) -> None:
+    async def _compared_setup(self, model: Model) -> object:
+        return (await self._self_check.mark_of(model)).name if self._options.self_check else None
+
+    async def _reference(self, asked: Question, server: Server, load: Load) -> Reference:
+        asked = msgspec.structs.replace(asked, is_last=self._setup.part.count == 1)
+        own = await reference_in(self._options.python, self._options.environment, asked)
+        return await self._others.finish_reference(server, load, asked, own)
+
+    async def _compare_with_fresh(self, model: Model, load: Load) -> None:
         """A device has room for one server. The fresh one goes first where that saves a start, but
         the other says better why a version doesn't fit, and its start may outlast this call."""
         fresh, server = None, self._server
@@ -343,7 +404,7 @@ class VllmEngine(Vllm[Server]):
         try:
             reloaded = await probe(server, load.token)
             fresh = fresh or await self._ask_fresh(model, load)
-            self._self_check.judge(load, reloaded, fresh, await reference)
+            self._self_check.judge(load, reloaded, fresh)
         except BaseException:
             server.kill()
             raise

@@ -13,8 +13,10 @@ from collections.abc import AsyncGenerator
 from typing import Any
 
 from weightrelay.integrations.vllm.features import restore_masks
+from weightrelay.integrations.vllm.settings import longest_refused
 from weightrelay.integrations.vllm.spans import reply_across_versions
 
+IS_PROBE = "weightrelay_probe"  # in `vllm_xargs` of the self-check's request
 NO_NUMBERS = "its logits are not numbers: roll this version back"
 # The API server leaves out an image that it believes the core to have, and a load makes the two
 # forget theirs one after the other. vLLM mends that for whoever asks again.
@@ -28,6 +30,7 @@ class Generations:
         """Takes the state of vLLM's application, and gives itself to each route's handler."""
         self._engine = state.engine_client
         self._of_one_version: list[str] = []  # the running requests that must not outlast a load
+        self._longest_refused = longest_refused(self._engine.vllm_config)
         for name in state:
             if getattr(state[name], "engine_client", None) is self._engine:
                 state[name].engine_client = self
@@ -42,6 +45,8 @@ class Generations:
         await self._engine.renderer.clear_mm_cache_async()
 
     def generate(self, prompt: Any, sampling: Any, request_id: str, **options: Any) -> Any:
+        if self._longest_refused and IS_PROBE not in (sampling.extra_args or ()):
+            _check_is_longer(prompt, self._longest_refused)
         reply, sampling = reply_across_versions(), copy.copy(sampling)
         if _has_media(prompt):
             restore_masks(prompt)
@@ -74,6 +79,17 @@ class Generations:
         finally:
             running.remove(request_id)
             await outputs.aclose()
+
+
+def _check_is_longer(prompt: Any, length: int) -> None:
+    from vllm.exceptions import VLLMValidationError
+
+    if len(prompt.get("prompt_token_ids") or prompt.get("prompt_embeds", ())) <= length:
+        raise VLLMValidationError(
+            f"this server has LongRoPE's long frequencies, which are sure to be the trainer's only"
+            f" after a prompt of over {length} tokens: for shorter ones, give vLLM --max-model-len"
+            f" {length}"
+        )
 
 
 def _has_media(prompt: Any) -> bool:

@@ -10,8 +10,10 @@ from pathlib import Path
 from typing import NoReturn, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from weightrelay.errors import BadConfig, BadWeights, Unavailable
+from weightrelay.integrations.reference import Question, Reference, reference_in
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.server import Options, Rendezvous, Server
@@ -34,13 +36,14 @@ class _Question(msgspec.Struct, frozen=True):
     start: bool = False
     start_on: str | None = None
     conditions: str | None = None  # of the load that has just ended, in JSON
+    reference: tuple[int, Question] | None = None  # for the host that has this part
 
 
 class OtherStages:
     """The first host's side."""
 
     def __init__(self, setup: Setup) -> None:
-        self._is_alone = setup.part.count == 1
+        self._host_count = setup.part.count
         _check_network(setup)
 
     async def start(self, server: Server, load: Load) -> None:
@@ -52,6 +55,19 @@ class OtherStages:
 
     async def tell_conditions(self, server: Server, load: Load, conditions: str) -> None:
         await self._ask(load, _Question(server.rendezvous, conditions=conditions))
+
+    async def finish_reference(
+        self, server: Server, load: Load, asked: Question, begun: Reference
+    ) -> Reference:
+        """Each host in turn goes on through its own layers."""
+        for part in range(2, self._host_count + 1):
+            if begun.unknown:
+                break
+            asked = replace(asked, states=begun.states, is_last=part == self._host_count)
+            question = _Question(server.rendezvous, reference=(part, asked))
+            answers = await load.ask_others(msgspec.to_builtins(question))
+            begun = msgspec.convert(list(answers.values())[part - 2], Reference)
+        return begun
 
     async def watching(self, server: Server, load: Load, work: Awaitable[T]) -> T:
         """A start or a load would wait to its timeout for a stage that has failed."""
@@ -70,7 +86,7 @@ class OtherStages:
             raise
 
     async def _ask(self, load: Load, question: _Question) -> str:
-        if self._is_alone:
+        if self._host_count == 1:
             return ""
         answers = await load.ask_others(msgspec.to_builtins(question))
         return "; ".join(
@@ -106,7 +122,7 @@ class LaterStage:
         self._setup = setup
         self._options = setup.options_as(Options)
         self._server: Server | None = None
-        self._given: tuple[str, Model] | None = None  # with its token
+        self._given: tuple[str, Model, Path] | None = None  # with its token and its file
         self._loaded: tuple[Model, Conditions] | None = None  # the last that fitted
 
     async def check(self, load: Load) -> None:
@@ -120,13 +136,18 @@ class LaterStage:
     async def load(self, load: Load) -> None:
         self._given, model = None, await self._model_of(load)
         await in_thread(None, write_share, load, self._setup.data_dir)
-        self._given = load.token, model
+        self._given = load.token, model, load.path
 
     async def answer(self, token: str, question: Json) -> Json:
         asked = msgspec.convert(question, _Question)
         if self._given is None or token != self._given[0]:
             raise Unavailable("its stage has been given another load")
-        model = self._given[1]
+        _, model, path = self._given
+        if asked.reference and asked.reference[0] == self._setup.part.number:
+            own, options = replace(asked.reference[1], path=str(path), adapter=None), self._options
+            return dict(
+                msgspec.to_builtins(await reference_in(options.python, options.environment, own))
+            )
         if asked.conditions is not None:
             self._loaded = model, msgspec.json.decode(asked.conditions, type=Conditions)
         if asked.start:

@@ -99,6 +99,17 @@ class Rank:
         except OSError as error:
             return str(error)
 
+    def weightrelay_checksums(self: Any) -> dict[str, int]:
+        """A sum of each parameter's bits, which needs no memory on its device."""
+        found: dict[str, int] = {}
+        if self.parallel_config.enable_eplb:  # Its experts move from rank to rank.
+            return found
+        for name, parameter in self.get_model().named_parameters():
+            with contextlib.suppress(Exception):  # A kernel's own kind of tensor may refuse this.
+                bits = getattr(torch, f"int{8 * parameter.itemsize}")
+                found[name] = int(parameter.data.view(bits).sum(dtype=bits))
+        return found
+
     def weightrelay_unmoved(self: Any) -> list[str]:
         with without_lora(model := self.get_model()):
             return self.weightrelay_start.find(model) if self.weightrelay_start else []

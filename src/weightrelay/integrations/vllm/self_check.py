@@ -1,5 +1,4 @@
-"""Compares a server that has reloaded a version with one that was started on it, and with
-transformers.
+"""Compares a server that has reloaded a version with one that was started on it.
 
 vLLM's reload must make again whatever a start derives from the weights, and for some layers it
 silently doesn't. No list can cover every model, kernel and kind of parallelism. So each
@@ -14,18 +13,18 @@ from statistics import fmean
 
 from weightrelay.errors import BadConfig, Rejected
 from weightrelay.integrations.fit import ask_python
-from weightrelay.integrations.reference import Reference, reference_in
 from weightrelay.integrations.streams import posting
 from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.gate import TOKEN_HEADER
+from weightrelay.integrations.vllm.generations import IS_PROBE
 from weightrelay.integrations.vllm.server import HALVED, Options
-from weightrelay.runtime.logging import logger
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Load
 
 USUAL_PROMPT = list(range(10, 42))
 _LATER_TOKENS = 16
+PROBED_TOKENS = USUAL_PROMPT + USUAL_PROMPT[:1] * _LATER_TOKENS
 # In mean logprob. On a CPU the two are equal, but on a GPU each start may tune other kernels.
 _TOLERANCE = 0.03
 _PACKAGES = (
@@ -47,7 +46,7 @@ class SelfCheck:
         """Raises if this very version has failed, since another try costs two starts."""
         if not self._options.self_check:
             return False
-        self._mark = await self._mark_of(model)
+        self._mark = await self.mark_of(model)
         if self._failure[0] == (self._mark, load.hash):
             raise BadConfig(self._failure[1])
         return not self._mark.exists()
@@ -55,9 +54,9 @@ class SelfCheck:
     async def is_needless(self, model: Model) -> bool:
         if not self._options.self_check:
             return True
-        return self._folder.exists() and (await self._mark_of(model)).exists()
+        return self._folder.exists() and (await self.mark_of(model)).exists()
 
-    async def _mark_of(self, model: Model) -> Path:
+    async def mark_of(self, model: Model) -> Path:
         options = self._options
         if not self._software:
             command = ["-c", _PACKAGES]
@@ -66,21 +65,8 @@ class SelfCheck:
         setup = json.dumps([model.config, model.dtype, arguments, options.environment, self._hosts])
         return self._folder / hash_chunk(self._software + setup.encode()).hex()
 
-    async def reference(self, model: Model, load: Load) -> Reference:
-        """For the tokens of `probe`."""
-        options = self._options
-        if self._hosts > 1:
-            return Reference(unknown="no host has the whole model")
-        if any(it.replace("_", "-").startswith("--kv-cache-dtype") for it in options.arguments):
-            return Reference(unknown="its cache may be quantized")
-        tokens = USUAL_PROMPT + USUAL_PROMPT[:1] * _LATER_TOKENS
-        given = model.config, load.path, tokens
-        return await reference_in(options.python, options.environment, *given)
-
-    def judge(self, load: Load, reloaded: Answer, fresh: Answer, reference: Reference) -> None:
-        if reference.unknown:
-            logger.warning("vLLM can't be compared with transformers: %s", reference.unknown)
-        if why := mismatch(reloaded, fresh) or _departure(reloaded, reference):
+    def judge(self, load: Load, reloaded: Answer, fresh: Answer) -> None:
+        if why := mismatch(reloaded, fresh):
             self._failure = (self._mark, load.hash), why
             raise BadConfig(why)
         self._folder.mkdir(exist_ok=True)
@@ -98,15 +84,6 @@ def mismatch(reloaded: Answer, fresh: Answer) -> str | None:
         "vLLM's reload is wrong for this model with these arguments: its logprobs are off"
         f" by {max(gaps):.2f} from those of a server that was started on the same weights."
         " Try other arguments, such as --enforce-eager, or another engine"
-    )
-
-
-def _departure(answer: Answer, reference: Reference) -> str | None:
-    how = reference.departure([*answer[0], *answer[1]])
-    return how and (
-        f"vLLM computes this model otherwise than transformers: {how}. Give it --model-impl"
-        " transformers, or use another engine. If your trainer agrees with vLLM, set self_check ="
-        " false"
     )
 
 
@@ -128,6 +105,7 @@ async def probe(server: Connection, token: str) -> Answer:
         **{"prompt": USUAL_PROMPT, "max_tokens": _LATER_TOKENS},
         **{"prompt_logprobs": 0, "logprobs": 0, "return_tokens_as_token_ids": True},
         **{"temperature": 0, "ignore_eos": True, "allowed_token_ids": USUAL_PROMPT[:1]},
+        "vllm_xargs": {IS_PROBE: 1},
     }
     headers = {TOKEN_HEADER: token}
     try:

@@ -22,7 +22,7 @@ import sys
 from collections.abc import Iterator
 from itertools import takewhile
 from pathlib import Path
-from typing import BinaryIO, Self
+from typing import BinaryIO
 
 import aiohttp
 import msgspec
@@ -83,13 +83,6 @@ class Rendezvous(msgspec.Struct, frozen=True):
     port: int
     server_id: str
 
-    @classmethod
-    def on(cls, host: str) -> Self:
-        """If another process takes the port first, the start fails, and the next has another."""
-        with socket.socket() as unused:
-            unused.bind(("127.0.0.1", 0))
-            return cls(host, unused.getsockname()[1], secrets.token_hex(8))
-
 
 class Server(Connection):
     def __init__(
@@ -104,7 +97,12 @@ class Server(Connection):
         """With `start_on` it reads those weights as it starts, and takes no others. A later stage
         is given the first one's `rendezvous`."""
         self._files, self._dtype, self.start_on = files, dtype, start_on
-        self.rendezvous = rendezvous or Rendezvous.on(setup.host)
+        # Until vLLM listens there, this keeps the kernel from giving the port to anyone else.
+        self._reservation = socket.socket()
+        self._reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._reservation.bind(("", 0))
+        port = self._reservation.getsockname()[1]
+        self.rendezvous = rendezvous or Rendezvous(setup.host, port, secrets.token_hex(8))
         self._setup = setup
         self._options = options
         self._folder = setup.data_dir / "vllm"
@@ -199,6 +197,7 @@ class Server(Connection):
             self._process = None
         if not self.session.closed:
             os.close(self._folder_fd)
+        self._reservation.close()
         await super().close()
 
     async def _start(self) -> None:

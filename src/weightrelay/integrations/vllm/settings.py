@@ -5,7 +5,7 @@ It looks at what vLLM has made of its arguments, since each can be given in seve
 
 from typing import Any
 
-from weightrelay.integrations.rotary_lengths import unsteady_context
+from weightrelay.integrations.rotary_lengths import long_rope_length, unsteady_context
 
 # A request's `max_tokens` only ends it, and with these values the others change nothing.
 _NEUTRAL = {"temperature": [1], "top_p": [1], "top_k": [0, -1], "repetition_penalty": [1]}
@@ -22,7 +22,17 @@ def unsound_setting(config: Any) -> str | None:
         return "replies would have logits for logprobs: leave out --logprobs-mode"
     if (bias := _hidden_bias(config)) is not None:
         return f"samples would not follow their logprobs: {bias}"
+    if longest_refused(config):
+        return None
     return unsteady_context(model.hf_text_config.to_dict(), model.max_model_len, "--max-model-len")
+
+
+def longest_refused(config: Any) -> int:
+    """In a context beyond LongRoPE's original length, vLLM has the long frequencies for every
+    sequence. Only after a longer prompt are those sure to be the trainer's. 0 for any other."""
+    model = config.model_config
+    length = long_rope_length(model.hf_text_config.to_dict())
+    return length if length and length < model.max_model_len else 0
 
 
 def _hidden_bias(config: Any) -> str | None:

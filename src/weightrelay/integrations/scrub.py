@@ -1,0 +1,58 @@
+"""Looks for rot in an engine's own copy of the weights, which the worker's scrub can't see.
+
+An engine keeps them in forms of its own, so their checksums are compared with those from just after
+the load.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Mapping
+
+from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.tasks import cancel
+
+_LEAST_REST_S = 30.0
+_REST_PER_PASS = 100  # The engine makes no token during a pass.
+
+Checksums = Mapping[str, object]  # by the name of a parameter
+
+
+class Scrub:
+    def __init__(self) -> None:
+        self._task: asyncio.Task[None] | None = None
+        self._first: Checksums = {}
+        self._changed: set[str] = set()  # since the last load
+        self._changed_before: set[str] = set()
+
+    @property
+    def found_rot(self) -> bool:
+        return bool(self._changed)
+
+    def check(self) -> None:
+        if self._changed:
+            raise Unavailable(f"its copy of {min(self._changed)} was damaged in memory")
+
+    def begin(self, read: Callable[[], Awaitable[Checksums]]) -> None:
+        """After a load."""
+        self._changed = set()
+        self._task = asyncio.create_task(self._watch(read))
+
+    def forget(self) -> None:
+        """The engine takes a new copy. A load of an adapter alone leaves it the old one."""
+        self._first = {}
+
+    async def end(self) -> None:
+        await cancel([self._task] if self._task else [])
+
+    async def _watch(self, read: Callable[[], Awaitable[Checksums]]) -> None:
+        while not self._changed:
+            began_s = now_s()
+            with contextlib.suppress(WeightRelayError):  # `holds` tells of an engine that fails.
+                now = await read()
+                first = self._first = self._first or now
+                # One that changes again after a load is one that the engine itself writes.
+                self._changed = {it for it in first if now.get(it) != first[it]}
+                self._changed -= self._changed_before
+                self._changed_before |= self._changed
+            await asyncio.sleep(max(_LEAST_REST_S, _REST_PER_PASS * (now_s() - began_s)))

@@ -1,0 +1,67 @@
+"""What transformers computes for the self-check, a layer or a host at a time."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+
+from tests.engines import models, test_fp8
+from tests.engines.adapters import base_model
+from weightrelay.integrations.reference import Question, Reference
+from weightrelay.integrations.reference_model import reference_of
+from weightrelay.weights.layout import layer_of
+
+TOKENS = list(range(5, 25))
+
+
+def reference(folder: Path, more: Any = (), **asked: Any) -> Reference:
+    config = json.loads((folder / "config.json").read_text()) | dict(more)
+    return reference_of(Question(config, str(folder / "model.safetensors"), TOKENS, **asked))
+
+
+@pytest.mark.parametrize("kind", ["qwen2", "qwen3_moe", "gpt_oss"])
+def test_it_is_the_whole_models(tmp_path: Path, kind: str) -> None:
+    logits = base_model(kind)(torch.tensor([TOKENS])).logits[0, :-1]
+    right = logits.log_softmax(-1)[range(len(logits)), TOKENS[1:]].tolist()
+    found = reference(models.save(base_model(kind).bfloat16(), tmp_path))
+    assert found.exact == pytest.approx(right, abs=1e-4)
+
+
+def test_the_reference_rounds_as_most_weights_do_beside_a_wider_head(tmp_path: Path) -> None:
+    plain = models.save(models.tiny_model(1, vocab_size=1000), tmp_path / "plain")
+    name = "lm_head.weight"
+    wider = models.edited(plain, tmp_path / "wider", lambda it: it.update({name: it[name].float()}))
+    one, other = map(reference, (plain, wider))
+    assert one == other and one.exact != one.rounded
+
+
+def test_fp8_is_that_of_the_dequantized_weights(tmp_path: Path) -> None:
+    plain = models.save(base_model("qwen3_moe", **test_fp8.RAGGED).bfloat16(), tmp_path / "plain")
+    fp8 = models.edited(
+        plain, tmp_path / "fp8", lambda it: test_fp8.quantize_as_vllm(it, (test_fp8.KEPT,))
+    )
+    scheme = {"quant_method": "fp8", "weight_block_size": [128, 128]}
+    found = reference(fp8, {"quantization_config": scheme})
+    right = reference(models.edited(plain, tmp_path / "rounded", test_fp8.round_as_vllm)).exact
+    assert not Reference(right, right).departure(found.exact)
+    assert found.departure(reference(plain, {"rms_norm_eps": 0.5}).exact)
+
+
+def test_each_host_goes_on_from_the_one_before(tmp_path: Path) -> None:
+    whole = models.save(models.tiny_model(1, num_hidden_layers=3), tmp_path / "whole")
+
+    def part(host: int) -> Path:
+        def drop_others(tensors: dict[str, Any]) -> None:
+            for name in list(tensors):
+                layer = layer_of(name)
+                if host != (2 * ("embed" not in name) if layer is None else layer):
+                    del tensors[name]
+
+        return models.edited(whole, tmp_path / str(host), drop_others)
+
+    found = Reference()
+    for host in range(3):
+        found = reference(part(host), states=found.states, is_last=host == 2)
+    assert found.exact and found == reference(whole)
