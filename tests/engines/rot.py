@@ -39,7 +39,8 @@ def assert_rot_is_found(driver: Driver, load: Load, pid: int) -> None:
         driver.run(driver.engine.load(load))
         with pytest.raises(Unavailable, match=f"{_NAME} on rank 0 was damaged"):
             driver.run(rot_until_found(memory.fileno()))
-    driver.assert_refuses(load)
+    with pytest.raises(Unavailable, match="damaged"):
+        driver.ask(load)
 
 
 def _places_of(start: bytes, pid: int, memory: int) -> list[int]:

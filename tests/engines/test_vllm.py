@@ -222,7 +222,8 @@ class TestContract(Contract):
         assert_grammar_changes_no_logprob(driver)
 
     def test_prompt_logprobs_are_bounded(self, driver: Driver) -> None:
-        ask = partial(driver.ask, driver.load(driver.subject.versions[0]), max_tokens=1)
+        load = driver.load(driver.subject.versions[0])
+        ask = partial(driver.ask, load, "completions", max_tokens=1, temperature=1)
         for more in {"prompt_logprobs": 20}, {"echo": True, "logprobs": 20}:
             assert ask(prompt="a" * 20, n=2, **more)
             with pytest.raises(Rejected, match="logprobs of prompts"):

@@ -117,7 +117,8 @@ def test_a_pipeline_is_compared_with_transformers(launch: Launch, tmp_path: Path
         publisher.publish(model.float(), files=models.save(model, tmp_path / "model"))
 
     def is_refused() -> bool:
-        assert (status := local.status(FIRST))["state"] != "serving"
+        status = local.status(FIRST)
+        assert status["state"] != "serving"
         return "otherwise than transformers" in str(status)
 
     wait_until(is_refused, "a refusal", kit.START_TIMEOUT_S)

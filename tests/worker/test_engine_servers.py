@@ -263,6 +263,7 @@ def test_a_vllm_that_is_busy_right_after_a_load_holds_that_load(
         server = engine._server = vllm_server.Server(setup, vllm_server.Options(), {}, "bfloat16")
         server.is_warm, loaded = True, contextlib.nullcontext(AsyncMock(status=200))
         monkeypatch.setattr(server.session, "post", Mock(return_value=loaded))
+        monkeypatch.setattr(server, "call", AsyncMock(return_value={}))
         monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
         await engine.load(Mock(token="new", path=tmp_path / "weights"))
         assert await engine.holds("new")

@@ -1,6 +1,7 @@
 """What a failed start of vLLM is blamed on."""
 
 import asyncio
+import socket
 from pathlib import Path
 from unittest.mock import AsyncMock
 
@@ -57,3 +58,20 @@ def test_a_death_at_the_first_step_is_explained_too(
     monkeypatch.setattr(Server, "_start", AsyncMock())
     with pytest.raises(Unavailable, match="first steps: RuntimeError: no kernel"):
         asyncio.run(run())
+
+
+def test_the_port_of_a_pipeline_is_kept_until_vllm_listens_there(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def run() -> None:
+        server = Server(Setup("worker", "policy", {}, tmp_path), Options(), {}, "bfloat16")
+        address = "127.0.0.1", server.rendezvous.port
+        try:
+            with socket.socket() as other, pytest.raises(OSError, match="in use"):
+                other.bind(address)
+            socket.create_server(address).close()  # as torch does, with SO_REUSEADDR
+        finally:
+            await server.close()
+
+    monkeypatch.setattr(Server, "_start", AsyncMock())
+    asyncio.run(run())

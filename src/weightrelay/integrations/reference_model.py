@@ -94,10 +94,10 @@ class _Model:
         return logits[0, :-1].float().log_softmax(-1)[range(len(tokens) - 1), tokens[1:]]
 
     def _add_hooks(self) -> None:
-        asked, model = self._asked, self._model
+        asked, model, others = self._asked, self._model, set()
         for layer, number in self._numbers.items():
             if (asked.states or not asked.is_last) and number not in self._own_numbers:
-                layer._parameters.clear()
+                others.add(layer)
                 layer.forward = partial(self._skip, number or 0)
                 continue
             layer.register_forward_pre_hook(self._enter)
@@ -109,7 +109,7 @@ class _Model:
             # NaN, so that a model which uses more of it than its shape gives no answer.
             unknown = torch.full((), torch.nan, dtype=embedding.weight.dtype)
             embedding.weight = torch.nn.Parameter(unknown.expand_as(embedding.weight))
-        for part in model.modules():
+        for part in set(model.modules()) - others:
             part.register_forward_pre_hook(lambda it, _: _check_is_loaded(it, it in self._numbers))
         factors = load_file(asked.adapter) if asked.adapter else {}
         for name, a in factors.items():

@@ -23,7 +23,9 @@ class Scrub:
         self._task: asyncio.Task[None] | None = None
         self._first: Checksums = {}
         self._changed: set[str] = set()  # since the last load
-        self._changed_before: set[str] = set()
+        # What changes at once after two loads in a row is something that the engine itself writes.
+        self._changed_at_once: set[str] = set()
+        self._restless: set[str] = set()
 
     @property
     def found_rot(self) -> bool:
@@ -46,13 +48,15 @@ class Scrub:
         await cancel([self._task] if self._task else [])
 
     async def _watch(self, read: Callable[[], Awaitable[Checksums]]) -> None:
+        pass_count = 0
         while not self._changed:
             began_s = now_s()
             with contextlib.suppress(WeightRelayError):  # `holds` tells of an engine that fails.
-                now = await read()
-                first = self._first = self._first or now
-                # One that changes again after a load is one that the engine itself writes.
-                self._changed = {it for it in first if now.get(it) != first[it]}
-                self._changed -= self._changed_before
-                self._changed_before |= self._changed
+                now, pass_count = await read(), pass_count + 1
+                self._first = self._first or now
+                changed = {name for name, it in self._first.items() if now.get(name) != it}
+                if pass_count == 2:
+                    self._restless |= changed & self._changed_at_once
+                    self._changed_at_once = changed
+                self._changed = changed - self._restless
             await asyncio.sleep(max(_LEAST_REST_S, _REST_PER_PASS * (now_s() - began_s)))

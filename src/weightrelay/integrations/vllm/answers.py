@@ -3,6 +3,7 @@
 import contextlib
 import secrets
 from collections.abc import AsyncGenerator
+from dataclasses import replace
 from typing import Any, NoReturn
 
 import aiohttp
@@ -21,7 +22,6 @@ from weightrelay.integrations.vllm.gate import (
 )
 from weightrelay.integrations.vllm.generations import MEDIA_LOST
 from weightrelay.integrations.vllm.limits import (
-    check_prompt_logprobs,
     check_rendering,
     prompt_logprob_count,
     read_limited,
@@ -32,6 +32,7 @@ from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request
 
 _NAME = "vLLM"
 _DEFAULT_MAX_TOKENS = 16  # A rendered request may leave out an option that has its default.
+_MOST_LOGPROBS = 1 << 20  # of prompts, in one reply
 _GRAMMARS = ("structured_outputs", "response_format", "tools")
 # All that it says when its scheduler ends one request. A server that dies has other words.
 _REQUEST_FAILED = f"{_NAME}: Internal server error"
@@ -81,8 +82,7 @@ class Exchange:
 
     async def generate(self) -> AsyncGenerator[Json, None]:
         await self.check_prompts()
-        if not self._request.is_chat and (each := prompt_logprob_count(self._body)):
-            check_prompt_logprobs(each * sum(len(it["token_ids"]) for it in await self._render()))
+        await self._check_prompt_logprobs()
         for tries_left in reversed(range(_MEDIA_TRIES)):
             try:
                 async with contextlib.aclosing(self._try()) as answers:
@@ -197,6 +197,19 @@ class Exchange:
                 "a prompt ends inside a character, or with U+FFFD, and vLLM would repeat it in the"
                 " reply's text: end it otherwise, or leave out stop and ask for token ids alone,"
                 " with return_text false"
+            )
+
+    async def _check_prompt_logprobs(self) -> None:
+        """vLLM writes them all in one turn of its event loop, some 40,000 a second."""
+        each = 0 if self._request.is_chat else prompt_logprob_count(self._body)
+        if not each or each * len(msgspec.json.encode(self._body.get("prompt"))) <= _MOST_LOGPROBS:
+            return
+        shortest = replace(self._request, body=self._body | {"max_tokens": 1, "min_tokens": 0})
+        rendered = await Exchange(self._session, shortest)._render()
+        if each * sum(len(it["token_ids"]) for it in rendered) > _MOST_LOGPROBS:
+            raise Rejected(
+                f"a reply may have {_MOST_LOGPROBS:,} logprobs of prompts, which each choice"
+                " repeats: ask for fewer choices, prompts or prompt_logprobs"
             )
 
     def _check_defaults(self, sampling: Json) -> None:

@@ -26,7 +26,6 @@ _SAMPLING = frozenset(
 _INNER = ("skip_clone", "output_kind", "output_text_buffer_length", "flat_logprobs")
 _RENDERED_OPTIONS_BYTES = 16 << 20
 _MOST_DECODED_TOKENS = 1 << 18  # at one go
-_MOST_PROMPT_LOGPROBS = 1 << 20
 _REPLY_BYTES, _MOST_REPLY_VALUES = 256 << 20, 8 << 20
 
 
@@ -74,15 +73,6 @@ def prompt_logprob_count(body: Json) -> int:
         return 0 if count is None else int(choices) * (abs(int(count)) + 1)
     except (TypeError, ValueError):
         raise Rejected("give n, logprobs and prompt_logprobs as numbers") from None
-
-
-def check_prompt_logprobs(count: int) -> None:
-    """vLLM writes them all in one turn of its event loop, some 40,000 a second."""
-    if count > _MOST_PROMPT_LOGPROBS:
-        raise Rejected(
-            f"a reply may have {_MOST_PROMPT_LOGPROBS:,} logprobs of prompts, which each choice"
-            " repeats: ask for fewer choices, prompts or prompt_logprobs"
-        )
 
 
 def derenderings(body: Json) -> Iterator[Json]:

@@ -26,6 +26,7 @@ from weightrelay.worker.engine import Json, Load, Request, Setup
 T = TypeVar("T")
 
 _WATCH_EVERY_S = 1.0
+_PIECE_BYTES = 1 << 19  # half of what a message between hosts may have
 _NO_REQUESTS = "only the first host of a replica takes requests"
 
 
@@ -36,7 +37,10 @@ class _Question(msgspec.Struct, frozen=True):
     start: bool = False
     start_on: str | None = None
     conditions: str | None = None  # of the load that has just ended, in JSON
-    reference: tuple[int, Question] | None = None  # for the host that has this part
+    # For the host that has this part. The question's states come before it, in pieces.
+    part: int = 0
+    states: str = ""
+    reference: Question | None = None
 
 
 class OtherStages:
@@ -63,8 +67,10 @@ class OtherStages:
         for part in range(2, self._host_count + 1):
             if begun.unknown:
                 break
-            asked = replace(asked, states=begun.states, is_last=part == self._host_count)
-            question = _Question(server.rendezvous, reference=(part, asked))
+            question = _Question(server.rendezvous, part=part)
+            for at in range(0, len(begun.states), _PIECE_BYTES):
+                await self._ask(load, replace(question, states=begun.states[at:][:_PIECE_BYTES]))
+            question = replace(question, reference=replace(asked, is_last=part == self._host_count))
             answers = await load.ask_others(msgspec.to_builtins(question))
             begun = msgspec.convert(list(answers.values())[part - 2], Reference)
         return begun
@@ -123,6 +129,7 @@ class LaterStage:
         self._options = setup.options_as(Options)
         self._server: Server | None = None
         self._given: tuple[str, Model, Path] | None = None  # with its token and its file
+        self._states = ""  # for the reference
         self._loaded: tuple[Model, Conditions] | None = None  # the last that fitted
 
     async def check(self, load: Load) -> None:
@@ -134,7 +141,7 @@ class LaterStage:
             await in_thread(None, conditions.check, load, model.dtype, loaded.layout.starts_bytes)
 
     async def load(self, load: Load) -> None:
-        self._given, model = None, await self._model_of(load)
+        self._given, self._states, model = None, "", await self._model_of(load)
         await in_thread(None, write_share, load, self._setup.data_dir)
         self._given = load.token, model, load.path
 
@@ -143,11 +150,12 @@ class LaterStage:
         if self._given is None or token != self._given[0]:
             raise Unavailable("its stage has been given another load")
         _, model, path = self._given
-        if asked.reference and asked.reference[0] == self._setup.part.number:
-            own, options = replace(asked.reference[1], path=str(path), adapter=None), self._options
-            return dict(
-                msgspec.to_builtins(await reference_in(options.python, options.environment, own))
-            )
+        if asked.part == self._setup.part.number:
+            self._states += asked.states
+            if asked.reference:
+                own = replace(asked.reference, path=str(path), adapter=None, states=self._states)
+                found = await reference_in(self._options.python, self._options.environment, own)
+                return dict(msgspec.to_builtins(found))
         if asked.conditions is not None:
             self._loaded = model, msgspec.json.decode(asked.conditions, type=Conditions)
         if asked.start:
