@@ -5,7 +5,7 @@ vLLM with a context beyond LongRoPE's original length was off by 1.7 on average,
 
 **Cause.** The self-check compared vLLM only with itself.
 
-**Fix.** For a worker's own vLLM, the self-check now also has transformers score its 48 tokens, from the same buffer, while the servers start (`integrations/reference.py`). SGLang's first load does the same.
+**Fix.** The self-check now also has transformers score its 48 tokens, from the same buffer (`integrations/reference.py`). SGLang's first load does the same.
 No fixed tolerance fits: rounding alone gives 0.0004 on one model and 0.07 on another. So transformers computes in FP32, one layer at a time, and in the weights' dtype.
 vLLM's median token may be five times as far from the first as the second is, and at least 0.02. Tiny random models in BF16, and one real one, on a CPU:
 
@@ -29,6 +29,8 @@ SGLang's window for Ministral and Cohere2 is not the trainer's, so there too the
 
 **Not taken.** A tiny model of the same configuration needs one more start of vLLM, and a rule for shrinking each architecture, which is a list again.
 
-**Still open.** Nothing compares a vLLM that you start, a pipeline, an adapter, quantized weights, or a model with over 8 GiB of experts, which transformers would copy.
+**Overrides stay refused.** The same setting in the published `config.json` gives the same model, so no model is lost. An engine applies an override after transformers has derived other settings from the file, so one that seems to repeat the file need not.
+
+[The setups that this left out](w45-more-setups-compared.md), and [the review's other rows](w45-the-other-rows.md), have pages of their own.
 
 **A first try** took the dtype of the largest tensor, so a BF16 model with an FP32 head seemed to have no rounding, and was refused. An independent test of the fix found it (`test_the_reference_rounds_as_most_weights_do_beside_a_wider_head`).

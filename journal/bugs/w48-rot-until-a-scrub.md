@@ -11,4 +11,4 @@ Edits are looked for in a pinned replaced buffer too, and again as each reader l
 
 **Cost.** By the same projection the scrub of 140 GB takes 0.4 of a core, where it took 0.09. Under about 10 GB nothing changes. Each pin costs a few more calls of `stat`.
 
-**Still open.** Answers between a flip and the scrub are wrong: only reading all the weights after each rollout would close that. Rot in an engine's own copy is not looked for, and lasts until the next load.
+**Still open.** Answers between a flip and the scrub are wrong: only reading all the weights after each rollout would close that. Rot in an engine's own copy has [a scrub of its own](k15-rot-in-an-engine.md).

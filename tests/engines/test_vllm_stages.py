@@ -108,7 +108,8 @@ class TestLikeAFreshServer:
 
 def test_a_pipeline_is_compared_with_transformers(launch: Launch, tmp_path: Path) -> None:
     """Its hidden states are larger than an ordinary message between hosts."""
-    model = models.tiny_model(1, rms_norm_eps=0.01, hidden_size=4096, tie_word_embeddings=True)
+    wide: dict[str, Any] = {"hidden_size": 2560, "num_attention_heads": 40}
+    model = models.tiny_model(1, rms_norm_eps=0.01, tie_word_embeddings=True, **wide)
     other = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Otherwise"})
     options = kit.options(*ARGUMENTS, "--dtype=float32", "--model-class-overrides", other)
     engine = EngineSettings("vllm", MODEL, options=options | {"self_check": True})

@@ -118,6 +118,8 @@ class FakeVllm:
     async def collective_rpc(self, name: str, args: Any = (), kwargs: Any = None) -> list[object]:
         if name == "weightrelay_load":
             await self._copy(Path(args[0]))
+        if name == "weightrelay_checksums":
+            return [{}]
         answers = {"weightrelay_begin": os.getpid(), "weightrelay_weights": "loaded"}
         return [answers.get(name, "")]
 

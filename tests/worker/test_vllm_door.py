@@ -208,7 +208,7 @@ class _Started(FakeVllm):
     async def collective_rpc(self, name: str, args: Any = (), kwargs: Any = None) -> list[object]:
         if name == "weightrelay_load" and args != (AS_STARTED,):
             self._said["weights"] = "loaded"
-        if name == "weightrelay_begin":
+        if name in ("weightrelay_begin", "weightrelay_checksums"):
             return await super().collective_rpc(name)
         return [self._said.get(name.removeprefix("weightrelay_"), "")]
 
@@ -221,7 +221,10 @@ async def start_on(
 ) -> None:
     """The worker is new too, and has only its disk."""
     lab.vllm = _Started(lab, weights, untested, is_stale, **told)
-    with patch.object(attached, "probe", lab.vllm.probe):
+    with (
+        patch.object(attached, "probe", lab.vllm.probe),
+        patch.object(AttachedVllm, "_compare_with_transformers"),  # It is no model of theirs.
+    ):
         await lab.load(lab.worker(checks=True))
 
 
