@@ -342,3 +342,7 @@
 - [t42-a-slow-relay-s-pieces](t42-a-slow-relay-s-pieces.md): T42, a sibling counted on what a slow relay held
 - [t43-slow-stores-lifted-the-cap](t43-slow-stores-lifted-the-cap.md): T43, slow stores lifted the link's cap
 - [t44-cold-region](t44-cold-region.md): T44, a cold region's link idled, and one frozen worker held a piece up
+- [h46-a-keyframe-inside-a-keep](h46-a-keyframe-inside-a-keep.md): The bucket kept a released keyframe inside a keep's chain (H46)
+- [h46-a-wait-after-a-restore](h46-a-wait-after-a-restore.md): A worker's wait that began just after a restore might not end (H46, J40)
+- [x-new-worker-that-cannot-start](x-new-worker-that-cannot-start.md): `status` was OK while every new worker crashed at its start
+- [x-no-goodbye-for-a-failing-worker](x-no-goodbye-for-a-failing-worker.md): A failing worker that was stopped for good blocked every `wait`

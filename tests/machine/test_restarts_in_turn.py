@@ -59,6 +59,22 @@ def test_a_worker_that_does_not_come_back_is_reported_however_it_was_stopped(sit
     assert_is_missed()
 
 
+def test_a_new_worker_that_cannot_start_is_missed_until_it_is_stopped_for_good(site: Site) -> None:
+    a, b, worker = site.hosts[:3]
+    site.init("--name=lab", "--trial", f"--etcd={a}", f"--store={a},{b}", f"--relay=eu={b}")
+    for host in (a, b):
+        site.start(host)
+    site.settle()
+    (site.folder / "sitecustomize.py").write_text(
+        "import sys, time\nif 'worker' in sys.orig_argv: time.sleep(600)"
+    )
+    site.variables["PYTHONPATH"] = str(site.folder)
+    site.spawn(worker, "run", str(site.copy("eu-workers")), "--name=new", f"--address={worker}")
+    wait_until(lambda: "not answering: new" in ask(site, "status").stdout, "a risk")
+    site.runs[worker].terminate()
+    wait_until(lambda: ask(site, "status").returncode == 0, "its goodbye")
+
+
 def test_a_member_of_etcd_that_is_off_the_list_but_still_votes_is_reported(site: Site) -> None:
     a, b, c, d = site.hosts[:4]
     hosts = [f"--etcd={a},{b},{c},{d}", f"--store={a},{b}", f"--relay=eu={c}"]

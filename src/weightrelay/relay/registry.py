@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from weightrelay.codec import packing
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
+from weightrelay.protocol.address import Address
 from weightrelay.protocol.election import Candidacy, Claims, Roster, term_s
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.replica import Host
@@ -204,6 +206,9 @@ class WorkerRegistry:
             if is_meant(key):
                 entry.condition, entry.heard_at_s = condition, now_s()
                 return
+        if condition.state == RESTARTING and not any(map(is_meant, self._copies)):
+            with contextlib.suppress(msgspec.ValidationError):  # `run` is starting a new worker.
+                self._take(msgspec.convert(address, Address), Report(condition))
 
     def forget(self, names: Collection[str]) -> None:
         """As if each had said goodbye. One that is running puts that right by its next question."""
