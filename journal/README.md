@@ -27,6 +27,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [last-store](last-store.md): when one store may vouch for the log alone
 - [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
 - [ranks-at-scale](ranks-at-scale.md): a sharded publisher at 140 GB
+- [contradictions](contradictions.md): where the documents contradicted each other
 - [gpu](gpu.md): what is suspected of CUDA, on which nothing has run
 - [many-tensors](many-tensors.md): a version that costs what changed
 - [resume](resume.md): a trainer starts from its checkpoint

@@ -23,3 +23,17 @@ One cluster on one core had 18, 32 and 3 violations without that, and 12, 4 and 
 
 **Reads that overlap** ([T8](t8-short-lease.md)) are no cure either. One cluster on one core had 40 and 28 violations without them, and 45 and 38 with them, side by side.
 While a worker and its server were starting, no store answered a read within 3 s.
+
+**The product was partly at fault.** A store that has no second store's word within 0.15 s asks all of etcd's members for a read and for their metrics. On full cores nearly every read did that, which kept them full.
+These are violations in the same campaign, one cluster on one core, four runs side by side at a time:
+
+| | Runs |
+|---|---|
+| As it was, with reads that overlap | 45, 38, 58, 103, 29, 85 |
+| That wait fixed at 1.5 s | 0, 19 |
+| So too the hedge among etcd's members, and a relay's among the stores at 2.5 s | 0, 7 |
+| **Kept:** the store's two waits are 8 times the median of etcd's last five answers, up to 1 s | 6, 25 |
+
+Fixed waits would slow every failover. The one that we kept costs nothing while etcd answers within 18 ms. Its test is `test_members_that_are_all_slow_are_no_longer_raced`.
+
+**Left to try.** The same for a relay's hedge and a store's question to a second store. And a process needs 1.7 s of a core to start, which is when the refusals come.

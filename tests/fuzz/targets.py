@@ -33,7 +33,17 @@ from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.client import Client
-from weightrelay.protocol import catchup, freshness, log, messages, retention, signed_head
+from weightrelay.protocol import (
+    catchup,
+    election,
+    freshness,
+    keeps,
+    log,
+    messages,
+    replica,
+    retention,
+    signed_head,
+)
 from weightrelay.protocol.announcements import (
     Announcement,
     Block,
@@ -416,6 +426,44 @@ MESSAGES: list[object] = [
 def message(fuzz: Mutator) -> None:
     sample = fuzz.choose(MESSAGES)
     messages.encode(messages.decode(packed(fuzz, sample), type(sample)))
+
+
+@raising(Corrupt)
+def state_with_keeps(fuzz: Mutator) -> None:
+    chains, gaps = (log.Chain((KEYFRAME,), OLDER),), (log.Gap(2, 4),)
+    sample = msgspec.structs.replace(
+        STATE, ended=chains, keeps=chains, spared=chains, earlier_gaps=gaps, hold=9, pinned=5
+    )
+    mark = messages.Mark("store", sample, caught_up=True)
+    use_state(state := messages.decode(packed(fuzz, mark), messages.Mark).seen)
+    state.must_stay(7, 20)
+    state.count_between(0, state.version)
+    keeps.room_advice(state)
+
+
+@raising(Corrupt)
+def of_a_replica(fuzz: Mutator) -> None:
+    own, other = (replica.Host(f"host-{n}", f"a.lab:{n}", f"{n}/2") for n in (1, 2))
+    hosts, wait = [other, replica.Host("host", "a.lab:3", "~mlp")], replica.Wait.on(["a"], "is out")
+    holding = replica.Holding("replica", other, (OLDER, ENTRY), 3, "a reason", bitmaps=(b"\7",))
+    samples: list[object] = [
+        election.Roster(hosts, hosts, leading=hosts, silent=hosts),
+        holding,
+        replica.Order(OLDER, ENTRY, None, wait, wait, own),
+        replica.PinQuestion(other, (7, "hash")),
+        replica.PinAnswer(7, "hash", is_new=True),
+    ]
+    sample = fuzz.choose(samples)
+    match told := messages.decode(packed(fuzz, sample), type(sample)):
+        case election.Roster():
+            election.may_claim(own, [told], [])
+            election.may_succeed(election.predecessors(own, [told], other), [told], 2)
+            election.possible_firsts(own, [told], [])
+        case replica.Holding():
+            replica.objection(told.host, [own])
+            election.is_fitter(told, holding)
+            told.bitmap(OLDER, LAYOUT)
+    messages.encode(told)
 
 
 @raising(Corrupt)

@@ -58,7 +58,7 @@ from weightrelay.protocol.election import Candidacy
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Replicate
-from weightrelay.protocol.replica import Host
+from weightrelay.protocol.replica import Host, PinQuestion
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.restarts import Restart
 from weightrelay.protocol.signed_head import HeadQuery
@@ -201,6 +201,35 @@ def test_no_request_harms_a_node(fleet: Fleet, name: str) -> None:
         statuses.add(reply[9:12])
         assert reply[9:12] != b"500", sent
 
+    send()
+    assert {b"200", b"400"} <= statuses
+    fleet.assert_unharmed()
+
+
+def test_nor_does_one_about_commits_room_or_a_replica(fleet: Fleet) -> None:
+    host = Host("host", "127.0.0.1:9", "1/2")
+    calls: list[tuple[str, str, str, object]] = [
+        (STORE, "POST", "/confirm?disk", fleet.manifest.entry),
+        (STORE, "POST", "/mark", None),
+        (STORE, "GET", "/room/{}", None),
+        (STORE, "GET", "/committed/{}", None),
+        (RELAY, "GET", "/committed/{}", None),
+        (RELAY, "POST", "/goodbye?address=a.lab:{}", replace(REPORT.condition, state="restarting")),
+        (WORKER, "POST", "/replica/pin", PinQuestion(host, (1, "hash"))),
+        (WORKER, "POST", "/replica/idle", host),
+    ]
+
+    @examples(120)
+    @given(INPUTS)
+    def send(data: bytes) -> None:
+        name, method, path, sample = (fuzz := Mutator(data)).choose(calls)
+        path, body = path.format(fuzz.choose(["0", "1", *SEGMENTS])), packed(fuzz, sample)
+        head = f"{method} {path} HTTP/1.1\r\nHost: node\r\nContent-Length: {len(body)}\r\n"
+        sent = head.encode() + NUMBER_LINE.strip() + b"\r\n\r\n" + body
+        statuses.add(status := first_bytes(fleet, name, sent)[9:12])
+        assert status != b"500", sent
+
+    statuses: set[bytes] = set()
     send()
     assert {b"200", b"400"} <= statuses
     fleet.assert_unharmed()
