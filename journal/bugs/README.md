@@ -346,3 +346,7 @@
 - [h46-a-wait-after-a-restore](h46-a-wait-after-a-restore.md): A worker's wait that began just after a restore might not end (H46, J40)
 - [x-new-worker-that-cannot-start](x-new-worker-that-cannot-start.md): `status` was OK while every new worker crashed at its start
 - [x-no-goodbye-for-a-failing-worker](x-no-goodbye-for-a-failing-worker.md): A failing worker that was stopped for good blocked every `wait`
+- [j34-a-pipeline-s-port](j34-a-pipeline-s-port.md): J34 (H46), another process could take a pipeline's port while vLLM started
+- [k15-rot-in-an-engine](k15-rot-in-an-engine.md): K15 (W48), rot in an engine's own copy was never seen
+- [w45-more-setups-compared](w45-more-setups-compared.md): W45, many setups were never compared with transformers
+- [w45-the-other-rows](w45-the-other-rows.md): W45, the other rows of the review
