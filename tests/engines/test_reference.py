@@ -65,3 +65,11 @@ def test_each_host_goes_on_from_the_one_before(tmp_path: Path) -> None:
     for host in range(3):
         found = reference(part(host), states=found.states, is_last=host == 2)
     assert found.exact and found == reference(whole)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W45: only FP8 is dequantized")
+def test_other_quantized_weights_are_compared_too(tmp_path: Path) -> None:
+    scheme = {"quant_method": "compressed-tensors", "ignore": ["re:.*"]}
+    assert reference(
+        models.save(models.tiny_model(1), tmp_path), {"quantization_config": scheme}
+    ).exact

@@ -221,6 +221,18 @@ class TestContract(Contract):
     def test_logprobs_under_a_grammar_are_the_models_own(self, driver: Driver) -> None:
         assert_grammar_changes_no_logprob(driver)
 
+    def test_options_that_bar_every_token_give_none(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[0])
+        cases: list[Json] = [
+            {"allowed_token_ids": [0], "stop_token_ids": [0], "min_tokens": 2},
+            {"allowed_token_ids": [0, 64], "bad_words": ["!", "a"]},
+            {"allowed_token_ids": [64], "bad_words": ["aaa"]},
+        ]
+        for case in cases:
+            for stream in False, True:
+                with pytest.raises(Rejected, match="none of allowed_token_ids"):
+                    driver.ask(load, stream=stream, **case)
+
     def test_prompt_logprobs_are_bounded(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])
         ask = partial(driver.ask, load, "completions", max_tokens=1, temperature=1)

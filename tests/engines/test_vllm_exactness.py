@@ -283,3 +283,16 @@ def test_a_long_context_under_longrope_serves_the_prompts_that_are_long(tmp_path
         assert logprobs_of(reply) == pytest.approx(right[range(8), ids(reply)].tolist(), abs=1e-3)
         with pytest.raises(Rejected, match="--max-model-len 64"):
             driver.ask(load, prompt=prompt[:-1])
+
+
+def test_mamba_2_reads_long_prompts_and_their_cached_prefixes(tmp_path: Path) -> None:
+    model = models.tiny_model(1, "falcon_h1", mamba_d_ssm=256, mamba_n_heads=4, mamba_d_state=64)
+    with serving(version := models.save(model, tmp_path / "m"), self_check=False) as driver:
+        load = driver.load(version)
+        for count in 257, 385, 513, 600, 600:
+            reply = driver.ask(
+                load, prompt=(prompt := [40 + it % 50 for it in range(count)]), logprobs=0
+            )
+            logits = model.float()(torch.tensor([prompt + ids(reply)])).logits[0, count - 1 : -1]
+            right = logits.log_softmax(-1)[range(8), ids(reply)].tolist()
+            assert logprobs_of(reply) == pytest.approx(right, abs=0.15)  # in BF16

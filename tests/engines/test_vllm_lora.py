@@ -161,6 +161,16 @@ class TestApart:
         with pytest.raises(BadConfig, match="can't start on its files"):
             driver.run(driver.engine.check(driver.offer(version)))  # type: ignore[attr-defined]
 
+    def test_one_that_cannot_be_added_is_refused_before_a_load(
+        self, driver: Driver, tmp_path: Path
+    ) -> None:
+        model = with_lora(base_model(tie_word_embeddings=True), target_modules=["embed_tokens"])
+        load = driver.offer(version_of(model, tmp_path / "m"))
+        adapter = Adapter.of(load.layout, load.data)
+        assert adapter
+        with pytest.raises(BadWeights, match="tied or quantized"):
+            model_for(adapter, Model.of(load, Options()), "no kernel")
+
     def test_room_is_made_for_its_rank(self, driver: Driver, tmp_path: Path) -> None:
         load = driver.offer(version_of(with_lora(llama(), r=16), tmp_path / "m"))
         adapter = Adapter.of(load.layout, load.data)

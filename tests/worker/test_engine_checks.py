@@ -1,4 +1,4 @@
-"""What an engine's comparison with transformers, and the scrub of its copy, remember."""
+"""What the checks of an engine remember, and what they still miss or needlessly refuse."""
 
 import asyncio
 import itertools
@@ -6,7 +6,14 @@ import sys
 from pathlib import Path
 from unittest.mock import Mock, patch
 
+import pytest
+
+from weightrelay.errors import BadConfig, Rejected
 from weightrelay.integrations import reference, scrub
+from weightrelay.integrations.sglang.departures import check_computes_as_configured
+from weightrelay.integrations.sglang.requests import check_gives_own_logprobs
+from weightrelay.integrations.sglang.settings import Settings
+from weightrelay.integrations.vllm import features
 
 
 def test_a_comparison_that_timed_out_is_made_again_after_a_restart(tmp_path: Path) -> None:
@@ -39,3 +46,22 @@ def test_a_parameter_that_the_engine_itself_writes_costs_only_one_load() -> None
 
     with patch.multiple(scrub, _LEAST_REST_S=0, _REST_PER_PASS=0):
         assert asyncio.run(load_twice(scrub.Scrub())) == [True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the checksum has no key")
+def test_a_client_cannot_forge_a_rendered_image() -> None:
+    forged = {"mm_hashes": {"image": ["a"]}, "mm_placeholders": {"image": [{"length": 99}]}}
+    features.add_checksums(forged)
+    with pytest.raises(Rejected):
+        features.check_are_as_rendered(forged)
+
+
+@pytest.mark.xfail(strict=True, raises=Rejected, reason="W36: its steps have no hook")
+def test_every_way_to_speculate_gives_logprobs_under_a_penalty() -> None:
+    check_gives_own_logprobs({"presence_penalty": 1}, Settings({"speculative_algorithm": "DFLASH"}))
+
+
+@pytest.mark.xfail(strict=True, raises=BadConfig, reason="W45: a batch shares its frequencies")
+def test_sglang_takes_a_long_context_under_longrope() -> None:
+    rope = {"short_factor": [1], "long_factor": [2], "original_max_position_embeddings": 16}
+    check_computes_as_configured({"rope_parameters": rope}, 64)

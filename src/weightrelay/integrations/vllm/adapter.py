@@ -28,6 +28,8 @@ _RANKS = (8, 16, 32, 64, 128, 256, 320, 512)  # that vLLM can make room for
 # vLLM takes factors for these, but computes from the layers' weights and so leaves them out.
 _BYPASSED = re.compile(r"(^|\.)(kv_b_proj|conv1d|conv|dt_proj)$")
 _MADE_UP_SHARE, _USUAL_WEIGHT = 0.2, 0.02
+_TIED = re.compile(r"(^|\.)(embed_tokens|wte|word_embeddings|lm_head)$")
+_OF_QUANTIZED = ("weight_scale_inv", "weight_scale", "qweight", "weight_packed")
 _ROTATED = re.compile(r"\.[qk]_proj$")
 
 
@@ -50,7 +52,19 @@ def model_for(adapter: Adapter, model: Model, obstacle: str | None) -> Model:
             " away: leave out vLLM's --dtype (if you start vLLM, make it float32), or use the"
             " transformers engine"
         )
+    if layer := next((it for it in adapter.layers if _takes_no_sum(it, model)), None):
+        raise BadWeights(
+            f"{obstacle}, and the LoRA on {layer} can't be added to a weight that is tied or"
+            " quantized: train without that layer, or use the transformers engine"
+        )
     return replace(model, dtype="float32")
+
+
+def _takes_no_sum(layer: str, model: Model) -> bool:
+    """The usual cases, so that such a version is skipped. A rank finds any other as it loads."""
+    if _TIED.search(layer):
+        return bool(model.config.get("tie_word_embeddings"))
+    return any(f"{layer}.{it}" in model.layout.starts_bytes for it in _OF_QUANTIZED)
 
 
 def lacks_a_place(adapter: Adapter, error: Exception) -> bool:

@@ -1,6 +1,7 @@
 """vLLM's ranks on a CPU talk through files in shared memory, which only a clean exit removes."""
 
 import re
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,16 @@ class TidyCpuWorker(CPUWorker):  # type: ignore[misc]
         # Every rank has mapped them by now. With no names, they go with the last that dies.
         for name in re.findall(r"/dev/shm/\S+-cpushm\S*", Path("/proc/self/maps").read_text()):
             Path(name).unlink(missing_ok=True)
+
+    def get_kv_cache_spec(self) -> dict[str, Any]:
+        """For the prefix cache, Mamba-2 offers its state from the middle of a step. Its kernel for
+        CPUs can't give that, and dies. Without the offer, vLLM ends a step there."""
+        return {
+            name: replace(it, num_prefill_checkpoint_blocks=0, prefill_checkpoint_alignment=None)
+            if getattr(it, "num_prefill_checkpoint_blocks", 0)
+            else it
+            for name, it in super().get_kv_cache_spec().items()
+        }
 
     def sample_tokens(self, *given: Any, **options: Any) -> Any:
         """vLLM samples even for a prompt that it has only partly read, and then winds a seeded

@@ -2,6 +2,7 @@
 
 - vLLM picks a token even from logits that are NaN or +inf, and says nothing. That token's logprob
   is NaN, so every generation gets logprobs, and fails at such a one.
+- It picks one too if the options bar every token, so each must be among the allowed ones.
 - vLLM sends its ranks no image or sound that the prefix cache covers. A load or a lack of memory
   drops that cache, and a rank that must then read the prompt again dies. So a generation with media
   doesn't read that cache.
@@ -17,6 +18,7 @@ from weightrelay.integrations.vllm.settings import longest_refused
 from weightrelay.integrations.vllm.spans import reply_across_versions
 
 IS_PROBE = "weightrelay_probe"  # in `vllm_xargs` of the self-check's request
+_NONE_ALLOWED = "bad_words or min_tokens leave none of allowed_token_ids to pick: allow more"
 NO_NUMBERS = "its logits are not numbers: roll this version back"
 # The API server leaves out an image that it believes the core to have, and a load makes the two
 # forget theirs one after the other. vLLM mends that for whoever asks again.
@@ -47,12 +49,26 @@ class Generations:
     def generate(self, prompt: Any, sampling: Any, request_id: str, **options: Any) -> Any:
         if self._longest_refused and IS_PROBE not in (sampling.extra_args or ()):
             _check_is_longer(prompt, self._longest_refused)
+        if sampling.allowed_token_ids:
+            self._check_allows_a_first_token(sampling)
         reply, sampling = reply_across_versions(), copy.copy(sampling)
         if _has_media(prompt):
             restore_masks(prompt)
             sampling.skip_reading_prefix_cache = True
         outputs = self._checked(prompt, sampling, request_id, bool(reply), options)
         return reply.follow(outputs, sampling.n) if reply else outputs
+
+    def _check_allows_a_first_token(self, sampling: Any) -> None:
+        whole, inputs = copy.deepcopy(sampling), self._engine.input_processor
+        whole.update_from_generation_config(
+            inputs.generation_config_fields, self._engine.renderer.get_eos_token_id()
+        )
+        if inputs.tokenizer is not None:
+            whole.update_from_tokenizer(inputs.tokenizer)
+        barred = {it[0] for it in whole.bad_words_token_ids or () if len(it) == 1}
+        barred |= whole.all_stop_token_ids if whole.min_tokens else set()
+        if barred.issuperset(whole.allowed_token_ids):
+            raise _refusal(_NONE_ALLOWED)
 
     async def _checked(
         self, prompt: Any, sampling: Any, request_id: str, goes_on: bool, options: dict[str, Any]
@@ -62,7 +78,7 @@ class Generations:
         if is_unasked := sampling.logprobs is None:
             # Flat ones are cheaper, but would change the form of a prompt's too.
             sampling.logprobs, sampling.flat_logprobs = 0, sampling.prompt_logprobs is None
-        may_be_lost = _has_media(prompt)
+        may_be_lost, allowed = _has_media(prompt), set(sampling.allowed_token_ids or ())
         outputs = self._engine.generate(prompt, sampling, request_id, **options)
         running = [] if goes_on else self._of_one_version
         running.append(request_id)
@@ -70,6 +86,8 @@ class Generations:
             async for output in outputs:
                 if _has_nan(output):
                     raise GenerationError(NO_NUMBERS)
+                if allowed and not all(allowed.issuperset(it.token_ids) for it in output.outputs):
+                    raise _refusal(_NONE_ALLOWED)
                 if may_be_lost and all(map(_failed_at_once, output.outputs)):
                     raise GenerationError(MEDIA_LOST)
                 may_be_lost = False
@@ -81,11 +99,15 @@ class Generations:
             await outputs.aclose()
 
 
-def _check_is_longer(prompt: Any, length: int) -> None:
+def _refusal(why: str) -> Any:
     from vllm.exceptions import VLLMValidationError
 
+    return VLLMValidationError(why)
+
+
+def _check_is_longer(prompt: Any, length: int) -> None:
     if len(prompt.get("prompt_token_ids") or prompt.get("prompt_embeds", ())) <= length:
-        raise VLLMValidationError(
+        raise _refusal(
             f"this server has LongRoPE's long frequencies, which are sure to be the trainer's only"
             f" after a prompt of over {length} tokens: for shorter ones, give vLLM --max-model-len"
             f" {length}"
