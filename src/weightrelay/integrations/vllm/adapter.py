@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from weightrelay.errors import BadConfig
+from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.factors import in_dtype, is_experts, target_of, terms_in
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.weights.adapter import ADAPTER_FILE, Adapter
