@@ -10,4 +10,8 @@
 
 **Cost.** One call to vLLM for each reply in a batch.
 
-**Left.** One reply of bytes that end no character, or megabytes of text for `/tokenize`, can still keep that thread busy for tens of seconds. Replies don't count towards the gateway's room.
+**One long call** could still keep that thread busy: bytes that end no character for `/derender`, or megabytes for `/tokenize`. The reading routes, and requests of over 1 MiB, now have threads of their own (`vllm/queues.py`, `test_a_long_decoding_holds_up_no_rollout`).
+
+**Logprobs of prompts.** An independent test of the clients sent 2,000 tokens with `n` = 64 and 20 `prompt_logprobs`. vLLM wrote those on its event loop for over a minute, and was replaced. A completion may now have 1,048,576 of them (`test_prompt_logprobs_are_bounded`).
+
+**Left.** By projection, a request at that limit holds the loop for 25 s. Large reading calls wait for each other, the decodings of `segments` among them. Replies don't count towards the gateway's room.
