@@ -547,9 +547,9 @@ def test_a_version_that_the_engine_may_yet_skip_is_given_to_no_reader(
             lab.build()
             with pytest.raises(weightrelay.Stale, match="still checking version 2"):
                 lab.pinned_version()
+        assert lab.pinned_version() == lab.assert_sound([lab.ask()]) == 1
         with pytest.raises(weightrelay.Stale, match="skipping version 2"):
-            lab.pinned_version()
-        assert lab.assert_sound([lab.ask()]) == 1
+            weightrelay.attach(lab.local.config_path, WORKER).pin(version=2).__enter__()
         assert lab.build() == lab.pinned_version() == lab.assert_sound([lab.ask()])
 
 
@@ -586,8 +586,7 @@ def test_a_skipped_version_is_given_to_no_reader_while_an_older_one_loads(
                 lab.build()
                 wait_until(lambda: "skipping version 3" in lab.local.log_path(WORKER).read_text())
             lab.wait_for_engine("loading", 2)
-            with pytest.raises(weightrelay.Stale, match="skipping version 3"):
-                lab.pinned_version()
+            assert lab.pinned_version() == 2
             assert lab.status()["state"] == "serving"
         assert lab.assert_sound([lab.ask()]) == 2
 

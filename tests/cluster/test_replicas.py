@@ -287,6 +287,28 @@ def test_a_pin_that_names_its_hash_is_admitted_like_any_other(
             pass
 
 
+def test_a_later_stage_needs_any_pin_on_the_first_host_and_a_fresh_replica(
+    launch: Launch, train: Train
+) -> None:
+    settings = Settings(cutoff_s=6.0, drain_s=600.0, pin_limit_s=600.0)
+    trainer = train(local := launch(hosts_per_replica=2, settings=settings))
+    local.wait_for_version(trainer.publish().number)
+    with ExitStack() as another:
+        running = another.enter_context(pin(local, FIRST))
+        with pin(local, FIRST, like=running) as first:
+            another.close()
+            local.wait_for_version(trainer.publish().number)
+            with pin(local, SECOND, like=first) as second:
+                assert second.version == 1
+    with pin(local, FIRST) as held:
+        for relay in local.cluster.relays:
+            local.kill(relay.name)
+        wait_until(lambda: refusal(local, FIRST).startswith("cut off"), "its own lease to end")
+        for name in (FIRST, SECOND):
+            with pytest.raises(weightrelay.Stale, match="cut off"), pin(local, name, like=held):
+                pass
+
+
 def test_rot_on_one_host_stops_the_replica_until_it_is_repaired(
     launch: Launch, train: Train
 ) -> None:

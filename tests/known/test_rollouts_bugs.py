@@ -28,11 +28,14 @@ def test_every_chat_that_is_cut_is_continued(asked: Json) -> None:
         raise BugShows
 
 
-@pytest.mark.xfail(strict=True, raises=weightrelay.Stale, reason="H22: pins get only the newest")
-def test_a_worker_gives_pins_while_its_engine_skips_a_version(
+@pytest.mark.xfail(
+    strict=True, raises=weightrelay.Stale, reason="H22: two later versions fill both buffers"
+)
+def test_a_worker_gives_pins_while_its_engine_skips_two_versions(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:
     with running(tmp_path_factory, EngineSettings(FRAIL)) as lab:
-        (lab.folder / "unfit-2").touch()
-        lab.build()
+        for version in (2, 3):
+            (lab.folder / f"unfit-{version}").touch()
+            lab.build()
         lab.pinned_version()

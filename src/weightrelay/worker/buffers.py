@@ -86,6 +86,8 @@ class Buffers:
         self.rot_count = 0  # in buffers that had been served
         self.is_resuming = False  # It serves nothing yet, but has weights that need only deltas.
         self._kept: Pin | None = None
+        self._fallback: Pin | None = None
+        self._is_falling_back = False
         self.on_condemned: Callable[[Buffer], None] = lambda _: None
         self.on_deleted: Callable[[], None] = lambda: None
 
@@ -157,6 +159,30 @@ class Buffers:
         if former:
             former.release()
 
+    @property
+    def fallback(self) -> Manifest | None:
+        """The replaced version that readers get while the engine skips the active one."""
+        pin = self._fallback
+        return pin.manifest if pin and pin in self.standby_pins else None
+
+    def pin_fallback(self) -> Pin:
+        assert self._standby is not None and self.fallback is not None
+        self._is_falling_back, self._standby.is_overdue = True, False
+        return Pin(self._standby, self.fallback, partial(self._on_release, self._standby))
+
+    def fall_back_on(self, engines: Pin | None) -> None:
+        """Keeps the engine's version beyond the next swap, until a later one needs its buffer."""
+        if (former := self._fallback) and engines and former.manifest is engines.manifest:
+            return
+        if self._is_falling_back:  # For its readers it is replaced only now.
+            self._limit_standby_pins()
+        self._fallback, self._is_falling_back = None, False
+        if engines and engines.buffer is self.active and not self.is_rotten:
+            self._fallback = self.pin()
+            self._fallback.is_firm = True
+        if former:
+            former.release()
+
     def _on_release(self, buffer: Buffer) -> None:
         if buffer.is_overdue:
             self._revoke(buffer)
@@ -185,6 +211,8 @@ class Buffers:
         return self._standby
 
     async def drain_standby(self) -> None:
+        if self._fallback and self._fallback.buffer is not self.active:
+            self.fall_back_on(None)
         if self._standby is not None:
             pins = self._standby.pins
             await self.changes.until(lambda: not pins, self._settings.drain_s)
@@ -330,10 +358,19 @@ class Buffers:
         if self._pin_timer:
             self._pin_timer.cancel()
         if not is_repair:  # Pins on the active version last until a newer one needs their buffer.
-            self._pin_timer = asyncio.get_running_loop().call_later(
-                self._settings.pin_limit_s, lambda: self._revoke(self._standby)
-            )
+            self._limit_standby_pins()
         self.changes.announce()
+
+    def _limit_standby_pins(self) -> None:
+        def end_them() -> None:
+            if not self._is_falling_back:
+                self._revoke(self._standby)
+
+        if self._pin_timer:
+            self._pin_timer.cancel()
+        self._pin_timer = asyncio.get_running_loop().call_later(
+            self._settings.pin_limit_s, end_them
+        )
 
     def condemn(self, buffer: Buffer, row: int | None) -> None:
         """It has rotted, in this row's chunk or in its header."""

@@ -48,6 +48,7 @@ class Admission:
         # An engine lags the buffers, and must not serve less than a pin has had. See `Loader`.
         self.newest_pinned = 0
         self.wait_for_engine: Callable[[float], Awaitable[bool]] | None = None
+        self.why_skipped: Callable[[], str | None] = lambda: None  # the active version
 
     def close(self) -> None:
         """For good: the worker is stopping."""
@@ -61,16 +62,34 @@ class Admission:
                 return await self._pin_what_is_served(wanted, arrived_at_s)
             while self.wait_for_engine and await self.wait_for_engine(arrived_at_s):
                 await self.confirm(arrived_at_s)
+            if why := self.why_skipped():
+                return await self._pin_fallback(why, wanted, arrived_at_s)
             self.check_wanted(wanted, self._buffers.version)
         self.newest_pinned = self._buffers.version
         return self._buffers.pin()  # Nothing may be awaited between the check and the pin.
 
+    async def _pin_fallback(self, why: str, wanted: Wanted, arrived_at_s: float) -> Pin:
+        older = self._buffers.fallback
+        if not older or older.version < max(wanted.least, self.newest_pinned):
+            raise Stale(why)
+        self.check_wanted(wanted, older.version)
+        self.newest_pinned = older.version
+        with contextlib.ExitStack() as on_refusal:
+            pin = on_refusal.enter_context(self._buffers.pin_fallback())
+            await self.confirm(arrived_at_s, pin.version)
+            if pin.revoked.is_set():
+                raise Stale(why)
+            on_refusal.pop_all()
+        return pin
+
     async def admit_exactly(self, version: int, hash: str) -> Pin:
         """It is a new rollout like any other, unless it is a later stage of one that still has its
-        pin on the first host."""
-        arrived_at_s, manifest = now_s(), self._buffers.manifest
+        pin on the first host. A new one can pass for that, so both must be fresh."""
+        arrived_at_s, buffers = now_s(), self._buffers
+        manifest = (buffers.fallback if self.why_skipped() else None) or buffers.manifest
         if self.replica.is_first:
-            if self.replica.is_split and self._is_running(version, hash):
+            if self.replica.is_split and self._is_running(version, hash, here=True):
+                await self._confirm_fresh(arrived_at_s, version)
                 return await self.replica.pin_exactly(version, hash)
             self.check(arrived_at_s)
             if not manifest or (manifest.version, manifest.hash) != (version, hash):
@@ -78,29 +97,36 @@ class Admission:
             return await self.admit(Wanted(version, version))
         if (await self.replica.ask_for_pin((version, hash))).is_new:
             await self.confirm(arrived_at_s, version)
+        else:
+            await self._confirm_fresh(arrived_at_s, version)
         return await self.replica.pin_exactly(version, hash)
 
     async def answer(self, asked: PinQuestion) -> PinAnswer:
         """On the first host, for a reader on another."""
         if not self.replica.is_first or asked.host not in self.replica.hosts:
             raise Stale(f"{asked.host.name} has no part in its replica")
-        if asked.exactly and self._is_running(*asked.exactly):
+        if asked.exactly and self._is_running(*asked.exactly, here=False):
+            await self._confirm_fresh(now_s(), asked.exactly[0])
             return PinAnswer(*asked.exactly, is_new=False)
         with await (self.admit_exactly(*asked.exactly) if asked.exactly else self.admit()) as pin:
             return PinAnswer(pin.version, pin.hash, is_new=True)
 
-    def _is_running(self, version: int, hash: str) -> bool:
-        """Whether a rollout that was admitted on that version still has its first pin."""
-        firsts = (pin for pin in self._buffers.rollouts if not pin.is_exact)
+    def _is_running(self, version: int, hash: str, *, here: bool) -> bool:
+        """Whether a rollout on that version still has a pin on this first host. For another pin
+        `here`, an exact one doesn't count, or a chain of them could keep a replaced version."""
+        firsts = (pin for pin in self._buffers.rollouts if not (here and pin.is_exact))
         return any((pin.version, pin.hash) == (version, hash) for pin in firsts)
 
     async def _pin_what_is_served(self, wanted: Wanted, arrived_at_s: float) -> Pin:
+        last = None
         while True:
             answer = await self.replica.ask_for_pin(None)
             await self.confirm(arrived_at_s, answer.version)
             self.check_wanted(wanted, answer.version)
-            if self._buffers.version <= answer.version:  # Otherwise a swap has overtaken it.
+            # An older one has been overtaken by a swap, unless it is the first host's fallback.
+            if self._buffers.version <= answer.version or answer == last:
                 return await self.replica.pin_exactly(answer.version, answer.hash)
+            last = answer
 
     def check_wanted(self, wanted: Wanted, version: int) -> None:
         """Raises unless the request may be answered here, by this version or a later one."""
@@ -124,6 +150,11 @@ class Admission:
         while (patience_s := self.check(arrived_at_s, version)) is not None:
             await self._watcher.refresh(arrived_at_s, patience_s)
 
+    async def _confirm_fresh(self, arrived_at_s: float, version: int) -> None:
+        """The same for a rollout that is running, which a drain or a handover waits for."""
+        while (patience_s := self._check_fresh(arrived_at_s, version)) is not None:
+            await self._watcher.refresh(arrived_at_s, patience_s)
+
     async def check_ready(self, version: int | None = None) -> None:
         """Raises Stale unless a rollout would be admitted. Those who ask can't wait as long."""
         arrived_at_s = now_s()
@@ -141,10 +172,13 @@ class Admission:
 
     def check_host(self, arrived_at_s: float, version: int | None = None) -> float | None:
         """The same, whatever the replica's other hosts hold."""
+        self._check_open()
+        return self._check_fresh(arrived_at_s, version)
+
+    def _check_fresh(self, arrived_at_s: float, version: int | None) -> float | None:
         read, manifest, now = self._watcher.read, self._buffers.manifest, now_s()
         cause = self._builder.trouble or self.replica.delay()
         trouble = f" ({cause})" if cause else ""
-        self._check_open()
         if read is None:
             raise Stale(f"starting: {self._watcher.trouble}")
         age_s, version = now - read.asked_at_s, version or self._buffers.version

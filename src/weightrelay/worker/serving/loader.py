@@ -107,6 +107,7 @@ class Loader:
         self.swap_pause_s = 0.0
         buffers.on_condemned = self._note_rot
         admission.wait_for_engine = self._delay_pin
+        admission.why_skipped = lambda: self._preflight.refusal
         self._replica.has_engine_rollouts = lambda: self._turns
         self._replica.engine_trouble = self._engine_trouble
 
@@ -192,8 +193,6 @@ class Loader:
             return self._preflight.is_pending and not (self._trouble or self._admission.is_closed)
 
         if not is_checking():
-            if self._preflight.refusal:
-                raise Stale(self._preflight.refusal)
             return False
         assert self._watcher.read is not None
         patience_s = arrived_at_s + self._watcher.read.lease_s - now_s()  # as long as readers wait

@@ -5,6 +5,7 @@ can't load would stop every engine at once. One that the engine refuses is skipp
 engine serves on, and admission refuses its rollouts as usual once it is too far behind.
 
 A version that needs a new server is skipped in the same way until it is this worker's turn.
+Meanwhile readers get the engine's version too, for as long as it is in a buffer.
 """
 
 from weightrelay.protocol.freshness import MAX_BEHIND
@@ -42,6 +43,7 @@ class Preflight:
         """The engine has loaded this version."""
         self._serving, self._checked_version = serving, serving.version
         self._waiting = None
+        self._buffers.fall_back_on(serving)
 
     def end(self) -> Pin:
         """The version to load next. Call it when no check is pending."""
@@ -49,6 +51,7 @@ class Preflight:
         if pin and not pin.unsound:
             return pin  # Any refusal is of a newer version, and still stands.
         self.refusal = None
+        self._buffers.fall_back_on(None)
         return self._pin_active()
 
     async def check_next(self) -> None:
@@ -87,6 +90,7 @@ class Preflight:
             if self.approved:
                 self.approved.release()
             self.approved, self.refusal, self._waiting = pin, None, None
+            self._buffers.fall_back_on(pin)
             return
         serving.release()
         if must_wait:
