@@ -16,3 +16,16 @@ but an order is up to a second old, and would be sent again at each pin.
 **Test.** `test_a_pin_that_names_its_hash_is_admitted_like_any_other`.
 
 **Cost.** One round trip within the region for each pin on a later host. Protocol 3.
+
+## Two faults in the rule for later stages
+
+**Found by** an independent test of the core.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| While any program kept a pin on the first host, a replica that was cut off and 5 behind granted new pins that named their hash. | A later stage was not checked for freshness, and a new rollout sends just what a later stage does. | Both must be fresh, on the first host and on their own. Only a drain and a handover still let a later stage through. |
+| A second stage was refused after a swap, though the first still had its pin. | That first stage had begun beside another rollout, and so counted as a later one. | For a stage on another host, any pin on the first counts. |
+
+**Test.** `test_a_later_stage_needs_any_pin_on_the_first_host_and_a_fresh_replica`.
+
+**Cost.** A running rollout fails if its replica turns stale before its last stage has its pin.
