@@ -15,3 +15,7 @@ In the second case, skipped numbers counted as versions, so a third keyframe was
 
 **Left.** Versions older than the last `keyframe_every` are still released on one store's word while another is down, since publishing must go on with two.
 Disks that one chain has filled still need more room (K60, J31): a keyframe can't be made in place.
+
+**A design that was not built.** Three stores could take turns. One drops the chain while two vouch for it, and compacts from their pieces. A second drops it and copies that keyframe, and the log then records it.
+The head has two copies throughout, but in different forms. If the compaction were given up meanwhile, as a retrying trainer or a rollback has it be today, two stores would delete the new keyframe and leave one copy.
+So it needs a state in the log that bars giving up, and that `restore` and repair heed. That is a new way to lose the head, for disks that have less than the promised room, and where more room already helps.

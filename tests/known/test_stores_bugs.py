@@ -1,11 +1,16 @@
 """The stores' open bugs."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from tests.known.test_open_bugs import BugShows
 from tests.simulation.fleet import STORES
 from tests.simulation.test_disks import _prune
 from tests.simulation.test_returning_relays import _apart, _started
+from weightrelay.codec import envelope
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.storage.bucket import BucketBlobStore
 
 
 def _publishes_after_one_chain_has_filled_the_disks() -> bool:
@@ -21,4 +26,12 @@ def _publishes_after_one_chain_has_filled_the_disks() -> bool:
 @pytest.mark.xfail(strict=True, raises=BugShows, reason="H33: K60, J31")
 def test_stores_that_one_chain_has_filled_go_on_without_more_room() -> None:
     if not _apart(_publishes_after_one_chain_has_filled_the_disks):
+        raise BugShows
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="S28: K51")
+def test_the_bucket_s_keys_alone_do_not_give_the_weights() -> None:
+    bucket, weights = Mock(), bytes(range(256))
+    BucketBlobStore(bucket).put(PieceName(Attempt(1, 1, 1), 0), envelope.seal([weights]))
+    if weights in bucket.put.call_args.args[1]:
         raise BugShows

@@ -104,3 +104,10 @@ def test_a_failed_read_of_another_log_s_mark_does_not_replace_it() -> None:
         asyncio.run(scene.durable.read_log())
     scene.server.get = get
     scene.assert_refused()
+
+
+def test_a_stray_copy_of_a_mark_is_not_waited_for_to_be_signed_again() -> None:
+    scene = _Scene(_log(OURS, 4), _log(OURS, 4))
+    assert scene.marks.newest() and scene.marks.seal
+    [scene.objects["seen/copy"]] = scene.objects.values()
+    assert scene.marks.newest() and not scene.marks.seal

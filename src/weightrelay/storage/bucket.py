@@ -257,7 +257,8 @@ class BucketHighWaterMarks:
             try:
                 opened = envelope.unseal(self._bucket.get(key), key)
                 mark = messages.decode(bytes(opened.body), LogState)
-                self.seal = (opened.body_hash, opened.signature) if mark.head else None
+                can_be_renewed = mark.head and key == _mark_key(mark)
+                self.seal = (opened.body_hash, opened.signature) if can_be_renewed else None
                 return mark
             except (Missing, Corrupt):
                 continue
