@@ -7,4 +7,6 @@ Seed 5 of `roles` failed once a longer state had redrawn its chances.
 **Cause.** The ledger counts a rotten file as a copy until its store sets it aside, but dated that loss from the flip. So the same run passed if the scrub came a moment later.
 The stores did right: `publish` asks for two copies again after the commit, and doesn't return without them.
 
-**Fix.** For the steps that have that very file, the ledger dates the loss from when it was found. A sound file that a store sets aside gets no such excuse.
+**Fix.** At a commit, one copy will do for a step whose file a store found rotten after it had last vouched for that very attempt. A sound file that a store sets aside gets no such excuse.
+
+**What failed.** The first change excused any rot that was found after the manifest's upload, in every check. An independent reading showed that a store could then vouch for a file that it had set aside.

@@ -46,7 +46,8 @@ class Ledger:
         self._released_while_lost = 0  # by a store that lagged, and compacted on the lost log
         self.kept_versions = 1  # that nothing may release unasked
         self.disk_harmed_s = -math.inf
-        self.rot_found_s: dict[Item, float] = {}
+        self.rot_found_s: dict[tuple[str, Item], float] = {}  # by store
+        self.vouched_s: dict[tuple[str, Attempt], float] = {}  # when each last began to
         self.returned_s: dict[int, float] = {}
 
     def manifest(self, attempt: Attempt) -> Manifest:
@@ -201,7 +202,17 @@ class Ledger:
         self._require(self._draw(new.head) not in self._refused, "1: a failed publish landed")
         self._committed[new.version] = new.head
         made_s, steps = self._manifests[new.head.attempt][1], self.chain()
-        self._check_copies(steps[self._keyframe_recorded_s > made_s :], made_s)
+        for step in steps[self._keyframe_recorded_s > made_s :]:
+            is_lost_since = self._was_found_rotten_after_the_vouch(step, new.head.attempt)
+            self._check_copies([step], -math.inf if is_lost_since else made_s)
+
+    def _was_found_rotten_after_the_vouch(self, step: Step, attempt: Attempt) -> bool:
+        """A rotten file counts as a copy until its store finds it, so that is when it is lost."""
+        return any(
+            found_s >= self.vouched_s.get((store, attempt), math.inf)
+            and item in (step.manifest.attempt, *step.pieces())
+            for (store, item), found_s in self.rot_found_s.items()
+        )
 
     def _check_restore(self, old: LogState, new: LogState) -> None:
         assert new.head is not None
@@ -222,12 +233,9 @@ class Ledger:
         self._check_copies(self.chain(), made_s)
 
     def _check_copies(self, steps: list[Step], vouched_after_s: float) -> None:
-        """A disk that was harmed after it vouched is the one loss that must be survived. A rotten
-        file counts as a copy until its store finds it, so that is the moment of its loss."""
+        """A disk that was harmed after it vouched is the one loss that must be survived."""
+        due = 1 if self.disk_harmed_s >= vouched_after_s else 2
         for step in steps:
-            items: list[Item] = [step.manifest.attempt, *step.pieces()] if self.rot_found_s else []
-            found_s = [self.rot_found_s[it] for it in items if it in self.rot_found_s]
-            due = 1 if max([self.disk_harmed_s, *found_s]) >= vouched_after_s else 2
             copies = self._copies(step)
             self._require(copies >= due, f"1: {step.piece(0)} is on only {copies} machines")
 

@@ -64,6 +64,7 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.holder import Holder
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.messages import Progress, Replicate
 from weightrelay.protocol.signed_head import HeadAnswer, HeadQuery
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
@@ -80,6 +81,7 @@ from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.storage.requests import GET_PATH, PUT_PATH, Part, Put
 from weightrelay.store.node import Store
+from weightrelay.store.replicator import Replicator
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.node import Worker
@@ -152,6 +154,7 @@ class RealFleet(Fleet):
 
     def _stand_ins(self) -> dict[str, object]:
         remove, discard, serials = DiskBlobStore.remove, Damage.discard, itertools.count()
+        replicate = Replicator.replicate
 
         def watched_remove(blobs: DiskBlobStore, attempt: Attempt) -> None:
             name = self.world.current.name
@@ -167,8 +170,14 @@ class RealFleet(Fleet):
                 try:
                     envelope.unseal(path.read_bytes(), "a file")
                 except Corrupt:
-                    self.ledger.rot_found_s[item] = self.world.now_s
+                    self.ledger.rot_found_s[self.world.current.name, item] = self.world.now_s
             discard(damage, item)
+
+        async def watched_replicate(replicator: Replicator, wish: Replicate) -> Progress:
+            began_s, progress = self.world.now_s, await replicate(replicator, wish)
+            if not progress.missing_pieces:
+                self.ledger.vouched_s[replicator._name, wish.attempt] = began_s
+            return progress
 
         def free_under_limit(files: DiskFiles) -> int:
             return self.limits_bytes.get(self.world.current.name, AMPLE_BYTES) - files.used_bytes
@@ -209,6 +218,7 @@ class RealFleet(Fleet):
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
             "weightrelay.storage.disk.DiskBlobStore.remove": watched_remove,
             "weightrelay.storage.damage.Damage.discard": watched_discard,
+            "weightrelay.store.replicator.Replicator.replicate": watched_replicate,
             "weightrelay.storage.disk_files.DiskFiles._free_under_limit": free_under_limit,
             "weightrelay.storage.disk_files.write_file": write_unless_full,
             "weightrelay.runtime.threads.DaemonThread.call": lambda _, *job: in_thread(None, *job),
