@@ -350,3 +350,10 @@
 - [k15-rot-in-an-engine](k15-rot-in-an-engine.md): K15 (W48), rot in an engine's own copy was never seen
 - [w45-more-setups-compared](w45-more-setups-compared.md): W45, many setups were never compared with transformers
 - [w45-the-other-rows](w45-the-other-rows.md): W45, the other rows of the review
+- [h22-pins-during-a-skip](h22-pins-during-a-skip.md): H22, a worker refused pins while its engine skipped a version (partly fixed)
+- [k42-one-certificate](k42-one-certificate.md): K42, workers share one certificate (partly fixed)
+- [k86-an-adapter-that-cannot-be-added](k86-an-adapter-that-cannot-be-added.md): K86 (H45), an adapter that vLLM can't add to its base failed only as it loaded
+- [t45-waves](t45-waves.md): T45, the second wave of restarts misses its 30 s (open)
+- [x-a-tensor-that-no-part-takes](x-a-tensor-that-no-part-takes.md): A replica refuses at once for a tensor that no part takes (a limit)
+- [x-mamba-2-dies-of-a-long-prompt](x-mamba-2-dies-of-a-long-prompt.md): On a CPU, one long prompt killed vLLM for a Mamba-2 model
+- [x-vllm-gives-a-barred-token](x-vllm-gives-a-barred-token.md): vLLM gave a token that the request had barred
