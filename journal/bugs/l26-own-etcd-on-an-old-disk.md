@@ -14,3 +14,6 @@ They replace an expected failure that gave the guard no other members to ask.
 
 **Cost.** As under `run`, a member that restarts while another is down waits for it, or for `accept-loss`. Unlike there, so does one whose process alone has died, since no guard outlives it.
 A restart takes the guard's start longer. etcd's machines and its image need weightrelay and `cluster.toml`. The image has not been built.
+
+**Trying to break it.** An independent test found three ways in which the first fix kept two sound members from starting after a power cut. An empty member showed the others nothing. One whose etcd couldn't start had the first turn for ever.
+And the guard listened only on the first of several peer URLs. All are mended (`test_two_sound_members_start_unaided_beside_a_bad_one`).

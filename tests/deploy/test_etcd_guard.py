@@ -9,6 +9,8 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+import pytest
+
 from tests.deploy.box import DEPLOY
 from tests.deploy.machines import Site, open_site
 from tests.waiting import wait_until
@@ -73,6 +75,34 @@ def test_two_members_go_on_without_the_third_once_they_are_told_to(tmp_path: Pat
             permit.touch()
         wait_until(lambda: _ask(site, b, "put"), "a commit by the two")
         assert not any(permit.exists() for permit in permits)
+
+
+@pytest.mark.parametrize("harm", ["empty", "damaged"])
+def test_two_sound_members_start_unaided_beside_a_bad_one(tmp_path: Path, harm: str) -> None:
+    """Each also listens on loopback. With equal logs, the highest address has the first turn."""
+    with open_site(tmp_path) as site:
+        *sound, bad = sorted(site.hosts("etcd"))
+        site.kill(site.trainer)
+        site.run("weightrelay wait --config cluster.toml")
+        site.kill(bad)
+        site.kill(*sound)
+        disk = tmp_path / bad / "var/lib/etcd/default"
+        if harm == "empty":
+            shutil.rmtree(disk)
+        else:
+            (disk / "member/snap/db").write_bytes(b"damage" * 10_000)
+        for host in (*sound, bad):
+            urls = f"https://{site.new_host()}:2380,https://{host}:2380"
+            with (tmp_path / host / "etc/default/etcd").open("a") as file:
+                print(f"ETCD_LISTEN_PEER_URLS={urls}", file=file)
+            site.start(host)
+
+        def commits_while_the_bad_one_is_restarted() -> object:
+            if bad not in site.pids():
+                site.start(bad)
+            return _ask(site, sound[0], "put")
+
+        wait_until(commits_while_the_bad_one_is_restarted, "a commit", timeout_s=120)
 
 
 def _start_and_see_them_wait(site: Site, *hosts: str) -> None:

@@ -1,3 +1,4 @@
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -7,11 +8,10 @@ from weightrelay.cli.options import Config
 from weightrelay.config import join_address, load_cluster, split_address
 from weightrelay.errors import BadConfig
 from weightrelay.local import etcd
-from weightrelay.machine.peers import Waiting
-from weightrelay.machine.turn import Turn
-from weightrelay.machine.wal import read_disk
+from weightrelay.machine.guard import hold_back
 from weightrelay.runtime.logging import start_logging
 
+_LOOPBACK = re.compile(r"127\.|localhost$|::1$")
 PARSING = {
     "allow_extra_args": True,
     "ignore_unknown_options": True,
@@ -37,15 +37,11 @@ def run(
         raise BadConfig(
             f"{config} lists no member at {advertise_client_urls}: advertise that address"
         )
-    ip, port = split_address(_addresses(listen_peer_urls)[0])
-    peer_address = join_address(split_address(address)[0], port)
-    own = etcd.Member(address, address, peer_address, data_dir, cluster.keys_dir, ip)
-    permit = data_dir.with_name(f"{data_dir.name}.accept-loss")
-    turn, state = (
-        Turn(config, own, permit),
-        Waiting(None, sorted(cluster.etcd), read_disk(data_dir)),
-    )
-    turn.wait(lambda: state, lambda look: look.through or turn.has_come(look.peers, state))
+    host = split_address(address)[0]
+    places = map(split_address, _addresses(listen_peer_urls))
+    ip, port = max(places, key=lambda it: (it[0] == host, not _LOOPBACK.match(it[0])))
+    own = etcd.Member(address, address, join_address(host, port), data_dir, cluster.keys_dir, ip)
+    hold_back(config, own)
 
 
 def _addresses(urls: str) -> list[str]:
