@@ -147,6 +147,23 @@ def on_two_ranks(local: LocalCluster, train: Callable[[weightrelay.Publisher, in
         return list(pool.map(run, range(2)))
 
 
+def test_ranks_that_are_dropped_unclosed_close_in_order(launch: Launch) -> None:
+    config, leader = launch(regions=0, settings=QUICK).config_path, f"127.0.0.1:{reserved_port()}"
+
+    def open_and_drop(rank: int) -> Any:
+        publisher = weightrelay.Publisher(config, ranks=weightrelay.Ranks(rank, 2, leader))
+        return weakref.ref(publisher), publisher._loop
+
+    def are_collected() -> bool:
+        gc.collect()
+        return not any(publisher() for publisher, _ in dropped)
+
+    with ThreadPoolExecutor(2) as pool:
+        dropped = list(pool.map(open_and_drop, range(2)))
+    wait_until(are_collected, "both publishers to be collected")
+    wait_until(lambda: all(loop.is_closed() for _, loop in dropped), "their loops to end")
+
+
 def test_replicas_that_differ_in_one_element_are_refused(launch: Launch) -> None:
     def train(publisher: weightrelay.Publisher, rank: int) -> list[int]:
         same, own = np.ones((900, 1000), np.float32), np.ones((900, 1000), np.float32)

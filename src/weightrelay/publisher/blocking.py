@@ -143,7 +143,9 @@ class Publisher:
         self._loop.set_exception_handler(report_loop_error)
         self._stop, self._stopped = asyncio.Event(), Latch()
         threading.Thread(
-            target=_run, args=[self._loop, self._stop, self._stopped], daemon=True
+            target=_run,
+            args=[self._loop, self._resources_of(ranks), self._stop, self._stopped],
+            daemon=True,
         ).start()
         _PUBLISHERS.add(self)
         try:
@@ -350,10 +352,6 @@ class Publisher:
             (job := _Job(self._loop, in_turn)).start()
         job.result()
 
-    async def _close_keeper(self) -> None:
-        async with self._keeping:
-            await self._keeper.close()
-
     @contextlib.contextmanager
     def _while_open(self) -> Iterator[None]:
         if os.getpid() != self._pid:
@@ -438,6 +436,14 @@ class Publisher:
                 " the trainer, as its process group can't be used again"
             )
 
+    def _resources_of(self, ranks: Ranks) -> contextlib.AsyncExitStack:
+        """What the loop's thread closes if this publisher is dropped. A rank listens for the
+        others, and the garbage collector would end that in any order. So none may refer to it."""
+        if ranks.count == 1:
+            return contextlib.AsyncExitStack()
+        weakref.finalize(self, _ask_to_stop, self._loop, self._stop).atexit = False
+        return self._resources
+
     def _close_at_exit(self) -> None:
         """A daemon thread that is stuck in a call must not keep the process alive."""
         timeout_s = self._cluster.settings.publish_timeout_s
@@ -452,7 +458,7 @@ class Publisher:
         self._keys = Keyring(cluster, Role.TRAINER)
         client = await enter(Client(cluster, self._keys))
         self._keeper = Keeper(cluster, client)
-        self._resources.push_async_callback(self._close_keeper)
+        self._resources.push_async_callback(_close_keeper, self._keeper, self._keeping)
         self._group = Group(cluster, client, ranks)
         await enter(self._group.joined())
         role = Leader if ranks.rank == LEADER else Follower
@@ -480,9 +486,25 @@ class Publisher:
         return _Job(self._loop, alone)
 
 
-def _run(loop: asyncio.AbstractEventLoop, stop: asyncio.Event, stopped: Latch) -> None:
+async def _close_keeper(keeper: Keeper, keeping: asyncio.Lock) -> None:
+    async with keeping:
+        await keeper.close()
+
+
+def _ask_to_stop(loop: asyncio.AbstractEventLoop, stop: asyncio.Event) -> None:
+    with contextlib.suppress(RuntimeError):  # It has been closed.
+        loop.call_soon_threadsafe(stop.set)
+
+
+def _run(
+    loop: asyncio.AbstractEventLoop,
+    resources: contextlib.AsyncExitStack,
+    stop: asyncio.Event,
+    stopped: Latch,
+) -> None:
     async def until_stopped() -> None:
         await stop.wait()
+        await resources.aclose()
         await cancel(asyncio.all_tasks() - {asyncio.current_task()})
 
     try:
