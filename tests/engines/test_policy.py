@@ -523,6 +523,12 @@ def test_a_note_that_is_no_json_is_left_out() -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W37: nothing has the old value")
+def test_a_late_edit_of_a_setting_that_layers_mix_with_another_is_left_out() -> None:
+    model = tiny_model("minicpm3", scale_depth=2.0, q_lora_rank=16, kv_lora_rank=16)
+    model.config.scale_depth = 5.0
+    assert published_settings(model)["scale_depth"] == 2
+
+
 def test_a_late_edit_of_a_setting_that_layers_only_derive_from_is_left_out() -> None:
     model = tiny_model("gemma2", query_pre_attn_scalar=100)
     model.config.query_pre_attn_scalar = 4

@@ -418,6 +418,15 @@ def test_a_share_is_refused_under_other_names_than_llama_s(
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K19: its names are unknown")
+def test_a_share_of_a_model_with_unusual_names_is_refused(folder: Path) -> None:
+    sizes = {"hidden_size": 8, "intermediate_size": 32, "num_hidden_layers": 1}
+    (save(folder) / "config.json").write_text(json.dumps(sizes | {"model_type": "rwkv"}))
+    half = {"rwkv.blocks.0.feed_forward.value.weight": np.ones((8, 16))}
+    save_file(half, folder / "model.safetensors")
+    with pytest.raises(BadConfig):
+        read(folder)
+
+
 def test_a_share_of_a_model_without_attention_is_refused(folder: Path) -> None:
     sizes = {"hidden_size": 8, "intermediate_size": 32, "num_hidden_layers": 1}
     (save(folder) / "config.json").write_text(json.dumps(sizes | {"model_type": "mamba"}))

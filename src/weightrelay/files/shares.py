@@ -14,7 +14,7 @@ import msgspec
 from weightrelay.weights.layout import Layout
 
 _LAYER = re.compile(
-    r"(?:(?:model|language_model|transformer|decoder|gpt_neox)\.)*(?:layers|h|blocks)\.([0-9]+)\.(.+)"
+    r"(?:(?:model|language_model|transformer|decoder|gpt_neox|backbone)\.)*(?:layers|h|blocks)\.([0-9]+)\.(.+)"
 )
 _EXPERT = re.compile(r"\.experts\.([0-9]+)\.")
 # The last matrix of each. Tensor parallelism cuts it where it isn't as wide as the model.
@@ -22,6 +22,7 @@ _ATTENTION = re.compile(r"(self_)?att(n|ention)\.(o_proj|out_proj|c_proj|dense|w
 _FEED_FORWARD = re.compile(
     r"((mlp|ffn|feed_forward)\.)?(down_proj|c_proj|fc2|fc_out|dense_4h_to_h|w2)\.weight"
 )
+_MAMBA = "mixer.out_proj.weight"
 _OTHER_NAMES = {
     **dict.fromkeys(["n_embd", "n_embed", "d_model"], "hidden_size"),
     **dict.fromkeys(["n_inner", "ffn_dim", "ffn_hidden_size"], "intermediate_size"),
@@ -32,9 +33,9 @@ _OTHER_NAMES = {
 
 class _Sizes(msgspec.Struct):
     hidden_size: int
-    num_attention_heads: int
     num_hidden_layers: int
     intermediate_size: int | None = None
+    num_attention_heads: int = 0
     head_dim: int | None = None
     moe_intermediate_size: int | None = None
     num_experts: int | None = None
@@ -64,6 +65,13 @@ def count_shares(folder: Path, layout: Layout) -> int | None:
             attention.add(heads / width)
         elif width and _FEED_FORWARD.fullmatch(found[2]):
             feed_forward.add(inner_width / width)
+        elif (
+            width
+            and found[2] == _MAMBA
+            and sizes.intermediate_size
+            and not sizes.num_attention_heads
+        ):
+            attention = feed_forward = attention | {inner_width / width}  # It stands for both.
         elif width and expert and found[2].endswith((".down_proj.weight", ".w2.weight")):
             feed_forward.add(expert_width / width)
     # An unusual model may have one of the two narrower, but hardly both by the same factor.

@@ -7,6 +7,7 @@ changes a forward pass is made again. See journal/bugs/w37-config-is-not-the-mod
 
 import copy
 import json
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -91,6 +92,8 @@ class _Search:
             for blanks, own in sorted(swaps, key=repr):
                 if type(blanks) is type(value) and blanks == value:
                     yield key, own
+                elif type(value) in (int, float) and type(blanks) is type(own) is float:
+                    yield from ((key, it) for it in _inverted(value, blanks, own))
                 elif isinstance(value, str) and value in ACT2FN and blanks == _class_of(value):
                     yield from ((key, it) for it in ACT2FN if _class_of(it) == own)
 
@@ -156,6 +159,14 @@ def _origins_of(config: Any) -> list[Settings]:
     with suppress(Exception):  # Not every class has defaults.
         origins.append(type(config)())
     return [json.loads(it.to_json_string(use_diff=False)) for it in origins]
+
+
+def _inverted(setting: Any, derived: float, live: float) -> Iterator[float]:
+    """A layer may keep only a root or the reciprocal of a setting, as attention's scale is."""
+    for power in (0.5, -0.5, -1) if min(setting, live) > 0 and setting != 1 else ():
+        if math.isclose(setting**power, derived) and math.isfinite(live):
+            old = live ** (1 / power)
+            yield round(old) if isinstance(setting, int) else float(f"{old:.12g}")
 
 
 def _class_of(activation: str) -> str:
