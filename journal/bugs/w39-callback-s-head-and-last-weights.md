@@ -6,7 +6,7 @@ Under `cast_lm_head_to_fp32`, 136 of 6,464 changed weights reached the worker. A
 
 **Fix.** That head keeps its dtype. The first fix also kept any few FP32 layers of a 16-bit model, but those are usually masters beside a frozen base, and SGLang then skipped every version. The end of training always codes the weights, and commits them if their hash is new. Tensors' version counters would have been cheaper, but they miss writes through `.data`. The first fix raised if the stores were away, though nothing had changed. The ranks now compare their weights with the last manifest in that case, and only in that one: at first this hid `Fenced` too. The ranks wait for each other before every publish.
 
-A trainer's own code can do the same, and no option says so. So the callback calls the head once under autocast, and then watches torch's calls during the first step for an FP32 product with its weight. If that changes its mind, the next version has a new layout. A later run whose first version is refused tries the FP32 head. The first try counted any product, and took TRL's generating, which is outside autocast, for the loss. Gradients were considered too: they have 16 bits under autocast, but not once two passes have added to them.
+A trainer's own code can do the same, and no option says so. So the callback calls the head once under autocast, and then watches torch's calls during the first step for an FP32 product with its weight. If that changes its mind, the next version has a new layout. A later run whose first version is refused tries the FP32 head. The first try counted any product, and took TRL's generating, which is outside autocast, for the loss. The second took the last product, which may be a metric's, so one with a gradient now outweighs it. Gradients were considered too: they have 16 bits under autocast, but not once two passes have added to them.
 
 **Limit.** The first version goes out before the loss has ever run, so two trainers that differ only in their loss get the same one. That is exact if the checkpoint has 16 bits.
 

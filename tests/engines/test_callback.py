@@ -543,3 +543,20 @@ def test_a_product_in_compiled_code_is_seen() -> None:
     with HeadWatcher(head) as watcher:
         torch.compile(in_fp32, backend="aot_eager")(torch.ones(1, 2), head)
     assert watcher.is_in_fp32
+
+
+@pytest.mark.parametrize(
+    "product",
+    [
+        lambda states, weight: states @ weight.T,
+        lambda states, weight: states @ weight.t().contiguous(),
+        lambda states, weight: torch.nn.functional.linear(states, weight=weight),
+    ],
+)
+def test_the_loss_s_product_counts_however_it_is_written_and_whatever_follows(product: Any) -> None:
+    head, states = torch.nn.Linear(2, 2), torch.ones(1, 2)
+    with HeadWatcher(head) as watcher:
+        product(states, head.weight)
+        with torch.no_grad(), torch.autocast("cpu"):
+            head(states)
+    assert watcher.is_in_fp32

@@ -5,6 +5,7 @@ But RL trainers often turn autocast off for the head, and only what their code d
 """
 
 import threading
+import weakref
 from contextlib import suppress
 from typing import Any
 
@@ -12,7 +13,7 @@ import torch
 
 from weightrelay.publisher.torch.likeness import PRODUCTS
 
-_CASTS = {"to", "type", "bfloat16", "half"}
+_COPIES = {"to", "type", "bfloat16", "half", "contiguous", "clone"}
 
 
 class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -24,6 +25,8 @@ class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         self._thread: int | None = None
         # Generating may be done in another precision, and comes before any gradient is needed.
         self._is_in_the_loss = False
+        self._has_learnt = False  # from a product with a gradient, which outweighs a metric's
+        self._copies = weakref.WeakValueDictionary[int, Any]()  # of the weight, in FP32
         self.is_in_fp32: bool | None = None
 
     def start(self) -> None:
@@ -49,7 +52,7 @@ class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
         made = function(*args, **(kwargs or {}))
         if not torch.compiler.is_compiling():
-            self._note(getattr(function, "__name__", ""), args, made)
+            self._note(getattr(function, "__name__", ""), [*args, *(kwargs or {}).values()], made)
         return made
 
     def _note(self, name: str, args: Any, made: Any) -> None:
@@ -58,10 +61,15 @@ class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         if not torch.is_tensor(made):
             return
         self._is_in_the_loss |= torch.is_grad_enabled() and name in PRODUCTS and made.requires_grad
-        is_a_rounding = name in _CASTS and made.dtype != torch.float32
-        is_telling = self._is_in_the_loss and (name in PRODUCTS or is_a_rounding)
-        if is_telling and any(_is_of(it, self._head.weight) for it in args):
-            self.is_in_fp32 = made.dtype == torch.float32
+        if not (self._is_in_the_loss and name in PRODUCTS | _COPIES):
+            return
+        weights = [self._head.weight, *self._copies.values()]
+        if not any(_is_of(it, weight) for it in args for weight in weights):
+            return
+        if name in _COPIES and made.dtype == torch.float32:
+            self._copies[id(made)] = made
+        elif (is_learnt := made.grad_fn is not None) or not self._has_learnt:
+            self.is_in_fp32, self._has_learnt = made.dtype == torch.float32, is_learnt
 
 
 def _is_of(value: Any, weight: Any) -> bool:
