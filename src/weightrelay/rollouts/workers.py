@@ -152,6 +152,7 @@ class _Batch:
         else:
             roll_out = partial(segments.complete, prompt=given, logprobs=0)
         requests: Any = _Requests(self._send, self._patience_s)
+        await self._worker_for(requests)
         while (rollout := await roll_out(requests, **options)).finish_reason == "abort":
             self._balancer.rest(requests.worker, now_s(), is_misconfigured=False)
             requests.note_failure(f"{requests.worker}: it has cut the rollout short")
@@ -161,21 +162,26 @@ class _Batch:
     async def _send(self, requests: _Requests, route: str, body: object) -> object:
         balancer = self._balancer
         while True:
-            if worker := requests.worker or balancer.choose(now_s()):
-                requests.worker = worker
-                balancer.running[worker] += 1
-                try:
-                    reply = self._gateway(worker).post(route, body)
-                    return await first_of(reply, self._loss_of(worker))
-                except Unavailable as error:
-                    is_misconfigured = isinstance(error, Misconfigured)
-                    balancer.rest(worker, now_s(), is_misconfigured=is_misconfigured)
-                    if is_misconfigured and self._is_hopeless():
-                        raise BadConfig(f"{worker}: {error}") from None
-                    requests.note_failure(f"{worker}: {error}")
-                finally:
-                    balancer.running[worker] -= 1
+            worker = await self._worker_for(requests)
+            balancer.running[worker] += 1
+            try:
+                reply = self._gateway(worker).post(route, body)
+                return await first_of(reply, self._loss_of(worker))
+            except Unavailable as error:
+                is_misconfigured = isinstance(error, Misconfigured)
+                balancer.rest(worker, now_s(), is_misconfigured=is_misconfigured)
+                if is_misconfigured and self._is_hopeless():
+                    raise BadConfig(f"{worker}: {error}") from None
+                requests.note_failure(f"{worker}: {error}")
+            finally:
+                balancer.running[worker] -= 1
             await self._pause(requests)
+
+    async def _worker_for(self, requests: _Requests) -> str:
+        while not (worker := requests.worker or self._balancer.choose(now_s())):
+            await self._pause(requests)
+        requests.worker = worker
+        return worker
 
     async def _pause(self, requests: _Requests) -> None:
         """Before another try, if there is patience for one."""
