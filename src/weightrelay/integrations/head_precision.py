@@ -58,10 +58,10 @@ class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def _note(self, name: str, args: Any, made: Any) -> None:
         if name == "backward":
             self._is_in_the_loss = False
-        if not torch.is_tensor(made):
+        if not (torch.is_tensor(made) and (name in PRODUCTS or name in _COPIES)):
             return
-        self._is_in_the_loss |= torch.is_grad_enabled() and name in PRODUCTS and made.requires_grad
-        if not (self._is_in_the_loss and name in PRODUCTS | _COPIES):
+        self._is_in_the_loss |= torch.is_grad_enabled() and made.requires_grad
+        if not self._is_in_the_loss:
             return
         weights = [self._head.weight, *self._copies.values()]
         if not any(_is_of(it, weight) for it in args for weight in weights):
