@@ -357,3 +357,4 @@
 - [x-a-tensor-that-no-part-takes](x-a-tensor-that-no-part-takes.md): A replica refuses at once for a tensor that no part takes (a limit)
 - [x-mamba-2-dies-of-a-long-prompt](x-mamba-2-dies-of-a-long-prompt.md): On a CPU, one long prompt killed vLLM for a Mamba-2 model
 - [x-vllm-gives-a-barred-token](x-vllm-gives-a-barred-token.md): vLLM gave a token that the request had barred
+- [k80-a-dropped-sharded-publisher](k80-a-dropped-sharded-publisher.md): A sharded publisher that was dropped logged an unexpected error (K80)
