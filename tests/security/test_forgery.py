@@ -230,6 +230,31 @@ def test_a_head_that_a_store_has_signed_does_not_vouch_for_its_bits(
     scene.trainer.assert_served(scene.head)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K43: one store's word will do"
+)
+def test_one_store_cannot_activate_an_attempt_that_was_never_committed(scene: Scene) -> None:
+    head, store = scene.manifest(scene.head), Keyring(scene.local.cluster, Role.STORE)
+    attempt = replace(head.attempt, version=head.version + 1)
+    failed, files = zeroed(head, attempt, Keyring(scene.local.cluster, Role.TRAINER).sign)
+
+    def forge(exchange: Exchange) -> bytes:
+        answer = messages.decode(exchange.truth, HeadAnswer)
+        false_head = sign_head(naming(failed, answer), answer.head.root, store.sign)
+        return messages.encode(replace(answer, head=false_head))
+
+    scene.relay.stock = files
+    scene.lie_about({"head"}, forge)
+    wait_until(lambda: scene.relay.lies["head"] >= 100 or scene.served != head.version)
+    served = scene.served
+    scene.relay.lie, scene.relay.stock = honesty, {}
+    scene.local.wipe(WORKER)
+    scene.local.start(WORKER)
+    scene.trainer.assert_served(scene.head)
+    if served != head.version:
+        pytest.fail("it was served")
+
+
 def test_a_peer_s_altered_piece_is_refused(scene: Scene) -> None:
     """The relay withholds the pieces meanwhile, so the worker has only this peer to ask."""
     local, before = scene.local, scene.head

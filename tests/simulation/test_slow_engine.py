@@ -169,6 +169,21 @@ def test_the_30_seconds_hold_with_slow_builds_and_a_quick_trainer(
         raise TimeoutError(f"a version waited {waited_s:.0f} s")
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T45: it waits for the first wave")
+def test_the_30_seconds_hold_in_the_second_wave_of_restarts(tmp_path: Path) -> None:
+    class Restarting(_Worker):
+        def would_restart(self) -> bool:
+            return True
+
+    async def is_first_wave_back(_: int) -> bool:
+        return worker.world.now_s >= 60 + worker.load_s
+
+    worker = Restarting(tmp_path, load_s=18, build_s=0.1, maps_buffer=False)
+    vars(worker._loader._replica).update(may_restart=is_first_wave_back)
+    if (waited_s := worker.longest_wait_s([60])) > 30:
+        raise TimeoutError(f"it waited {waited_s:.0f} s")
+
+
 @pytest.mark.parametrize("load_s", [0.5, 5, 10])
 def test_the_30_seconds_hold_however_long_the_replies_of_a_cut_take(
     tmp_path: Path, load_s: float

@@ -323,12 +323,16 @@ class Attachment:
                 )
 
     def _connect(self, link: socket.socket, *, is_exact: bool) -> None:
-        """A worker soon makes its socket again if a cleaner has deleted it."""
+        """A worker soon makes its folder and socket again if a cleaner has deleted them."""
         deadline_s = time.monotonic() + 2 * LOOK_FOR_DELETED_S
-        with socket_path(self._folder, is_exact=is_exact) as path:
-            while not os.access(path, os.F_OK) and time.monotonic() < deadline_s:
-                select.select([], [], [], 0.02)  # Under libfaketime, `time.sleep` raises.
-            link.connect(path)
+        while True:
+            try:
+                with socket_path(self._folder, is_exact=is_exact) as path:
+                    return link.connect(path)
+            except FileNotFoundError:
+                if time.monotonic() >= deadline_s:
+                    raise
+            select.select([], [], [], 0.02)  # Under libfaketime, `time.sleep` raises.
 
     def _check_is_the_worker(self, link: socket.socket) -> None:
         """Anyone can write to /dev/shm, and whoever made the folder chooses the weights in it."""

@@ -61,6 +61,7 @@ class FirstHostLease:
                 await asyncio.sleep(2 * (RENEW_EVERY_S + _STRAGGLER_S))
             raise Unavailable(f"{others[0].name} is becoming the first host")
         self._taken_at_s, self._renewed_at_s, self._floor = asked_at_s, asked_at_s, None
+        self.last_first = None
 
     async def keep(self, is_follower: Callable[[Host], bool]) -> None:
         """Until it has run out, and another host may have it. A follower's claim is one that was
