@@ -45,5 +45,5 @@ the worker noticed the deletion and ended 3.7 s after, and the repair followed a
 
 So only rot makes a worker refuse, or a repair that has failed. A host of a replica still tells the first that it holds the version. Only a reader needs the files' names: the worker looks
 for them before each grant, and holds the grant back until the repair. A reader that finds the folder but no socket waits a second for it, which also delays its `Stale` by that much while a worker starts.
-If the folder itself is deleted, a reader can't tell that from a stopped worker, and is refused for up to half a second.
+So does one that finds no folder, which used to be refused for up to half a second (K102, J52: `test_a_reader_waits_for_a_deleted_folder_to_be_made_again`). A stopped worker's `Stale` now takes that second too.
 The test is `test_nobody_is_refused_while_the_repair_waits_for_a_pin`.

@@ -8,6 +8,8 @@
 
 **Fix.** The engine's version stays in the standby buffer as a *fallback*, until a newer one has passed its check or needs that buffer. Pins get it meanwhile, and their time runs only from when it is let go.
 
+**A mistake on the way.** A later host checked only that the first host's version was not too new. So `pin(version=2)` got the fallback, as an independent test found (`test_every_host_pins_the_engine_s_version_during_a_skip`).
+
 **Still open.** With a second version that is skipped too, both buffers have later versions than the engine's (`test_a_worker_gives_pins_while_its_engine_skips_two_versions`, expected to fail).
 
 | Tried or judged | Why not |

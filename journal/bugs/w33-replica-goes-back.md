@@ -54,3 +54,6 @@ Only a lease at the stores could tell the two apart. It was not built: each repl
 **Test.** `test_no_spare_leads_beside_a_first_host_that_it_has_lost_when`.
 
 **Cost.** With both a first host and a relay lost, no other address takes over until that relay is back, or the host is forgotten. Just after a relay's start a takeover waits up to 18 s more. A relay that lies can hold off a takeover, though not a start.
+A lost spare of the first part counts too, since it may have begun to lead out of sight. So beside that and a dead relay, a first host that restarts waits in the same way.
+
+**A mistake on the way.** A host went on naming the one that it had succeeded, after the relays had dropped that row, and an independent test saw it wait for good (`test_a_first_host_no_longer_waits_for_the_one_that_it_succeeded`).

@@ -21,6 +21,7 @@ from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.worker import attachment
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.scrubber import Scrubber
 
@@ -84,6 +85,26 @@ def test_nobody_is_refused_while_the_repair_waits_for_a_pin(launch: Launch, host
             assert reply.status == 200 and not older.revoked
             assert (reply.json["version"], reply.json["tokens"]) == (version, before.json["tokens"])
         assert waiting.result() == bits
+
+
+def test_a_reader_waits_for_a_deleted_folder_to_be_made_again(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    local = launch(settings=Settings())
+    trainer, folder = Trainer(local), local.cluster.shm_dir(WORKER)
+
+    def let_the_worker_run(*_: object) -> None:
+        monkeypatch.undo()
+        local.resume(WORKER)
+        wait_until(lambda: _gives_a_whole_pin(local), "the repair")
+
+    with trainer.publisher:
+        local.wait_for_version(trainer.publish().number)
+    local.pause(WORKER)
+    shutil.rmtree(folder)
+    monkeypatch.setattr(attachment, "select", SimpleNamespace(select=let_the_worker_run))
+    with weightrelay.attach(local.config_path, WORKER).pin() as weights:
+        assert weights.version == 1
 
 
 def test_a_worker_that_cannot_make_its_folder_again_at_once_keeps_trying(launch: Launch) -> None:

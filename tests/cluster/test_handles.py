@@ -2,6 +2,7 @@
 
 import contextlib
 import mmap
+import os
 from pathlib import Path
 
 import pytest
@@ -28,16 +29,15 @@ def test_a_program_s_own_mapping_of_a_pin_s_file_keeps_its_values(
     trainer = train(local := launch(settings=PATIENT))
     local.wait_for_version(trainer.publish().number)
     with weightrelay.attach(local.config_path, WORKER).pin() as weights:
-        pinned, file = weights.path.read_bytes(), weights.path.open("rb", buffering=0)
+        pinned = weights.path.read_bytes()
         private = mapped(weights.path, mmap.ACCESS_COPY)
         shared = mapped(weights.folder / "model.safetensors", offset=mmap.PAGESIZE)
         private[:4] = b"mine"
-        file.seek(4)
-    with private, shared, file:
+    with private, shared:
         for _ in range(2):
             local.wait_for_version(trainer.publish().number)
         same = private[:] == b"mine" + pinned[4:], shared[:] == pinned[mmap.PAGESIZE :]
-        assert (*same, file.read() == pinned[4:]) == (True, True, True)
+        assert same == (True, True)
         assert weights.path.read_bytes() != pinned, "the worker has needed no third buffer"
 
 
@@ -63,6 +63,22 @@ def test_a_mapping_that_cannot_be_copied_is_left_alone_by_the_worker(
         for _ in range(2):
             local.wait_for_version(trainer.publish().number)
         is_same = own[:] == pinned
+        assert is_same
+
+
+def test_a_file_that_is_being_read_is_neither_replaced_nor_written(
+    launch: Launch, train: Train
+) -> None:
+    trainer = train(local := launch(settings=PATIENT))
+    local.wait_for_version(trainer.publish().number)
+    with weightrelay.attach(local.config_path, WORKER).pin() as weights:
+        pinned, file = weights.path.read_bytes(), weights.path.open("rb", buffering=0)
+        begun, opened = file.read(4), weights.path.stat()
+    with file:
+        assert os.path.samestat(os.fstat(file.fileno()), opened)
+        for _ in range(2):
+            local.wait_for_version(trainer.publish().number)
+        is_same = begun + file.read() == pinned
         assert is_same
 
 

@@ -194,6 +194,20 @@ def test_no_request_goes_back_after_a_pin_on_a_later_host(launch: Launch) -> Non
         assert lab.assert_sound(lab.ask(max_tokens=2)) == 2
 
 
+def test_every_host_pins_the_engine_s_version_during_a_skip(launch: Launch) -> None:
+    lab = Lab(launch, FRAIL, Settings(cutoff_s=9.0))
+    with lab.trainer.publisher, lab.fault(FIRST, "unfit-2"):
+        lab.advance()
+        lab.trainer.publish()
+        wait_until(lambda: "skipping" in str(lab.local.status(FIRST)["delay"]), "the skip")
+        for host in (FIRST, LAST):
+            reader = weightrelay.attach(lab.local.config_path, host)
+            with pytest.raises(weightrelay.Stale), reader.pin(version=2):
+                pass
+            with reader.pin() as plain, reader.pin(version=1) as named:
+                assert plain.version == named.version == 1
+
+
 def test_damage_on_a_later_host_has_every_stage_loaded_again(launch: Launch) -> None:
     lab = Lab(launch, "standin")
     with lab.trainer.publisher:

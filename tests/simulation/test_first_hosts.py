@@ -150,6 +150,27 @@ def test_no_spare_leads_beside_a_first_host_that_it_has_lost_when(fault: str) ->
     _apart(_hide_the_first_host, fault)
 
 
+def _pause_the_heir_beside_a_dead_relay() -> None:
+    with _Doubled.running(World(1), _SHAPE) as fleet:
+        schedule = Schedule(fleet)
+        schedule._start()
+        fleet.kill(str(fleet.watch(30)[-1]))
+        heir = fleet.watch(40)[-1]
+        assert heir
+        for relay in fleet.relays:
+            fleet.kill(relay)
+        fleet.replace_disk(relay, None)
+        fleet.start(relay)
+        thaw = schedule._freeze_one(heir)
+        fleet.watch(25)
+        thaw()
+        assert fleet.watch(40)[-1] == heir
+
+
+def test_a_first_host_no_longer_waits_for_the_one_that_it_succeeded() -> None:
+    _apart(_pause_the_heir_beside_a_dead_relay)
+
+
 def _start_apart() -> None:
     with _Doubled.running(World(1), _SHAPE) as fleet:
         schedule, (near, far) = Schedule(fleet), fleet.relays

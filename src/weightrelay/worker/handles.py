@@ -54,7 +54,10 @@ class Handles:
         return sum(files.values()) + sum(len(it.addresses) for it in apart)
 
     def move_to_copies(self) -> None:
-        """Other threads may read them meanwhile. Raises OSError or MemoryError."""
+        """If it can. Other threads may read them meanwhile. Raises OSError or MemoryError."""
+        offsets = {fd: os.lseek(fd, 0, os.SEEK_CUR) for fd in self._descriptors}
+        if not all(map(self._is_a_mapping_s, offsets, offsets.values())):
+            return
         with contextlib.ExitStack() as stack:
             copies = {}
             for name in set(self._descriptors.values()):
@@ -75,9 +78,15 @@ class Handles:
                     )
             for fd, name in self._descriptors.items():
                 with (_DESCRIPTORS / str(copies[name])).open("rb", buffering=0) as file:
-                    file.seek(os.lseek(fd, 0, os.SEEK_CUR))
-                    if str((_DESCRIPTORS / str(fd)).readlink()) == name:
+                    is_open = str((_DESCRIPTORS / str(fd)).readlink()) == name
+                    if is_open and file.seek(offsets[fd]) == os.lseek(fd, 0, os.SEEK_CUR):
                         os.dup2(file.fileno(), fd, os.get_inheritable(fd))
+
+    def _is_a_mapping_s(self, fd: int, offset_bytes: int) -> bool:
+        """Python's `mmap` keeps a descriptor that it never reads. Any other may be in a thread's
+        use, and its offset can't be moved to a copy in one step."""
+        is_mapped = any(it.name == self._descriptors[fd] for it in self._mappings)
+        return is_mapped and offset_bytes in (0, os.fstat(fd).st_size)
 
 
 def _copy_pages(mapping: _Mapping) -> None:

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Iterator
 
 from weightrelay.errors import Stale
 from weightrelay.protocol.freshness import Verdict, judge
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.replica import PinAnswer, PinQuestion
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -68,6 +69,10 @@ class Admission:
         self.newest_pinned = self._buffers.version
         return self._buffers.pin()  # Nothing may be awaited between the check and the pin.
 
+    @property
+    def _offered(self) -> Manifest | None:
+        return (self._buffers.fallback if self.why_skipped() else None) or self._buffers.manifest
+
     async def _pin_fallback(self, why: str, wanted: Wanted, arrived_at_s: float) -> Pin:
         older = self._buffers.fallback
         if not older or older.version < max(wanted.least, self.newest_pinned):
@@ -85,8 +90,7 @@ class Admission:
     async def admit_exactly(self, version: int, hash: str) -> Pin:
         """It is a new rollout like any other, unless it is a later stage of one that still has its
         pin on the first host. A new one can pass for that, so both must be fresh."""
-        arrived_at_s, buffers = now_s(), self._buffers
-        manifest = (buffers.fallback if self.why_skipped() else None) or buffers.manifest
+        arrived_at_s, manifest = now_s(), self._offered
         if self.replica.is_first:
             if self.replica.is_split and self._is_running(version, hash, here=True):
                 await self._confirm_fresh(arrived_at_s, version)
@@ -123,6 +127,8 @@ class Admission:
             answer = await self.replica.ask_for_pin(None)
             await self.confirm(arrived_at_s, answer.version)
             self.check_wanted(wanted, answer.version)
+            if answer.version < wanted.least:
+                raise Stale(f"its replica serves version {answer.version}, and not {wanted.least}")
             # An older one has been overtaken by a swap, unless it is the first host's fallback.
             if self._buffers.version <= answer.version or answer == last:
                 return await self.replica.pin_exactly(answer.version, answer.hash)
@@ -135,7 +141,7 @@ class Admission:
     async def until_version(self, wanted: Wanted, wait_s: float) -> None:
         """Raises Stale unless the buffers come to have the least that is wanted, or a later one."""
         buffers, version = self._buffers, wanted.least
-        self.check_wanted(wanted, buffers.version)
+        self.check_wanted(wanted, self._offered.version if self._offered else 0)
         if buffers.version < version:
             self.check(now_s())
             await buffers.changes.until(
