@@ -191,7 +191,7 @@ BROKEN = {
         stage.calm,
         promises.pinned,
         "was revoked early",
-        [before("worker/buffers.py", "        if self._pin_timer:", "self._revoke(self._standby)")],
+        [before("worker/buffers.py", "        if not is_repair:", "self._revoke(self._standby)")],
     ),
     "crosses the link once for each relay": Broken(
         stage.calm,

@@ -141,7 +141,8 @@ class Admission:
     async def until_version(self, wanted: Wanted, wait_s: float) -> None:
         """Raises Stale unless the buffers come to have the least that is wanted, or a later one."""
         buffers, version = self._buffers, wanted.least
-        self.check_wanted(wanted, self._offered.version if self._offered else 0)
+        offered = self._offered if self.replica.is_first else None  # The others must ask it.
+        self.check_wanted(wanted, offered.version if offered else 0)
         if buffers.version < version:
             self.check(now_s())
             await buffers.changes.until(
