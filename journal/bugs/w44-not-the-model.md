@@ -10,12 +10,12 @@ One rank's file under an ordinary name (K19), an index without one of its shards
 |---|---|
 | A wrapper gives only a loss, or takes a batch (K12) | What it passes to a softmax or a cross-entropy counts as its logits. It is also tried on a batch that has ids under any name, and may call the backbone and the head apart. |
 | A subclass, a hook or a patched head changes the logits (an independent test) | Such code is tried in the same way, and compared with the model's class in transformers. |
-| A second independent test found more kinds of hook, a patched `forward`, and that a wrapper which calls the head was judged without the model's own cap or scale | Partials, callable objects, hooks that work in place or come before the head, and a patched `forward` are tried too. What the head gives is put through the model's class. |
+| A second independent test found more kinds of hook, a patched `forward`, and that a wrapper which calls the head was judged without the model's own cap or scale | Partials, callable objects, hooks that work in place or come before the head, and a patched `forward` are tried too. What the head gives is put through the model's class. A hook that only keeps statistics is not called, and one sees its layer out of training. |
 | The trial refused `(p + 1e-10).log()`, and left its logits in the trainer's lists (the same test) | A flat tail of negligible chances doesn't count. The copy has lists and random numbers of its own. |
 | A model lacks layers under several ranks (J8) | Each rank's offer names what it lacks, and rank 0 refuses what all lack. |
 | One rank's file has other names than Llama's, or is a pipeline's stage (K19) | The names of GPT-2, NeoX, OPT, Falcon, Mamba and their kin count too, and so do missing layers. |
 | A merge into BF16 delivered 8% of a small update (K21) | A merge goes out in FP32, unless `dtype` or `quantize` is given. That doubles the version, and makes a delta [39 MB where it was 143 kB](../lora.md). Dithering would keep the update only on average, under noise that is larger than it. |
-| A merge differed on Jamba and LongCat-Flash | They read a layer's weight and never call it, so its LoRA does nothing. A blank model's forward pass shows such layers, and they are not merged. |
+| A merge differed on Jamba and LongCat-Flash | They read a layer's weight and never call it, so its LoRA does nothing. A blank model's forward pass shows such layers, and they are not merged. That pass ends at LongCat's first experts, so what it shows of one block goes for the others. |
 
 **Still open.** Code that the trial can't call, as it needs an image, is not judged. One rank's file passes if its layers have none of those names.
 

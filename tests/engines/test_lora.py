@@ -379,6 +379,6 @@ def test_a_merge_leaves_out_lora_that_the_model_never_calls(tmp_path: Path, kind
     if kind == "longcat_flash":
         sizes = dict.fromkeys(["ffn_hidden_size", "expert_ffn_hidden_size", "q_lora_rank"], 32)
         sizes |= dict.fromkeys(["n_routed_experts", "zero_expert_num", "moe_topk"], 2)
-    base = training.tiny_model(kind, num_key_value_heads=4, **sizes)
+    base = training.tiny_model(kind, num_key_value_heads=4, num_hidden_layers=4, **sizes)
     model = with_lora(base, 0.2, target_modules=r".*\.(dt_proj|x_proj|classifier|o_proj)")
     assert_loads_as(version_of(model, tmp_path, merge_lora=True), model)

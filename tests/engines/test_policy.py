@@ -583,3 +583,20 @@ def test_a_wrapper_that_calls_the_head_must_scale_the_logits_as_the_model_does()
     assert published(sound) == published(model)
     with pytest.raises(BadWeights, match="changes the logits"):
         published(forgetful)
+
+
+def test_hooks_for_statistics_and_for_dropout_are_left_alone() -> None:
+    expected, seen = published(model := tiny_model().train()), {"calls": 0}
+
+    def count(_: Any, __: Any, logits: Any) -> None:
+        seen["calls"] += 1
+
+    def mask(_: Any, __: Any, logits: Any) -> None:
+        logits[..., 5] = -torch.inf
+
+    model.lm_head.register_forward_hook(count)
+    model.lm_head.register_forward_pre_hook(lambda it, x: torch.dropout(x[0], 0.5, it.training))
+    assert (published(model), seen) == (expected, {"calls": 0})
+    model.lm_head.register_forward_hook(mask)
+    with pytest.raises(BadWeights, match="changes its logits"):
+        published(model)

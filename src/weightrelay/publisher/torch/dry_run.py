@@ -19,12 +19,18 @@ def bypassed_layers(blank: Any) -> set[str]:
     for layer in blank.modules():
         layer.register_forward_hook(lambda layer, *_: called.add(layer))
     read = _run(blank).parameters
-    return {
-        f"{path}.{name}".removeprefix(".")
+    parts = [
+        (f"{path}.{name}".removeprefix("."), (type(parent), name), parent, layer)
         for path, parent in blank.named_modules()
         for name, layer in parent.named_children()
-        if parent in called and layer not in called and id(getattr(layer, "weight", None)) in read
-    }
+    ]
+    # The pass may end early, so what it has shown of one block goes for the others of its class.
+    roles = {
+        role
+        for _, role, parent, layer in parts
+        if parent in called and id(getattr(layer, "weight", None)) in read
+    } - {role for _, role, _, layer in parts if layer in called}
+    return {path for path, role, _, _ in parts if role in roles}
 
 
 class _Recording(torch.overrides.TorchFunctionMode):  # type: ignore[misc]

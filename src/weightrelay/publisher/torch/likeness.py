@@ -86,14 +86,29 @@ def _hooks_of(layer: Any, kind: str = "_forward_hooks") -> list[Any]:
     """Those that may change a value. One that only adds to a record is left alone."""
 
     def may_change(code: Any) -> bool:
+        steps = list(dis.get_instructions(code))
+        # A record is in a closure, a global or a leading argument, and a value in another local.
+        values = code.co_varnames[max(code.co_argcount - 1, 0) :]
+        starts = {_start_of(it) for it in steps if "LOAD_FAST" in it.opname and it.argval in values}
         return any(
             (b.opname == "RETURN_VALUE" and a.opname != "LOAD_CONST")
-            or _IN_PLACE.fullmatch(f"{b.opname} {b.argrepr}")
-            for a, b in pairwise(dis.get_instructions(code))
+            or (_IN_PLACE.fullmatch(f"{b.opname} {b.argrepr}") and _start_of(b) in starts)
+            for a, b in pairwise(steps)
         )
 
     hooks = getattr(layer, kind).values()
     return [it for it in hooks if (code := _trainers_code(it)) and may_change(code)]
+
+
+def _start_of(step: dis.Instruction) -> object:
+    """Where its expression begins in the source."""
+    return step.positions and (step.positions.lineno, step.positions.col_offset)
+
+
+def _in_eval(layer: Any) -> Any:
+    """What happens only in training, as dropout does, is no part of the policy."""
+    (layer := _copy_of(layer)).training = False
+    return layer
 
 
 def _changes_its_logits(model: Any, head: Any, size: int) -> bool:
@@ -102,20 +117,22 @@ def _changes_its_logits(model: Any, head: Any, size: int) -> bool:
 
     def hooked(layer: Any, given: Any, made: Any) -> Any:
         for hook in _hooks_of(layer):
-            made = made if (new := hook(layer, (given,), made)) is None else new
+            made = made if (new := hook(_in_eval(layer), (given,), made)) is None else new
         return made
 
     with suppress(Exception), _apart():  # It is anyone's code.
         states, logits = _states_of(model), known.repeat(*_SHAPE, 1)
         for hook in _hooks_of(head, "_forward_pre_hooks"):
-            states = states if (new := hook(head, (states,))) is None else _parts_of(new)[0]
+            states = (
+                states if (new := hook(_in_eval(head), (states,))) is None else _parts_of(new)[0]
+            )
         if not (states == 1).all():
             return True
         if _trainers_code(head.forward) and {*dict(head.named_parameters())} <= {"weight", "bias"}:
             with _Multiplying(logits, getattr(head, "bias", None)):
                 logits = head.forward(states)
         # A patched `forward` is bound to the model itself, so no copy would do.
-        tried = model if _trainers_code(vars(model).get("forward")) else _copy_of(model)
+        tried = model if _trainers_code(vars(model).get("forward")) else _in_eval(model)
         forward = model.forward if tried is model else partial(type(model).forward, tried)
         with _around(tried, hooked(head, states, logits)):
             made = hooked(model, ids, forward(**dict.fromkeys(_inputs_of(model), ids)))
