@@ -11,6 +11,9 @@ Comparing the ETag with an MD5 of our own would need no read, but an encrypted b
 
 **Test.** `test_no_version_is_published_on_an_object_that_is_damaged`.
 
-**Cost.** Each store reads each object once, and a commit waits for two to have read the delta. A store that restarts reads the head's chain before it counts for a commit again. There is no cost without a bucket.
+**Cost.** Each store reads each object once, and a commit waits for two to have read the delta. A store that is new, or has just been upgraded, reads the head's chain before it counts for a commit. There is no cost without a bucket.
+
+**Trying to break it.** At first a store forgot at each restart what it had read. An independent test restarted one while another was down, and a delta's `publish` took 147 s where 1.4 would do.
+The store now saves those stamps (`test_a_delta_does_not_wait_for_restarted_stores_to_read_the_keyframe_again`).
 
 **What no fix can tell.** An object that rots inside the server after its last read looks whole to every request but another read, and can rot just after that one too.

@@ -24,10 +24,11 @@ from weightrelay.log.etcd import Log
 from weightrelay.net.authority import write_text
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
+from weightrelay.protocol import messages
 from weightrelay.protocol.keeps import add_keep
 from weightrelay.protocol.log import Chain, LogState
 from weightrelay.runtime.retries import retry
-from weightrelay.storage.bucket import BucketHighWaterMarks
+from weightrelay.storage.bucket import BucketHighWaterMarks, Stamps
 
 # No scrub comes to anyone's aid.
 SETTINGS = Settings(cutoff_s=1.0, keyframe_every=4, scrub_pause_s=3600)
@@ -173,3 +174,24 @@ def test_a_keep_holds_no_later_keyframe_of_its_chain_in_the_bucket(lab: Lab) -> 
     _run(lab, "prune")
     folder = lab.key(5, 0).rpartition("/")[0]
     wait_until(lambda: {it[0] for it in lab.bucket.sizes_in(folder)} == {"m", "p"}, "it to go")
+
+
+def test_a_delta_does_not_wait_for_restarted_stores_to_read_the_keyframe_again(lab: Lab) -> None:
+    local = lab.local
+    assert local.cluster.bucket
+    lab.trainer.publish()
+    [attempt] = lab.bucket.folders_in("attempts")
+    listed = {attempt: lab.bucket.stamps_in(f"attempts/{attempt}")}
+
+    def has_saved(name: str) -> bool:
+        path = local.data_dir(name) / "stamps"
+        return path.exists() and messages.unseal(path.read_bytes(), Stamps, name) == listed
+
+    wait_until(lambda: all(map(has_saved, STORES)), "the stores to save what they have read")
+    with Gate(local.address("bucket")) as gate:
+        gate.refuses = lambda method, path: method == "GET" and f"/{attempt}/p" in path
+        _use(lab, replace(local.cluster.bucket, endpoint=f"http://{gate.address}"))
+        for name in STORES:
+            local.kill(name)
+        lab.start(*STORES)
+        assert not lab.trainer.publish().keyframe

@@ -45,6 +45,9 @@ class Stamp(NamedTuple):
         return cls(meta["size"], (meta["e_tag"] or "").removeprefix("W/").strip('"'))
 
 
+Stamps = dict[str, dict[str, Stamp | None]]  # by attempt, and then by the object's own name
+
+
 class Bucket:
     """The objects under a cluster's own prefix. Credentials come from the environment."""
 
@@ -149,27 +152,33 @@ class BucketBlobStore(BlobStore):
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
         self.damaged: set[Item] = set()
-        self._intact: dict[Item, Stamp] = {}  # as each was when it was last read
+        self.intact: Stamps = {}  # as each object was when it was last read
+        self.change_count = 0  # of those
 
     def unproven_items(self, step: Step) -> list[Item]:
         """Those that are missing, or have not been read intact since they last changed."""
         attempt = step.manifest.attempt
         stamps = self._bucket.stamps_in(f"attempts/{attempt}")
+        intact = self.intact.get(str(attempt), {})
 
-        def is_proven(item: Item) -> bool:
-            listed = stamps.get(MANIFEST if isinstance(item, Attempt) else item.leaf)
-            read = self._intact.get(item)
-            return read is not None and listed in (read, Stamp(read.size_bytes, ""))
+        def is_proven(leaf: str) -> bool:
+            read = intact.get(leaf)
+            return read is not None and stamps.get(leaf) in (read, Stamp(read.size_bytes, ""))
 
         items: list[Item] = [attempt, *step.pieces()]
-        return [item for item in items if not is_proven(item)]
+        return [item for item in items if not is_proven(_leaf_of(item))]
 
     def forget(self, is_doomed: Callable[[Attempt], bool]) -> None:
-        known = {*self.damaged.copy(), *self._intact.copy()}
-        doomed = set(filter(is_doomed, set(map(attempt_of, known))))
-        for item in (it for it in known if attempt_of(it) in doomed):
-            self.damaged.discard(item)
-            self._intact.pop(item, None)
+        self.damaged -= {it for it in self.damaged.copy() if is_doomed(attempt_of(it))}
+        for name in list(self.intact):
+            if is_doomed(Attempt.parse(name)):
+                self.intact.pop(name, None)
+
+    def _note(self, item: Item, stamp: Stamp | None) -> None:
+        stamps = self.intact.setdefault(str(attempt_of(item)), {})
+        if stamps.get(_leaf_of(item)) != stamp:
+            stamps[_leaf_of(item)] = stamp
+            self.change_count += 1
 
     def holds(self, item: Item) -> bool:
         with contextlib.suppress(Missing):
@@ -198,7 +207,7 @@ class BucketBlobStore(BlobStore):
             self.discard(item)
             raise Missing(f"{item} is damaged in the bucket") from None
         self.damaged.discard(item)
-        self._intact[item] = stamp
+        self._note(item, stamp)
         return data
 
     def discard(self, item: Item) -> None:
@@ -206,7 +215,7 @@ class BucketBlobStore(BlobStore):
             metrics.DAMAGED_FILES.inc()
             logger.warning("%s is damaged in the bucket", item)
         self.damaged.add(item)
-        self._intact.pop(item, None)
+        self._note(item, None)
 
     def remove(self, attempt: Attempt) -> None:
         """The manifest goes first, so that `restore` can't take what is left for a version."""
@@ -227,6 +236,10 @@ class BucketBlobStore(BlobStore):
         damaged = set(map(key_of, self.damaged.copy()))
         leaves = self._bucket.sizes_in(f"attempts/{attempt}")
         return [leaf for leaf in leaves if f"{attempt}/{leaf}" not in damaged]
+
+
+def _leaf_of(item: Item) -> str:
+    return MANIFEST if isinstance(item, Attempt) else item.leaf
 
 
 class BucketHighWaterMarks:

@@ -59,6 +59,7 @@ from weightrelay.store.head_server import HeadServer
 from weightrelay.store.machine import boot_id, file_servers
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
+from weightrelay.store.stamps import SavedStamps
 from weightrelay.store.uploads import Uploads
 from weightrelay.store.witness import Witness
 from weightrelay.transfer.fetcher import Fetcher
@@ -116,6 +117,7 @@ class Store:
         self._disk = DurableDisk(cache, reader)
         self._bucket: DurableBucket | None = None
         if bucket:
+            self._stamps = SavedStamps(folder, bucket.blobs)
             uploads = Uploads(bucket, cache, client, node.address)
             self._bucket = DurableBucket(
                 bucket, uploads, cache, reader, self._high_water, log, self._keys
@@ -190,6 +192,7 @@ class Store:
             self._on_change("repair the bucket", bucket, self._replicator.repair, rest_s),
             forever("scrub the bucket", lambda: bucket.scrub(rest_s)),
             forever("sign the bucket's mark again", bucket.renew_the_mark),
+            forever("save the bucket's stamps", self._stamps.save_changes),
             forever("use the bucket", bucket.end_trouble),
         )
 
