@@ -185,6 +185,16 @@ async def test_a_request_that_only_seemed_short_is_run_again_and_not_cut(worker:
     assert (await draining)["took_s"] == pytest.approx(5 + DRAIN_S, abs=0.25)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J7: it is drawn again")
+@story
+async def test_a_request_that_only_seemed_short_keeps_its_first_tokens(worker: Worker) -> None:
+    draining = await worker.begin(**LONG)
+    await worker.publish()
+    await asyncio.sleep(1)
+    slow, _ = await asyncio.gather(worker.ask(max_tokens=8, token_interval_s=2), draining)
+    assert slow["versions"][0] == 1
+
+
 @story
 async def test_nor_does_the_swap_wait_for_it_once_the_others_have_ended(worker: Worker) -> None:
     draining = await worker.begin(max_tokens=600, token_interval_s=0.01)

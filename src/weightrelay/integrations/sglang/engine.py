@@ -132,7 +132,7 @@ class SglangEngine:
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
         await self._try(held, plan)
         self._held = held
-        self._scrub.begin(partial(self._checksums, plan.findings))
+        self._scrub.begin(partial(self._checksums, held, plan.findings))
 
     async def holds(self, token: str) -> bool:
         self._scrub.check()
@@ -323,10 +323,11 @@ class SglangEngine:
             reference = Reference(unknown="its cache is quantized")
         self._comparisons.judge(setup, load, scores, reference)
 
-    async def _checksums(self, findings: Findings) -> Checksums:
+    async def _checksums(self, held: _Held, findings: Findings) -> Checksums:
         """Of the parameters that a load writes."""
         written = set[str]().union(*findings.writes.values())
         found = (await checksums_of(self._server)).items()
+        _check_label(await self._server.label(), held)  # Another load is no rot.
         return {
             f"{name} on rank {rank}": it for (rank, name), it in found if kind_of(name) in written
         }
