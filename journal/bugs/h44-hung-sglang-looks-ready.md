@@ -11,3 +11,5 @@
 **Cost.** One such call a second. A server whose steps take over a minute needs a higher `step_timeout_s`.
 
 **Left.** Neither a pipeline's frozen rank nor a core that freezes in a drain is noticed sooner than before.
+
+**A first try** of the hook killed a server with several detokenizers, whose router needs an id in each message. An independent test of the fix found it. Each answer now has a random one, and a server of `test_rotary_settings_that_sglang_would_mistake_are_the_trainers` has two.

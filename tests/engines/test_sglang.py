@@ -781,13 +781,20 @@ OLMO3: Json = {
 DYNAMIC = {"rope_parameters": {"rope_type": "dynamic", "factor": 4.0, "rope_theta": 1e4}}
 
 
-@pytest.mark.parametrize(("kind", "config"), [("olmo3", OLMO3), ("llama", DYNAMIC)])
+@pytest.mark.parametrize(
+    ("kind", "config", "detokenizers"), [("olmo3", OLMO3, 1), ("llama", DYNAMIC, 2)]
+)
 def test_rotary_settings_that_sglang_would_mistake_are_the_trainers(
-    tmp_path: Path, kind: str, config: Json
+    tmp_path: Path, kind: str, config: Json, detokenizers: int
 ) -> None:
     folder = save(tiny_model(1, kind, **config).float(), tmp_path / "model")
     model = transformers.AutoModelForCausalLM.from_pretrained(folder)
-    with driving(folder, "--dtype=float32", "--context-length=2048") as driver:
+    arguments = (
+        "--dtype=float32",
+        "--context-length=2048",
+        f"--detokenizer-worker-num={detokenizers}",
+    )
+    with driving(folder, *arguments) as driver:
         assert_has_logprobs_of(model, driver, driver.load(folder))
 
 

@@ -6,6 +6,7 @@ every other SGLang in the same environment.
 
 import pkgutil
 import runpy
+import secrets
 from collections.abc import Callable
 from typing import Any
 
@@ -23,6 +24,7 @@ def _tell_state(send: Callable[..., None], scheduler: Any, output: Any, *more: A
     the worker notices if either hangs."""
     if isinstance(output, GetInternalStateReqOutput) and scheduler.rust_server is None:
         output.internal_state[PROTOCOL_KEY] = PROTOCOL
+        output.rid = secrets.token_hex(8)  # which picks one of several detokenizers
         scheduler.ipc_channels.send_to_detokenizer.send_output(output, *more)
     else:
         send(scheduler, output, *more)
