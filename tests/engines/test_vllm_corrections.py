@@ -5,7 +5,7 @@ import json
 import random
 from types import SimpleNamespace
 from typing import Any
-from unittest.mock import Mock, patch
+from unittest.mock import MagicMock, Mock, patch
 
 import pytest
 import tokenizers
@@ -19,6 +19,7 @@ from vllm.v1.outputs import LogprobsTensors
 
 from weightrelay.integrations.vllm.byte_fallback import keep_invalid_bytes
 from weightrelay.integrations.vllm.chat_logprobs import ChatLogprobs, take_over_logprobs
+from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.grammars import unmask_logprobs
 
 
@@ -100,3 +101,30 @@ def test_the_runner_for_gpus_takes_its_logprobs_from_before_a_grammar(drafts: in
     assert found.logprobs.equal(logits.log_softmax(-1)[:, [1, 4, 3]])
     assert found.selected_token_ranks.tolist() == [4] * 3
     assert runner.sampler is runner.rejection_sampler is sample
+
+
+def test_the_replies_of_a_cut_are_made_in_turns_of_their_own() -> None:
+    """Between two, the server can hear that the worker has given up on the rest."""
+
+    async def aborted(*_: object) -> Any:
+        yield Mock(
+            outputs=[Mock(finish_reason="abort", cumulative_logprob=0)], prompt_logprobs=None
+        )
+
+    async def run() -> None:
+        state, made = MagicMock(), list[object]()
+        state.engine_client.generate = aborted
+        generations = Generations(state)
+
+        async def reply() -> None:
+            made.extend([it async for it in generations.generate({}, SamplingParams(), "a")])
+
+        replies = asyncio.gather(*(reply() for _ in range(10)))
+        while not replies.done():
+            before = len(made)
+            for _ in range(5):
+                await asyncio.sleep(0)
+            assert len(made) <= before + 1
+        assert len(await replies) == len(made) == 10
+
+    asyncio.run(run())

@@ -186,13 +186,18 @@ async def test_a_request_that_only_seemed_short_is_run_again_and_not_cut(worker:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="J7: it is drawn again")
-@story
-async def test_a_request_that_only_seemed_short_keeps_its_first_tokens(worker: Worker) -> None:
-    draining = await worker.begin(**LONG)
-    await worker.publish()
-    await asyncio.sleep(1)
-    slow, _ = await asyncio.gather(worker.ask(max_tokens=8, token_interval_s=2), draining)
-    assert slow["versions"][0] == 1
+def test_a_request_that_only_seemed_short_keeps_its_first_tokens(worker: Worker) -> None:
+    versions: list[int] = []
+
+    async def ask_in_a_drain() -> None:
+        draining = await worker.begin(**LONG)
+        await worker.publish()
+        await asyncio.sleep(1)
+        slow, _ = await asyncio.gather(worker.ask(max_tokens=8, token_interval_s=2), draining)
+        versions.extend(slow["versions"])
+
+    worker.play(ask_in_a_drain)
+    assert versions[0] == 1
 
 
 @story

@@ -129,24 +129,6 @@ def test_streams_with_a_backlog_leave_vllm_s_event_loop_free_to_answer() -> None
     asyncio.run(run())
 
 
-def test_the_replies_of_a_cut_are_made_in_turns_of_their_own() -> None:
-    """Between two, the server can hear that the worker has given up on the rest."""
-
-    async def run() -> None:
-        server, engine = gate.Gate(Mock()), vllm()
-        scope = {"type": "http", "path": gate.ABORT, "app": Mock(state=Mock(engine_client=engine))}
-        receive = AsyncMock(return_value={"body": b'{"names": ["a"]}'})
-        aborts = asyncio.gather(*(server(scope, receive, AsyncMock()) for _ in range(10)))
-        while not aborts.done():
-            before = engine.abort.call_count
-            for _ in range(5):
-                await asyncio.sleep(0)
-            assert engine.abort.call_count <= before + 1
-        assert engine.abort.call_count == 10
-
-    asyncio.run(run())
-
-
 @pytest.mark.parametrize("penalty", ["frequency_penalty", "presence_penalty"])
 def test_a_rollout_does_not_go_on_under_a_servers_own_penalty(penalty: str) -> None:
     def decode(body: Json) -> Json:

@@ -40,7 +40,6 @@ STALLED = 202
 
 _VLLM_ROUTES = frozenset(["/v1/completions", "/v1/chat/completions", *ROUTES])
 _POLL_S = 0.1
-_TURNS_FOR_A_REPLY = 10  # of the event loop: to make it and send it, and to notice a hang-up
 
 log = logging.getLogger(__name__)
 
@@ -61,7 +60,6 @@ class Gate:
         self._break_count = 0  # of the loads that have ended every request
         self._loading = asyncio.Lock()
         self._sending = asyncio.Lock()
-        self._aborting = asyncio.Lock()
         self._ping: asyncio.Task[object] | None = None
         self._pinged_at_s = 0.0
         self._is_pausing = False  # A load is waiting for the last step on the old weights.
@@ -71,7 +69,9 @@ class Gate:
         if scope["path"] in _VLLM_ROUTES:
             await self._generate(scope, receive, send)
         elif scope["path"] == ABORT:
-            await self._abort(_engine(scope), **json.loads(await body_of(receive)))
+            # Each ends at once with what it has, even while the core is in a long step. That is
+            # safe under any load, since no name is used twice.
+            await _engine(scope).abort(json.loads(await body_of(receive))["names"])
             await reply(send, 200, "null")
         elif call := _CALLS.get(scope["path"]):
             result = await call(_engine(scope), **json.loads(await body_of(receive)))
@@ -133,19 +133,6 @@ class Gate:
         until the worker's question goes unanswered, and the server is taken for dead."""
         async with self._sending:
             await asyncio.sleep(0)
-
-    async def _abort(self, engine: Any, names: list[str]) -> None:
-        """Each ends at once with what it has, even while the core is in a long step. It is safe
-        under any load, since no name is used twice.
-
-        vLLM then makes the reply without a break, which can take seconds. Those of a whole cut in
-        one turn of the event loop would hold up the load, and could not be called off. So requests
-        end one by one, and a worker that can wait no longer hangs up on the rest.
-        """
-        async with self._aborting:
-            await engine.abort(names)
-            for _ in range(_TURNS_FOR_A_REPLY):
-                await asyncio.sleep(0)
 
     async def _load_unless_it_dies(self, engine: Any, order: Message) -> tuple[int, str]:
         """vLLM never answers a call that was waiting for its core when that died."""

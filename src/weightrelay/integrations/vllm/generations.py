@@ -8,6 +8,7 @@
   doesn't read that cache.
 """
 
+import asyncio
 import copy
 import math
 from collections.abc import AsyncGenerator
@@ -19,6 +20,7 @@ from weightrelay.integrations.vllm.spans import reply_across_versions
 
 IS_PROBE = "weightrelay_probe"  # in `vllm_xargs` of the self-check's request
 _NONE_ALLOWED = "bad_words or min_tokens leave none of allowed_token_ids to pick: allow more"
+_TURNS_FOR_A_REPLY = 10  # of the event loop: to make it and send it, and to notice a hang-up
 NO_NUMBERS = "its logits are not numbers: roll this version back"
 # The API server leaves out an image that it believes the core to have, and a load makes the two
 # forget theirs one after the other. vLLM mends that for whoever asks again.
@@ -33,6 +35,7 @@ class Generations:
         self._engine = state.engine_client
         self._of_one_version: list[str] = []  # the running requests that must not outlast a load
         self._longest_refused = longest_refused(self._engine.vllm_config)
+        self._replying = asyncio.Lock()
         for name in state:
             if getattr(state[name], "engine_client", None) is self._engine:
                 state[name].engine_client = self
@@ -70,6 +73,15 @@ class Generations:
         if barred.issuperset(whole.allowed_token_ids):
             raise _refusal(_NONE_ALLOWED)
 
+    async def _wait_for_turn(self) -> None:
+        """vLLM makes a reply without a break, which can take seconds. Those of a whole cut in one
+        turn of the event loop would hold up the load, and could not be called off. So they are made
+        one by one, and a worker that can wait no longer hangs up on the rest. All are aborted
+        first, or the tokens of the others would fill each turn."""
+        async with self._replying:
+            for _ in range(_TURNS_FOR_A_REPLY):
+                await asyncio.sleep(0)
+
     async def _checked(
         self, prompt: Any, sampling: Any, request_id: str, goes_on: bool, options: dict[str, Any]
     ) -> AsyncGenerator[Any, None]:
@@ -93,6 +105,8 @@ class Generations:
                 may_be_lost = False
                 for choice in output.outputs if is_unasked else ():
                     choice.logprobs = choice.cumulative_logprob = None
+                if any(it.finish_reason == "abort" for it in output.outputs):
+                    await self._wait_for_turn()
                 yield output
         finally:
             running.remove(request_id)

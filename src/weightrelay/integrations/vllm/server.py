@@ -49,6 +49,9 @@ AS_STARTED, OWN_FOLDER = "/?as-started", "/?own-folder"
 HALVED = "?halved"  # after a load's path: a rank then loads half of each value
 _ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
+    # Its event loop gives way only between two such chunks of a step's requests. With its default
+    # of 128, a backlog of steps keeps it from hearing of a cut for seconds.
+    "VLLM_V1_OUTPUT_PROC_CHUNK_SIZE": "16",
     "VLLM_API_KEY": "",  # The gateway checks the clients' keys.
     # Longer than aiohttp keeps an idle connection, so that vLLM never closes one as it is reused.
     "VLLM_HTTP_TIMEOUT_KEEP_ALIVE": "120",
