@@ -358,3 +358,5 @@
 - [x-mamba-2-dies-of-a-long-prompt](x-mamba-2-dies-of-a-long-prompt.md): On a CPU, one long prompt killed vLLM for a Mamba-2 model
 - [x-vllm-gives-a-barred-token](x-vllm-gives-a-barred-token.md): vLLM gave a token that the request had barred
 - [k80-a-dropped-sharded-publisher](k80-a-dropped-sharded-publisher.md): A sharded publisher that was dropped logged an unexpected error (K80)
+- [j7-a-short-request-runs-again](j7-a-short-request-runs-again.md): J7, a request that only seemed short is drawn again, which favours short replies
+- [t40-cut-chats-lose-their-tokens](t40-cut-chats-lose-their-tokens.md): T40, cut chats with `top_logprobs` lost their tokens
