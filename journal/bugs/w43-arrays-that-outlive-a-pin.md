@@ -32,7 +32,7 @@ If the copy would take over half of the free memory, leaving the block raises `N
 and the descriptor that Python keeps beside a mapping by one of a copy. That also frees the worker's memory, which such a program used to keep (K68).
 
 Replacing a mapping is unsafe if its owner is about to unmap it, and the copy may not fit. So beside another pin that has the path, or without room, the reader *reserves* the buffer by a lock, until the last such mapping has gone.
-So it does for a file that is merely open. At first those were replaced too, and an independent test saw a thread that was reading one get 589,824 bytes twice, since an offset can't be moved in one step.
+So it does for a file that is merely open. At first those were replaced too, and an independent test saw a thread that was reading one get 589,824 bytes twice, since an offset can't be moved in one step. It also hit a pin that had opened the file just as another ended, so `path` now waits for that.
 A worker never writes, shrinks or takes up a reserved buffer, also after a crash. It unlinks it and makes another.
 
 | Other designs, judged on paper | Why not |

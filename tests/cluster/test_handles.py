@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import os
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,7 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings
 from weightrelay.worker import views
+from weightrelay.worker.handles import Handles
 from weightrelay.worker.mapping import is_reserved
 
 WORKER, PATIENT = "us-worker-1", Settings(cutoff_s=6.0)
@@ -80,6 +82,24 @@ def test_a_file_that_is_being_read_is_neither_replaced_nor_written(
             local.wait_for_version(trainer.publish().number)
         is_same = begun + file.read() == pinned
         assert is_same
+
+
+def test_no_pin_gets_the_path_while_another_s_mappings_are_moved(
+    launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    local = launch(settings=PATIENT)
+    local.wait_for_version(train(local).publish().number)
+    reader, got_it = weightrelay.attach(local.config_path, WORKER), list[bool]()
+
+    def ask_meanwhile(_: object) -> None:
+        got_it.append(bool(wait([pool.submit(lambda: other.path)], timeout=1).done))
+
+    monkeypatch.setattr(Handles, "move_to_copies", ask_meanwhile)
+    with reader.pin() as other, ThreadPoolExecutor() as pool:
+        with reader.pin() as weights:
+            own = mapped(weights.path)
+        own.close()
+    assert got_it == [False]
 
 
 def test_an_ended_pin_keeps_no_buffer_and_gives_no_files(launch: Launch, train: Train) -> None:

@@ -60,7 +60,7 @@ class Weights:
         self.version = grant.version
         self.hash = grant.hash
         self.labels = grant.labels  # as they were published, with the step as "step"
-        self._path, self._openers = path, buffer.openers
+        self._path, self._buffer = path, buffer
         self._views = [Views(buffer.file, buffer.header, as_array)]
         self.tensors: Tensors = self._views[0]  # read-only views of that file
         self._folder = path.with_suffix("")
@@ -72,7 +72,8 @@ class Weights:
     def path(self) -> Path:
         """A safetensors file that any engine can map. Open it while it is pinned."""
         if not self.revoked:
-            self._openers.add(self._link)
+            with self._buffer.copying:  # A pin that is ending would take what this one opens.
+                self._buffer.openers.add(self._link)
         return self._path
 
     @cached_property
