@@ -45,7 +45,7 @@ A region that was split in two, or whose relays had all restarted, had two first
 **Cause.** One relay was enough both to renew the lease and to take it, so the two quorums need not meet.
 
 **Fix.** They are now unequal. One relay still renews. But a host that might have a *predecessor* takes the lease only if all the relays answer, have run for a whole term, and have no claim of that host's.
-A predecessor is a host that last reported itself first, or one of the same part that fell silent without a goodbye. Relays copy those rows and keep them on disk, and a host names the last that it followed to a relay that has lost them.
+A predecessor is a host that last reported itself first, or the last that the asker followed, if that fell silent without a goodbye. Relays copy those rows and keep them on disk, and a host names the last that it followed to a relay that has lost them.
 A holder whose lease has run out takes it again by the same rule.
 
 **What is left.** Hosts that all *start* in a region that is already split have never been heard of by the other side's relay, or have said goodbye to it. Each side then sees just what a replica sees that starts beside a dead relay, and that one must serve (D15, R3).
@@ -54,6 +54,6 @@ Only a lease at the stores could tell the two apart. It was not built: each repl
 **Test.** `test_no_spare_leads_beside_a_first_host_that_it_has_lost_when`.
 
 **Cost.** With both a first host and a relay lost, no other address takes over until that relay is back, or the host is forgotten. Just after a relay's start a takeover waits up to 18 s more. A relay that lies can hold off a takeover, though not a start.
-A lost spare of the first part counts too, since it may have begun to lead out of sight. So beside that and a dead relay, a first host that restarts waits in the same way.
+At first any silent host of the first part counted too. An independent test then saw a restarted first host wait for good beside a dead spare and a dead relay. That clause guarded only the start in a split region, and the seconds before a new first host's report, so it was taken out.
 
 **A mistake on the way.** A host went on naming the one that it had succeeded, after the relays had dropped that row, and an independent test saw it wait for good (`test_a_first_host_no_longer_waits_for_the_one_that_it_succeeded`).

@@ -21,6 +21,7 @@ from weightrelay.protocol.election import (
     is_fitter,
     may_claim,
     possible_firsts,
+    predecessors,
 )
 from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
@@ -287,6 +288,14 @@ def test_a_spare_gives_way_to_a_claim_unless_one_relay_has_invented_it() -> None
     assert may_claim(spare, [claimed, vacant], [])
     assert not may_claim(spare, [claimed, replace(vacant, is_new=True)], [])  # It has restarted.
     assert possible_firsts(later, [claimed, claimed], []) == [first, spare]
+
+
+def test_only_a_host_that_has_led_makes_its_successor_need_every_relay() -> None:
+    own, lost = hosts("1/2", "1/2")
+    roster = Roster([own], [], silent=[lost])
+    assert not predecessors(own, [roster], None)
+    assert predecessors(own, [roster], lost) == {lost}
+    assert predecessors(own, [replace(roster, leading=[lost])], None) == {lost}
 
 
 def test_a_claim_outlasts_the_lease_of_the_head_unless_it_is_given_up() -> None:

@@ -99,9 +99,8 @@ def predecessors(own: Host, rosters: Sequence[Roster], last_first: Host | None) 
     """Other hosts that may have the lease, be it only at a relay that has not answered."""
 
     def named_by(roster: Roster) -> set[Host]:
-        silent = (it for it in roster.silent if it.part == own.part or it == last_first)
-        claiming = (it for it in roster.claimants if it == last_first)
-        return set(_peers(own, [*roster.leading, *silent, *claiming]))
+        known = (it for it in (*roster.silent, *roster.claimants) if it == last_first)
+        return set(_peers(own, [*roster.leading, *known]))
 
     followed = {it for roster in rosters for it in named_by(roster) if it == last_first}
     return followed | _agreed(rosters, named_by)
