@@ -24,3 +24,19 @@ At the brief's ratio the keyframe needs 74.7 s, each usual delta after it about 
 - A version that is published t seconds after the start can't be served before the keyframe has crossed, after 79 s or more. So it misses B8's 30 s if t is under 49.
 
 The audit's `cold_region` has five deltas, and publishes after 10 to 70 s. So it is at the edge of D15, and breaks B8 for most seeds. We have not given it an excuse.
+
+## The audit's runs
+
+These are all the runs, before and after the fixes of T42 to T44. Each shared four cores with other clusters, and the last three stalled for 29 to 58 s in all.
+
+| Code | Seed | `slow_relay` | `cold_region`: the last worker; the version published meanwhile | `small_tensors` |
+|---|---|---|---|---|
+| Before | 70101 | held | **92.9 s**; 25.0 s | **B17: 131,525 bytes, of 130,254 allowed** |
+| Before | 153421 | held | **96.6 s; 67.5 s** | not run |
+| After | 481516 | held | **96.2 s; 72.2 s** | held |
+| After | 230842 | **B13: 1.45 copies** | **98.6 s; 60.9 s** | held |
+| After | 907731 | **B13: 1.44 copies**, while starved | **97.0 s; 37.6 s** | held |
+
+Both breaches of B13 were in the region whose relay [crawled both ways](t42-a-slow-relay-s-pieces.md). Nothing was changed for [small tensors](b17-small-tensors.md).
+The cold region shows no gain here. Its starved workers started up to 5 s apart, and the relays wait for the last that is listed.
+With seeds 70101 and 907731 the audit also reported D38, since `status` exited with 1 while no worker of the cold region served. That was not followed up.

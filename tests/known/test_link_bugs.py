@@ -2,14 +2,18 @@
 
 from collections.abc import Iterable
 from dataclasses import replace
+from unittest.mock import patch
 
 import pytest
 
 from tests.known.test_simulated_bugs import BugShows
+from tests.simulation.test_cold_deadlines import _ideal_and_real_lag_s
 from tests.simulation.test_link import _LOST_S, _SHAPE, _USUAL, _relays_are_parted, _started
+from tests.simulation.test_queued import _serves_what_it_was_copying
 from tests.simulation.test_returning_relays import _apart
 from tests.simulation.wire import Socket
 from weightrelay.protocol.announcements import Announcement, Stalled
+from weightrelay.relay.node import Relay
 
 _HEADERS = 1.06  # what real packets add to the simulated link's bytes
 
@@ -89,3 +93,18 @@ def test_the_largest_delta_is_in_time_though_a_relay_freezes_near_its_end() -> N
     assert _apart(_lag_s_of_the_largest_delta, 0) < 30
     if (lag_s := _apart(_lag_s_of_the_largest_delta, 1)) > 30:
         raise BugShows(f"it took {lag_s:.1f} s")
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="T44: the link idles until the first stall")
+def test_a_version_is_in_time_during_a_cold_start_of_unlisted_workers() -> None:
+    with patch.object(Relay, "_listed_workers", lambda _: []):
+        ideal_s, lag_s = _apart(_ideal_and_real_lag_s)
+    assert ideal_s <= 30, "it would be excused"
+    if lag_s > 30:
+        raise BugShows(f"it took {lag_s:.1f} s")
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="T44: its first host has named the head")
+def test_a_later_host_serves_what_it_was_copying_while_the_head_is_crossing() -> None:
+    if not _apart(_serves_what_it_was_copying, 2):
+        raise BugShows("it waits for the head")
