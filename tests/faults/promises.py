@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -526,12 +526,7 @@ def _gaps_between_faults(t: Timeline, workers: list[str]) -> Iterator[tuple[floa
 
 
 def forwarded(t: Timeline) -> Verdicts:
-    """Until the first fault, no relay sends more than 4 copies of the deltas, for each way in which
-    the model is split: a host's only peers are those with the same part. A way that fewer hosts use
-    adds only one copy for each of them."""
-    ways = {it: frozenset(map(t.run.parts.get, hosts)) for hosts in t.run.replicas for it in hosts}
-    users = Counter(map(ways.get, t.run.workers)).values()
-    limit = max(RELAY_COPIES, sum(min(RELAY_COPIES, count) for count in users))
+    """Until the first fault, no relay sends more than 4 copies of the deltas."""
     calm_until = min((outage.fault.at for outage in t.outages), default=math.inf)
     # Relays are no longer asked in the last moments before it, so a stretch mustn't end there.
     samples = [sample for sample in t.history.of(LinkSample) if sample.relay_bytes]
@@ -547,7 +542,7 @@ def forwarded(t: Timeline) -> Verdicts:
             for relay in first.relay_bytes.keys() & last.relay_bytes.keys():
                 copies = (last.relay_bytes[relay] - first.relay_bytes[relay]) / payload
                 wrong = f"{relay} sent {copies:.1f} copies of {len(calls)} versions"
-                yield hold("relay_stretches", last.at, copies <= limit, wrong)
+                yield hold("relay_stretches", last.at, copies <= RELAY_COPIES, wrong)
 
 
 def converged(t: Timeline) -> Verdicts:

@@ -4,8 +4,6 @@ import multiprocessing
 from collections import Counter
 from pathlib import Path
 
-import pytest
-
 from tests.simulation.fleet import Shape
 from tests.simulation.forger import item_in
 from tests.simulation.replicas import Replicas
@@ -62,7 +60,6 @@ def test_a_relay_sends_4_copies_of_a_part_however_many_hosts_hold_it() -> None:
     assert _most_copies(of_each_part=True) <= 4
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="each part is seeded by itself")
 def test_a_relay_sends_4_copies_however_the_model_is_split() -> None:
     if (copies := _most_copies(of_each_part=False)) > 4:
         raise OverflowError(f"a relay sent {copies:.1f} copies")

@@ -164,6 +164,7 @@ class Hello(_Message, frozen=True, tag=1):
 
     address: Address
     part_tag: int = 0  # the same for workers that hold the same part of the model: 0 for all of it
+    stages: int = 1  # of its replica, or 0 if that is split by patterns
 
 
 class Request(_Message, frozen=True, tag=2):

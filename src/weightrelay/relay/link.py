@@ -260,13 +260,13 @@ class Link:
         manifest = 1 if not series.compacted and self._parted_siblings() else 0
         return share | manifest | self._unshared[series]
 
-    def _can_yield(self) -> bool:
-        """Only to other relays that are heard and trusted, and are not slow themselves."""
+    def has_fit_sibling(self) -> bool:
+        """Whether all other relays are heard, and one of them is trusted and not slow."""
         fit = set(self._living_relays()) - self._slow_siblings()
         return len(fit) > 1 and not self._unheard_siblings()
 
     def _is_yielding(self) -> bool:
-        return self._yielding.is_on and self._can_yield()
+        return self._yielding.is_on and self.has_fit_sibling()
 
     def _slow_siblings(self) -> set[str]:
         return {relay for relay, fitness in self._fitness.items() if fitness.is_slow}
@@ -345,7 +345,7 @@ class Link:
         is_slow, crossing = self._yielding.is_slow, self.scheduler.link
         had_withdrawn, crossing.has_withdrawn = (
             crossing.has_withdrawn,
-            is_slow and self._can_yield(),
+            is_slow and self.has_fit_sibling(),
         )
         owing = [store.name for store in crossing.stores if store.owes_pieces]
         while owing and crossing.has_withdrawn and not had_withdrawn:
@@ -417,7 +417,9 @@ class Link:
             self.traffic.add(item, len(data))
             await self._keep_to_limit(len(data))
         await self._keep(item, data, has_crossed)
-        is_wanted = self._for_workers.hears_anyone() and self.knows_siblings() and self._can_yield()
+        is_wanted = (
+            self._for_workers.hears_anyone() and self.knows_siblings() and self.has_fit_sibling()
+        )
         if has_crossed and is_wanted and locate(item)[0] in self._new_deltas:
             self._yielding.crossed(item, len(data), now_s())
 

@@ -227,7 +227,7 @@ class Relay:
         elif self._prefetcher.is_for_workers(item):
             if self._seeder.hears_anyone() and not is_compacted(item):
                 self._seeds.put(item, data)
-            self._seeder.seed(item, has_crossed=has_crossed)
+            self._seeder.seed(item, has_crossed=has_crossed, has_sibling=self._link.has_fit_sibling)
 
     def _listed_workers(self) -> list[str]:
         return [it.address for it in self._client.cluster.workers if it.region == self._node.region]

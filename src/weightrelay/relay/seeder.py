@@ -3,6 +3,10 @@
 Workers can feed each other only if they hold the same part of the model, so each part has a tracker
 of its own. Every piece is seeded in each, and a worker ignores those that don't touch its part. So
 a relay needn't know what a part covers.
+
+If a region splits the model in several ways, many parts need each piece, and three seeds in each
+would be too many copies. A piece then gets one seed in each part at first. The other two follow a
+little later, and request it only if the first has not passed it on.
 """
 
 import asyncio
@@ -14,7 +18,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import Item, is_compacted
+from weightrelay.codec.piece import Item, PieceName, is_compacted
 from weightrelay.protocol.announcements import (
     FromSubscriber,
     Hello,
@@ -35,6 +39,7 @@ from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
 # Each costs work for each piece. Further parts share the whole model's, and rely on stalls.
 _MOST_TRACKERS = 256
+_LATER_SEEDS_STALLS = 0.4  # That is 2 s, of the 3 that a bad peer may cost.
 
 
 class Seeder(Uploader):
@@ -71,14 +76,32 @@ class Seeder(Uploader):
         self._gathering_at_s: dict[Subscriber, float] = {}  # when each last awaited a keyframe
         self._listed = listed
         self._addresses: dict[Subscriber, str] = {}
+        self._stages: dict[int, int] = {}  # of each part that has a worker, by its tag
         self._empty_at_s: dict[Subscriber, float] = {}  # when each last said that it has nothing
         held.listeners.append(self._on_change)
 
-    def seed(self, item: Item, *, has_crossed: bool) -> None:
+    def seed(
+        self, item: Item, *, has_crossed: bool, has_sibling: Callable[[], bool] = bool
+    ) -> None:
         """Not a compacted keyframe, which no worker needs unless it says so."""
-        if not is_compacted(item):
+
+        def seed_each_part(*, is_owner: bool) -> None:
             for tracker in self._trackers.values():
-                tracker.seed(item, is_owner=has_crossed)
+                tracker.seed(item, is_owner=is_owner)
+
+        def seed_later() -> None:
+            if item in self._held:
+                seed_each_part(is_owner=True)
+                self.announce(locate(item)[0])
+
+        if is_compacted(item):
+            return
+        if has_crossed and isinstance(item, PieceName) and len(set(self._stages.values())) > 1:
+            asyncio.get_running_loop().call_later(_LATER_SEEDS_STALLS * self._stall_s, seed_later)
+            if not has_sibling():  # That would give the first seeds.
+                seed_each_part(is_owner=False)
+        else:
+            seed_each_part(is_owner=has_crossed)
 
     def seed_among_waiting(self, piece: Item, *, has_crossed: bool) -> None:
         """For a piece of an old keyframe, which the region's other workers would not take."""
@@ -158,6 +181,7 @@ class Seeder(Uploader):
         if tag not in self._trackers:
             self._trackers[tag] = self._new_tracker()
         tracker, self._addresses[subscriber] = self._trackers[tag], hello.address
+        self._stages.setdefault(tag, hello.stages)
         subscriber.send(PeerList(tracker.join(subscriber, hello.address, subscriber.host)))
         self._refresh_if_few(tracker)
 
@@ -215,6 +239,8 @@ class Seeder(Uploader):
         self._addresses.pop(subscriber, None)
         self._empty_at_s.pop(subscriber, None)
         self._refresh_if_few(tracker)
+        if not tracker:
+            self._stages.pop(tag, None)
         if tag and not tracker:
             del self._trackers[tag]
 

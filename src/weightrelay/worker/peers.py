@@ -58,7 +58,8 @@ class Peers(Uploader):
         part: Part = WHOLE,
     ) -> None:
         super().__init__(held, read)
-        self.hello = Hello(address, 0 if part == WHOLE else 1 + zlib.crc32(str(part).encode()))
+        tag = 0 if part == WHOLE else 1 + zlib.crc32(str(part).encode())
+        self.hello = Hello(address, tag, part.count if part.pattern is None else 0)
         self._relays = relays
         self._scheduler = scheduler
         self._fetcher = fetcher
