@@ -50,7 +50,7 @@ A seed that doesn't want a piece doesn't pass it on. So a relay keeps one tracke
 each. That wastes announcements, but the relay never runs a worker's regular expression, and needs no manifest to seed a pending piece.
 With six replicas of three hosts, two relays sent 3.6 copies of the keyframe between them, and 3.1 of each delta.
 The campaign's region splits a model of 10 MB in three ways, and its parts share most ranges. There one relay sent up to 5.5 copies of a concentrated delta, and the checker's
-limit of 4 failed. That limit can hold only for each way of splitting, unless hosts of different parts feed each other, so it is now counted so.
+limit of 4 failed. That limit can hold only for each way of splitting, unless hosts of different parts feed each other, we thought, and counted it so. [It has since been fixed](bugs/t47-a-model-split-in-several-ways.md).
 Past 256 names, the rest share one tracker.
 
 ## Where 1.2 was missed

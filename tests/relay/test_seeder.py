@@ -1,3 +1,4 @@
+import asyncio
 from unittest.mock import Mock
 
 import pytest
@@ -43,3 +44,40 @@ def test_an_old_keyframe_is_fetched_at_once_only_if_no_worker_can_have_the_weigh
     for subscriber in subscribers[:empty]:
         seeder._on_message(subscriber, Waiting(Series(Attempt(1, 1, 1)), False, has_nothing=True))
     assert fetch.called == is_fetched
+
+
+def seeds_at_once_and_later(stages: list[int], *, has_sibling: bool) -> list[int]:
+    """Of a piece's owner, in all of these parts, of two hosts each."""
+
+    async def count() -> list[int]:
+        piece = PieceName(Attempt(2, 1, 1), 0)
+        (series, position), seeder = (
+            locate(piece),
+            Seeder(ItemSet([piece]), Mock(), 0, Mock(), Mock()),
+        )
+        hosts = [Subscriber() for _ in 2 * stages]
+        for number, host in enumerate(hosts):
+            seeder._on_message(host, Hello(f"host{number}:1", 1 + number // 2, stages[number // 2]))
+        seeder.seed(piece, has_crossed=True, has_sibling=lambda: has_sibling)
+        counts = []
+        for _ in range(2):
+            counts.append(sum(seeder._shown_to(it, series) >> position for it in hosts))
+            await asyncio.sleep(0.001)  # The later seeds' timer is due before this one.
+        return counts
+
+    return asyncio.run(count())
+
+
+@pytest.mark.parametrize(("has_sibling", "at_once"), [(True, 0), (False, 3)])
+def test_a_model_that_is_split_in_several_ways_gets_most_of_its_seeds_later(
+    has_sibling: bool, at_once: int
+) -> None:
+    assert seeds_at_once_and_later([0, 2, 3], has_sibling=has_sibling) == [at_once, 6]
+
+
+@pytest.mark.xfail(strict=True, raises=OverflowError, reason="T47: patterns count as one way")
+def test_a_relay_sends_4_copies_of_a_model_that_three_sets_of_patterns_split() -> None:
+    """Of half of the pieces it is the owner, and sends its sibling one too."""
+    as_owner, otherwise = seeds_at_once_and_later([0, 0, 0], has_sibling=True)[0] + 1, 3
+    if (copies := (as_owner + otherwise) / 2) > 4:
+        raise OverflowError(f"it sends {copies} copies")
