@@ -9,7 +9,6 @@ import pytest
 from tests.known.test_simulated_bugs import BugShows
 from tests.simulation.test_cold_deadlines import _ideal_and_real_lag_s
 from tests.simulation.test_link import _LOST_S, _SHAPE, _USUAL, _relays_are_parted, _started
-from tests.simulation.test_queued import _serves_what_it_was_copying
 from tests.simulation.test_returning_relays import _apart
 from tests.simulation.wire import Socket
 from weightrelay.protocol.announcements import Announcement, Stalled
@@ -102,9 +101,3 @@ def test_a_version_is_in_time_during_a_cold_start_of_unlisted_workers() -> None:
     assert ideal_s <= 30, "it would be excused"
     if lag_s > 30:
         raise BugShows(f"it took {lag_s:.1f} s")
-
-
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="T44: its first host has named the head")
-def test_a_later_host_serves_what_it_was_copying_while_the_head_is_crossing() -> None:
-    if not _apart(_serves_what_it_was_copying, 2):
-        raise BugShows("it waits for the head")

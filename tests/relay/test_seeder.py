@@ -68,7 +68,7 @@ def seeds_at_once_and_later(stages: list[int], *, has_sibling: bool) -> list[int
     return asyncio.run(count())
 
 
-@pytest.mark.parametrize(("has_sibling", "at_once"), [(True, 0), (False, 3)])
+@pytest.mark.parametrize(("has_sibling", "at_once"), [(True, 1), (False, 3)])
 def test_a_model_that_is_split_in_several_ways_gets_most_of_its_seeds_later(
     has_sibling: bool, at_once: int
 ) -> None:

@@ -96,7 +96,7 @@ def test_a_version_that_has_arrived_does_not_wait_for_the_next(hosts: int) -> No
         assert pool.apply(_serves_what_has_arrived, [hosts])
 
 
-def _serves_what_it_was_copying(hosts: int = 1) -> bool:
+def _serves_what_it_was_copying() -> bool:
     manifest, piece, is_within_reach = Swarm.manifest, Swarm.piece, Swarm.is_within_reach
 
     async def queued(swarm: Swarm, attempt: Attempt) -> Manifest:
@@ -112,9 +112,8 @@ def _serves_what_it_was_copying(hosts: int = 1) -> bool:
     def has_arrived(swarm: Swarm, item: Any) -> bool:
         return getattr(item, "attempt", item).version <= copied and is_within_reach(swarm, item)
 
-    shape = dataclasses.replace(_SHAPE, hosts=hosts)
     with (
-        (Crowd if hosts == 1 else Replicas).running(world := World(seed=1), shape) as fleet,
+        Crowd.running(world := World(seed=1), _SHAPE) as fleet,
         patch("tests.simulation.roles.Options", _deltas_only),
         patch("weightrelay.store.replicator.version_to_compact", lambda *_: None),
     ):

@@ -25,7 +25,7 @@ from typing import Generic, TypeVar
 
 from weightrelay.codec.piece import Item, attempt_of
 from weightrelay.codec.placement import MAX_PIECES, PIECES_PER_RANGE
-from weightrelay.protocol.announcements import ALL, ItemSet, Series
+from weightrelay.protocol.announcements import ItemSet, Series
 
 T = TypeVar("T")
 W = TypeVar("W", bound=Hashable)
@@ -146,9 +146,14 @@ class Tracker(Generic[W]):
     """A worker is known by its connection, `W`, so that none can speak in another's name."""
 
     def __init__(
-        self, rng: random.Random, stall_s: float, spreading: ItemSet | None = None
+        self,
+        rng: random.Random,
+        stall_s: float,
+        spreading: ItemSet | None = None,
+        held_back: ItemSet | None = None,
     ) -> None:
-        """What is in `spreading` is shown only to its seeds: see `spreading_s`."""
+        """What is in `spreading` is shown only to its seeds: see `spreading_s`. A part's only
+        worker is shown even that, but not what is `held_back` for another relay to send."""
         self._rng = rng
         self._stall_s = stall_s
         self._workers: dict[W, _Worker] = {}
@@ -157,6 +162,7 @@ class Tracker(Generic[W]):
         self._round = _Round[W](-math.inf)
         self._newest_version = 0
         self.spreading = spreading or ItemSet()
+        self._held_back = held_back or ItemSet()
 
     def __len__(self) -> int:
         return len(self._workers)
@@ -218,7 +224,7 @@ class Tracker(Generic[W]):
             return 0
         last_shown = max(known.unchoked_version, known.rescued_version)
         if len(self._workers) == 1:
-            return ALL
+            return ~self._held_back[series] | known.seeded[series]
         unchoked = ~self.spreading[series] if series.version <= last_shown else 0
         return unchoked | known.seeded[series]
 

@@ -5,8 +5,9 @@ of its own. Every piece is seeded in each, and a worker ignores those that don't
 a relay needn't know what a part covers.
 
 If a region splits the model in several ways, many parts need each piece, and three seeds in each
-would be too many copies. A piece then gets one seed in each part at first. The other two follow a
-little later, and request it only if the first has not passed it on.
+would be too many copies. A piece then gets one seed in each part at first: in half of the parts
+from its owner, and in the rest from the other relay. The usual seeds follow a little later, and
+request it only if they still lack it.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import Item, PieceName, is_compacted
+from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.protocol.announcements import (
     FromSubscriber,
     Hello,
@@ -39,7 +40,7 @@ from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
 # Each costs work for each piece. Further parts share the whole model's, and rely on stalls.
 _MOST_TRACKERS = 256
-_LATER_SEEDS_STALLS = 0.4  # That is 2 s, of the 3 that a bad peer may cost.
+_HELD_BACK_STALLS = 0.4  # That is 2 s, of the 3 that a bad peer may cost.
 
 
 class Seeder(Uploader):
@@ -60,7 +61,10 @@ class Seeder(Uploader):
         super().__init__(held, ahead.read)
         self.on_request = ahead.prepare
         self._spreading, rng = ItemSet(), random.Random(secrets.randbits(64))
-        self._new_tracker = partial(Tracker[Subscriber], rng, stall_s, self._spreading)
+        self._held_back = ItemSet()
+        self._new_tracker = partial(
+            Tracker[Subscriber], rng, stall_s, self._spreading, self._held_back
+        )
         self._trackers = {0: self._new_tracker()}  # by the tag of their part
         self._part_tags: dict[Subscriber, int] = {}
         self._on_lacking, self._on_waiting = on_lacking, on_waiting
@@ -84,24 +88,28 @@ class Seeder(Uploader):
         self, item: Item, *, has_crossed: bool, has_sibling: Callable[[], bool] = bool
     ) -> None:
         """Not a compacted keyframe, which no worker needs unless it says so."""
-
-        def seed_each_part(*, is_owner: bool) -> None:
-            for tracker in self._trackers.values():
-                tracker.seed(item, is_owner=is_owner)
-
-        def seed_later() -> None:
-            if item in self._held:
-                seed_each_part(is_owner=True)
-                self.announce(locate(item)[0])
-
         if is_compacted(item):
             return
-        if has_crossed and isinstance(item, PieceName) and len(set(self._stages.values())) > 1:
-            asyncio.get_running_loop().call_later(_LATER_SEEDS_STALLS * self._stall_s, seed_later)
-            if not has_sibling():  # That would give the first seeds.
-                seed_each_part(is_owner=False)
-        else:
-            seed_each_part(is_owner=has_crossed)
+        if len(set(self._stages.values())) <= 1:
+            self._seed_each_part(item, has_crossed)
+            return
+        first = [self._trackers[tag] for tag in sorted(self._stages)]
+        for tracker in first[has_crossed::2] if has_sibling() else first:
+            tracker.seed(item, is_owner=False)
+        self._held_back.add(item)
+        asyncio.get_running_loop().call_later(
+            _HELD_BACK_STALLS * self._stall_s, self._release, item, has_crossed
+        )
+
+    def _seed_each_part(self, item: Item, is_owner: bool) -> None:
+        for tracker in self._trackers.values():
+            tracker.seed(item, is_owner=is_owner)
+
+    def _release(self, item: Item, is_owner: bool) -> None:
+        self._held_back.discard(item)
+        if item in self._held:
+            self._seed_each_part(item, is_owner)
+            self.announce(locate(item)[0])
 
     def seed_among_waiting(self, piece: Item, *, has_crossed: bool) -> None:
         """For a piece of an old keyframe, which the region's other workers would not take."""
