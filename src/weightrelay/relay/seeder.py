@@ -40,7 +40,7 @@ from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
 # Each costs work for each piece. Further parts share the whole model's, and rely on stalls.
 _MOST_TRACKERS = 256
-_HELD_BACK_STALLS = 0.4  # That is 2 s, of the 3 that a bad peer may cost.
+_HELD_BACK_S = 2.0  # of the 3 that a bad peer may cost.
 
 
 class Seeder(Uploader):
@@ -93,12 +93,15 @@ class Seeder(Uploader):
         if len(set(self._stages.values())) <= 1:
             self._seed_each_part(item, has_crossed)
             return
-        first = [self._trackers[tag] for tag in sorted(self._stages)]
-        for tracker in first[has_crossed::2] if has_sibling() else first:
-            tracker.seed(item, is_owner=False)
+        tags = sorted(self._stages, key=lambda tag: (self._stages[tag], tag))
+        if has_sibling():
+            middle = (len(tags) - 1) // 2  # The owner also sends the other relay a copy.
+            tags = tags[:middle] if has_crossed else tags[middle:]
+        for tag in tags:
+            self._trackers[tag].seed(item, is_owner=False)
         self._held_back.add(item)
         asyncio.get_running_loop().call_later(
-            _HELD_BACK_STALLS * self._stall_s, self._release, item, has_crossed
+            min(_HELD_BACK_S, self._stall_s), self._release, item, has_crossed
         )
 
     def _seed_each_part(self, item: Item, is_owner: bool) -> None:
