@@ -360,3 +360,4 @@
 - [k80-a-dropped-sharded-publisher](k80-a-dropped-sharded-publisher.md): A sharded publisher that was dropped logged an unexpected error (K80)
 - [j7-a-short-request-runs-again](j7-a-short-request-runs-again.md): J7, a request that only seemed short is drawn again, which favours short replies
 - [t40-cut-chats-lose-their-tokens](t40-cut-chats-lose-their-tokens.md): T40, cut chats with `top_logprobs` lost their tokens
+- [t47-a-model-split-in-several-ways](t47-a-model-split-in-several-ways.md): T47, a relay sent over 4 copies if its region split the model in several ways

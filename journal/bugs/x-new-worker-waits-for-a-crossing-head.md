@@ -15,3 +15,4 @@ It moves to the head at once if it would be over 3 behind, or is no longer kept.
 **Tests.** `test_a_new_worker_serves_what_its_peer_has_while_the_head_is_crossing`, and `test_a_new_worker_finishes_its_copy_while_a_long_version_crosses`, which has a real queue on the link, for a delta and for a keyframe.
 
 **Cost.** A new worker may swap, and its engine load, once more. Only a replica's first host stays behind a delta. The others build what it names, so a later host that joins still waits for a crossing delta.
+That is by reading. The first test above passed when it was run with a replica of two hosts.

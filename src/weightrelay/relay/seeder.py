@@ -5,7 +5,7 @@ of its own. Every piece is seeded in each, and a worker ignores those that don't
 a relay needn't know what a part covers.
 
 If a region splits the model in several ways, many parts need each piece, and three seeds in each
-would be too many copies. A piece then gets one seed in each part at first: in half of the parts
+would be too many copies. A piece then gets one seed in each part at first: in some of the parts
 from its owner, and in the rest from the other relay. The usual seeds follow a little later, and
 request it only if they still lack it.
 """
