@@ -361,3 +361,5 @@
 - [j7-a-short-request-runs-again](j7-a-short-request-runs-again.md): J7, a request that only seemed short is drawn again, which favours short replies
 - [t40-cut-chats-lose-their-tokens](t40-cut-chats-lose-their-tokens.md): T40, cut chats with `top_logprobs` lost their tokens
 - [t47-a-model-split-in-several-ways](t47-a-model-split-in-several-ways.md): T47, a relay sent over 4 copies if its region split the model in several ways
+- [f15-outdated-scripts](f15-outdated-scripts.md): F15, eight old scripts no longer ran
+- [x-keyframe-beyond-the-head](x-keyframe-beyond-the-head.md): A state with a keyframe beyond its head raised a bare `ValueError`

@@ -17,3 +17,4 @@ A restart takes the guard's start longer. etcd's machines and its image need wei
 
 **Trying to break it.** An independent test found three ways in which the first fix kept two sound members from starting after a power cut. An empty member showed the others nothing. One whose etcd couldn't start had the first turn for ever.
 And the guard listened only on the first of several peer URLs. All are mended (`test_two_sound_members_start_unaided_beside_a_bad_one`).
+That mend needed to write beside the data, and kept etcd from starting where it may not. It now does without.

@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Fenced, Missing, Unavailable
+from weightrelay.errors import BadLog, Corrupt, Fenced, Missing, Unavailable
 from weightrelay.protocol.catchup import choose_keyframe
 from weightrelay.protocol.keeps import add_keep, remove_keep, room_advice
 from weightrelay.protocol.log import (
@@ -320,3 +320,9 @@ def test_the_compacted_keyframe_of_a_keep_that_is_let_go_stays_for_its_rollback(
     keep = Chain((Keyframe(entry(2), KEYFRAME_BYTES, compacted=True),), entry(2))
     state = take_fence(replace(with_an_old_keep(), keeps=(keep,)), 8, 15.0, rolling_back_to=2)
     assert not is_superseded(entry(2).attempt, remove_keep(state, 2))
+
+
+def test_keyframes_from_beyond_the_head_are_corrupt() -> None:
+    later, last = (Keyframe(entry(it), KEYFRAME_BYTES, compacted=True) for it in (5, 6))
+    with pytest.raises(Corrupt):
+        record_keyframe(replace(log_of(2), keyframes=(later,), compacting=last.entry), last)

@@ -29,4 +29,5 @@ def hold_back(config: Path, own: etcd.Member) -> None:
         failures = last.failures + 1 if last.disk == disk else 0
     state = Waiting(None, [], disk, failures)
     turn.wait(lambda: state, lambda look: look.through or turn.has_come(look.peers, state))
-    beside("last-start").write_bytes(messages.encode(state))
+    with contextlib.suppress(OSError):  # etcd's user may have only the data's own folder.
+        beside("last-start").write_bytes(messages.encode(state))

@@ -419,6 +419,8 @@ def release_older_chain(state: LogState, kept: Keyframe, versions: int = 1) -> L
 
 def _from(state: LogState, oldest: Keyframe) -> LogState:
     """Only the oldest ever go: readers learn from the floor alone that their keyframe has."""
+    if state.head is None or oldest.version > state.version:
+        raise Corrupt("the log names a keyframe that is later than its head")
     *ended, current = (
         Chain(tuple(it for it in chain.keyframes if it.version >= oldest.version), chain.head)
         for chain in state.chains
