@@ -122,7 +122,7 @@ class TestApart:
         assert error_of(driver, driver.load(version), model) < 1e-3
 
     def test_a_scale_rounds_no_factor_of_16_bits(self, driver: Driver, tmp_path: Path) -> None:
-        trained = with_lora(llama(), lora_alpha=12, target_modules=["q_proj"])
+        trained = with_lora(llama(), 255 / 8192, lora_alpha=12, target_modules=["q_proj"])
         for parameter in trained.parameters():
             parameter.data = parameter.data.bfloat16()
         load = driver.offer(version_of(trained, tmp_path / "m"))
