@@ -11,3 +11,5 @@ Leads of an independent test of the stores.
 **Tests.** `tests/simulation/test_small_stores.py`.
 
 **Cost.** One more field in a request to replicate.
+
+**Left.** An independent test found that a region can't get a piece that only the bucket has, since stores announce to relays only what is on their disks (`test_a_region_exports_a_version_that_only_the_bucket_has`).

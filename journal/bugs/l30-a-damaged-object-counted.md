@@ -13,6 +13,13 @@ Comparing the ETag with an MD5 of our own would need no read, but an encrypted b
 
 **Cost.** Each store reads each object once, and a commit waits for two to have read the delta. A store that is new, or has just been upgraded, reads the head's chain before it counts for a commit. There is no cost without a bucket.
 
+`publish` of 300 MB with `up`'s bucket, all on three cores, old and new in turn. The new figures include [that bucket's syncs](l30-the-local-bucket.md).
+
+| | Before | After |
+|---|---|---|
+| The keyframe | 3.58, 3.32, 3.82 s | 4.20, 3.87, 4.11 s |
+| The median of five deltas of 3% | 0.88, 0.85, 0.72 s | 1.04, 1.13, 1.09 s |
+
 **Trying to break it.** At first a store forgot at each restart what it had read. An independent test restarted one while another was down, and a delta's `publish` took 147 s where 1.4 would do.
 The store now saves those stamps (`test_a_delta_does_not_wait_for_restarted_stores_to_read_the_keyframe_again`).
 
