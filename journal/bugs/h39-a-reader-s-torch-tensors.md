@@ -14,6 +14,6 @@ had to unlink, and so waited 10 s in vain for that room.
 **Cost.** None.
 
 **Still open.** A reader that is paused in a pin ([H8](h8-paused-reader.md)), or that keeps `weights.path` open by itself.
-The latter now gets [a copy](w43-arrays-that-outlive-a-pin.md#a-mapping-that-the-program-made-by-itself), if there is room for one.
+A mapping of it now gets [a copy](w43-arrays-that-outlive-a-pin.md#a-mapping-that-the-program-made-by-itself), if there is room for one. A file that is merely open does not (`test_a_file_that_is_left_open_costs_the_worker_no_buffer`, expected to fail).
 
 A reader also dies of SIGBUS if someone cuts its file short (K71, J30). Only a memfd can be sealed against that, and it has no name, so a restart could not take it up (U1). That was not built.

@@ -18,6 +18,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.restarts import Restart, may_restart
+from weightrelay.worker.mapping import is_reserved
 
 
 def known(reason: str) -> pytest.MarkDecorator:
@@ -55,6 +56,17 @@ def test_a_reader_outlives_a_file_that_was_cut_short(tmp_path: Path) -> None:
     if reader.returncode == -signal.SIGBUS:
         pytest.fail("it has died")
     assert reader.returncode == 0
+
+
+@known("K68: an open file's offset can't be moved to a copy")
+def test_a_file_that_is_left_open_costs_the_worker_no_buffer(launch: Launch, train: Train) -> None:
+    local = launch(settings=Settings(cutoff_s=6.0))
+    local.wait_for_version(train(local).publish().number)
+    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+        file = weights.path.open("rb")
+    with file:
+        if is_reserved(weights.path):
+            pytest.fail("the worker will need a third")
 
 
 @known("S24: a relay can't tell an invented worker from a real one")
