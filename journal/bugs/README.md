@@ -363,3 +363,4 @@
 - [t47-a-model-split-in-several-ways](t47-a-model-split-in-several-ways.md): T47, a relay sent over 4 copies if its region split the model in several ways
 - [f15-outdated-scripts](f15-outdated-scripts.md): F15, eight old scripts no longer ran
 - [x-keyframe-beyond-the-head](x-keyframe-beyond-the-head.md): A state with a keyframe beyond its head raised a bare `ValueError`
+- [k43-a-hostile-store](k43-a-hostile-store.md): K43, one hostile store, or etcd, can lie about the head (open)
