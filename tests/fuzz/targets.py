@@ -375,7 +375,8 @@ def use_state(state: LogState) -> None:
     retention.is_garbage(ATTEMPT, state, None)
     retention.is_sent(state, 7, 200)
     log.begin_compaction(state, 20)
-    log.record_keyframe(state, Keyframe(ENTRY, 1, compacted=True))
+    with contextlib.suppress(Corrupt):
+        log.record_keyframe(state, Keyframe(ENTRY, 1, compacted=True))
     with contextlib.suppress(Missing):
         catchup.choose_keyframe(state, OLDER)
     with contextlib.suppress(BadLog):
