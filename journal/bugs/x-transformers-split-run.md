@@ -18,5 +18,5 @@ characters (227 of 1,965 cases), and with byte fallback added some (55 of 972).
 last few tokens. With byte fallback, a character after an invalid byte is spelled by itself. In 7,990 fuzzed cuts, characters other than U+FFFD differed from
 the bytes' own in 891 before, and in none after. `test_no_cut_beside_invalid_bytes_loses_or_adds_a_character` tests it. It costs one more decoding of a dozen tokens for each token.
 
-**Still open (W23).** A U+FFFD just before a cut is lost, whether it is true or stands for invalid bytes: it looks like half a character until the next token. Having the
+**Since cured (W23),** as `test_a_replacement_character_just_before_a_cut_is_kept` shows. A U+FFFD just before a cut was lost, whether it is true or stands for invalid bytes: it looks like half a character until the next token. Having the
 continuation spell it would repeat one that ends a user's own token ids. With byte fallback, the number of U+FFFDs for invalid bytes can be off without a cut too.

@@ -76,3 +76,13 @@ def test_ranks_that_another_launcher_started_do_not_each_publish_alone() -> None
     distributed = {"torch.distributed": Mock(get_world_size=lambda: 4)}
     with patch.dict(sys.modules, distributed), pytest.raises(BadConfig, match="has 4 ranks"):
         found(BATCH)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K79: there are only 9,000 ports")
+def test_jobs_that_are_far_apart_have_ports_of_their_own() -> None:
+    assert found(SRUN).leader != found(SRUN, "SLURM_JOB_ID=9002").leader
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J35: it has the step's variables")
+def test_a_job_of_the_same_size_that_a_task_submits_is_one_process() -> None:
+    assert found(SRUN, BATCH, "SLURM_JOB_ID=3") == ALONE
