@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from unittest.mock import AsyncMock, MagicMock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +18,9 @@ from weightrelay import BadConfig, Rejected, Unavailable, Workers
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import OBSERVER_IP, Namespaces, can_make_namespaces
+from weightrelay.rollouts.balancer import Balancer
+from weightrelay.rollouts.gateway import Gateway
+from weightrelay.rollouts.workers import _Batch
 from weightrelay.segments import Rollout
 
 ADMITTED = 'weightrelay_rollouts_total{outcome="admitted"}'
@@ -174,3 +178,17 @@ def test_a_rollout_keeps_the_tokens_that_it_had_when_its_worker_ended(
     assert len(made.token_ids) == 150
     if [it.version for it in made.segments] != [1, 2]:
         pytest.fail("it was drawn again")
+
+
+def test_a_finished_rollout_waits_for_no_worker_to_divide_its_text() -> None:
+    spans = [
+        {"version": it + 1, "hash": "h", "step": it, "run": 1, "start": it, "end": it + 1}
+        for it in range(2)
+    ]
+    choice = {"text": "ab", "token_ids": [1, 2], "finish_reason": "length", "weights_spans": spans}
+    reply = {"prompt_token_ids": [0], "choices": [choice]}
+    post = AsyncMock(side_effect=[reply, *[Unavailable("it is draining")] * 3])
+    client = MagicMock(cluster=MagicMock(keys_dir=None))
+    with patch.object(Gateway, "post", post), patch.object(Balancer, "choose", return_value="w:1"):
+        [made] = asyncio.run(_Batch(client, MagicMock(), {"max_tokens": 2}, 900).run(["a"]))
+    assert (made.text, post.call_count) == ("ab", 2)

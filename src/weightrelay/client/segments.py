@@ -149,6 +149,11 @@ async def _roll_out(
     return await continuation.divide_text(rollout) if asked.get(_ACROSS) else rollout
 
 
+def is_optional(route: str, body: _Json) -> bool:
+    """Whether a request only divides a whole rollout's text. It then does without a reply."""
+    return route.endswith("/decode") and body["max_tokens"] == 1
+
+
 def _with_client_options(client: "AsyncOpenAI", asked: _Json) -> "AsyncOpenAI":
     """Takes out of `asked` what OpenAI's `create` keeps out of the body. A header that names a
     version becomes its field, since it bears on how the rollout goes on."""

@@ -159,7 +159,7 @@ class _Batch:
             await self._pause(requests)
         return rollout
 
-    async def _send(self, requests: _Requests, route: str, body: object) -> object:
+    async def _send(self, requests: _Requests, route: str, body: Any) -> object:
         balancer = self._balancer
         while True:
             worker = await self._worker_for(requests)
@@ -170,6 +170,8 @@ class _Batch:
             except Unavailable as error:
                 is_misconfigured = isinstance(error, Misconfigured)
                 balancer.rest(worker, now_s(), is_misconfigured=is_misconfigured)
+                if segments.is_optional(route, body):
+                    raise
                 if is_misconfigured and self._is_hopeless():
                     raise BadConfig(f"{worker}: {error}") from None
                 requests.note_failure(f"{worker}: {error}")
