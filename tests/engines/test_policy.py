@@ -600,3 +600,11 @@ def test_hooks_for_statistics_and_for_dropout_are_left_alone() -> None:
     model.lm_head.register_forward_hook(mask)
     with pytest.raises(BadWeights, match="changes its logits"):
         published(model)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W37: a layer has the old value")
+def test_a_setting_that_is_changed_on_the_routers_by_hand_is_published() -> None:
+    model = tiny_model("qwen3_moe", **EXPERTS)
+    for layer in model.model.layers:
+        layer.mlp.gate.top_k = 2
+    assert published_settings(model)["num_experts_per_tok"] == 2
