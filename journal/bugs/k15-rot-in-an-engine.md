@@ -14,3 +14,4 @@ A parameter that changes at once after two loads in a row is taken for one that 
 **Not taken.** Ignoring any parameter that has changed twice: a weak cell flips again and again.
 
 **Still open.** Answers before a pass are wrong. Nothing sees an adapter's slot, what a kernel has packed outside the parameters (on a CPU, vLLM's matrices), vLLM's later engines under data parallelism or any under `--enable-eplb`, or the copies that the transformers engine makes of converted weights.
+An independent test also found that two flipped sign bits in one parameter cancel in vLLM's sum, which has the parameter's own width. A wider one may need a copy on the device. On loaded cores it once waited 45 s in vain, perhaps since a pass's time includes its wait for the engine.
