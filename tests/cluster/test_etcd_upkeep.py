@@ -83,7 +83,12 @@ def test_an_etcd_that_never_compacts_itself_is_compacted_once_it_is_half_full(
     async def neglect() -> None:
         async with Client(local.cluster, Keyring(local.cluster, Role.TRAINER)) as client:
             await fill(client)
-            await retry(lambda: Log(local.cluster, client).change(after_many_changes), 60)
+            log = Log(local.cluster, client)
+            # The log goes on changing, as etcd brings its gauge up to date only when it writes.
+            async with asyncio.timeout(60):
+                while used_bytes() >= quota_bytes / 2:
+                    await retry(lambda: log.change(after_many_changes), 60)
+                    await asyncio.sleep(0.5)
 
     asyncio.run(neglect())
-    wait_until(lambda: used_bytes() < quota_bytes / 2, "a compaction")
+    assert metric(local, MEMBERS[0], "etcd_debugging_mvcc_compact_revision") > 0
