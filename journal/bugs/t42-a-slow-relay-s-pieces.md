@@ -32,5 +32,7 @@ Its sibling then owns everything, has the whole limit, and fetches whatever the 
 **Cost.** A new message between relays. A relay that is wrongly found slow loses what was on its way, about half a second of the link, and what its sibling had yet to copy crosses again.
 At a NIC of 0.8, 3.6 s of the link are wasted, where B13 allows 3. None of this has been measured at full size.
 
+**Trying to break it.** An independent test cut one relay from the stores under a limit. It kept its half, and a delta of 20 s took 33. A relay that reaches no store now gives its part up too.
+
 **Still open.** A relay that *receives* at a crawl is not found slow, since it has nothing to send. Its connections back off, it takes its sibling for dead, and each store that it tries sends a burst that its NIC drops.
 On real processes that broke B13 in one run of two, with 1.2 and 1.3 copies. `test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link` makes the backoff certain, and replaces that script. No fix was tried.

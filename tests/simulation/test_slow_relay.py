@@ -5,7 +5,13 @@ from unittest.mock import patch
 
 import pytest
 
-from tests.simulation.test_link import _SHAPE, Outcome, _slow_down_relay, _started
+from tests.simulation.test_link import (
+    _SHAPE,
+    Outcome,
+    _relay_is_cut_from_the_stores,
+    _slow_down_relay,
+    _started,
+)
 from tests.simulation.test_returning_relays import _apart
 from weightrelay.relay.link import _WIRE_BITS_PER_BYTE, Link
 
@@ -14,7 +20,8 @@ _DUE_S = 28  # of the 30, as the simulated link charges nothing for headers
 
 
 def _beside_a_slow_relay(share: float, is_limited: bool = False) -> Outcome:
-    """Under a limit, that has the link's usual rate, and the link itself is four times as fast."""
+    """Under a limit, that has the link's usual rate, and the link itself is four times as fast.
+    With a share of 0, the relay reaches no store."""
     links, run = list[Link](), Link.run
 
     def note(link: Link) -> Any:
@@ -22,7 +29,10 @@ def _beside_a_slow_relay(share: float, is_limited: bool = False) -> Outcome:
         return run(link)
 
     with patch.object(Link, "run", note), _started(_SHAPE, range_tensors=4) as fleet:
-        _slow_down_relay(fleet, share)
+        if share:
+            _slow_down_relay(fleet, share)
+        else:
+            _relay_is_cut_from_the_stores(fleet)
         if is_limited:
             for link in links:
                 link._limit_bits_per_s = fleet.bytes_per_s * _WIRE_BITS_PER_BYTE
@@ -38,6 +48,7 @@ def test_the_first_dense_delta_is_in_time_however_slow_the_relay_has_turned(shar
     assert outcome.wasted_s < 4
 
 
-def test_a_slow_relay_leaves_its_part_of_a_limit_to_its_sibling() -> None:
-    print(outcome := _apart(_beside_a_slow_relay, 0.05, True))
+@pytest.mark.parametrize("share", [0.05, 0])
+def test_a_slow_relay_leaves_its_part_of_a_limit_to_its_sibling(share: float) -> None:
+    print(outcome := _apart(_beside_a_slow_relay, share, True))
     assert 19 < outcome.worst_lag_s < _DUE_S

@@ -351,7 +351,9 @@ class Link:
         while owing and crossing.has_withdrawn and not had_withdrawn:
             self.fetcher.hang_up(owing.pop())
         crossing.siblings.slow = () if is_slow else self._slow_siblings()
-        fitness = Fitness(self._node.address, is_slow, bool(owing) or not self._is_yielding())
+        reaches_a_store = Presence.UP in map(self.fetcher.presence_of, self._stores())
+        uses_link = bool(owing) or (reaches_a_store and not self._is_yielding())
+        fitness = Fitness(self._node.address, is_slow, uses_link)
         told, self._told = self._told, {}
         for sibling in self._siblings(self._client.cluster):
             self._told[sibling] = self.fetcher.connection_to(sibling), fitness
