@@ -819,3 +819,10 @@ def test_in_a_hurry_a_relay_is_left_alone_while_peers_are_quicker(
     while "relay" not in dict(node.requests()):
         one_second()
     assert least_s <= node.now_s - delivered_at_s <= most_s
+
+
+def test_a_source_cannot_offer_a_manifest_among_snapshot_pieces() -> None:
+    node = Node()
+    node.connect("peer", PEER, held=bits(0, 1))
+    node.want(ALL, SNAPSHOT)
+    assert node.requests() == [("peer", 1)]

@@ -103,6 +103,8 @@ class Scheduler:
 
     def announced(self, name: str, series: Series, held: int, crossing: int = 0) -> None:
         source = self._sources[name]
+        if series.compacted:  # It has no manifest.
+            held = without(held, 1)
         source.announced[series], source.crossing[series] = held, crossing
         source.silent_ticks = 0
         self.link.announced(source, series)
