@@ -96,3 +96,12 @@ def test_a_relay_that_freezes_again_and_again_yields_until_it_has_run_for_a_whil
         relay.send(run_s, 0)
         yielded.append(relay.yielding.is_on)
     assert yielded == [False, True, True, False, False]
+
+
+def test_a_burst_of_acknowledgements_is_no_recovery_while_a_backlog_remains() -> None:
+    relay = Relay()
+    relay.download(500_000)
+    relay.send(4, 50_000)
+    now_s, sent_bytes = relay.now_s + TIMING.tick_s, round(relay.sent_bytes) + LINK_BYTES_PER_S
+    relay.yielding.tick(now_s, sent_bytes, LINK_BYTES_PER_S, lambda _: 2, has_backlog=True)
+    assert relay.yielding.is_on

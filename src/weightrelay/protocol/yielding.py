@@ -70,6 +70,8 @@ class Yielding:
         sent_bytes: int,
         link_bytes_per_s: float,
         copies_due: Callable[[Item], int],
+        *,
+        has_backlog: bool = False,
     ) -> None:
         """A piece that needs seconds on the link doesn't count: a sound NIC may need as long."""
         gap_s, self._ticked_at_s = now_s - self._ticked_at_s, now_s
@@ -99,7 +101,8 @@ class Yielding:
         last_second_bytes = sent_bytes - sent[max(0, len(sent) - 1 - _SECOND_TICKS)]
         enough_bytes = _ENOUGH_SHARE * max(self._link_bytes_per_s)
         if self.is_slow:
-            if last_second_bytes >= self._failed_bytes:
+            # After a loss, TCP acknowledges many seconds' bytes at once.
+            if last_second_bytes >= self._failed_bytes and not has_backlog:
                 self.end()
         elif last_second_bytes >= enough_bytes:
             self._quick_at_s = now_s

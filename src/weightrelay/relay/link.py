@@ -335,7 +335,8 @@ class Link:
 
         link_bytes_per_s = self.scheduler.link.bytes_per_s()
         sent_bytes = self._for_workers.count_sent_bytes() + self._for_siblings.count_sent_bytes()
-        self._yielding.tick(now_s(), sent_bytes, link_bytes_per_s, copies_due)
+        is_busy = self._for_workers.has_backlog()
+        self._yielding.tick(now_s(), sent_bytes, link_bytes_per_s, copies_due, has_backlog=is_busy)
         if self._is_yielding() and not was_on:
             logger.warning("this relay is slow to pass pieces on, so it gives up its share")
 
