@@ -27,12 +27,21 @@ Its sibling then owns everything, has the whole limit, and fetches whatever the 
 | Real processes under a limit, 17 s on the link | 36 to 42, from the earlier page | 18.1, 17.0 |
 | Virtual time, a NIC of 0.05 and of 0.2 | 35.9, 35.0 | 22 or less |
 
-**Tests.** `tests/simulation/test_slow_relay.py`, and the two scripts that first showed it.
+**Tests.** `tests/simulation/test_slow_relay.py`, and the script that first showed it under a limit.
 
 **Cost.** A new message between relays. A relay that is wrongly found slow loses what was on its way, about half a second of the link, and what its sibling had yet to copy crosses again.
 At a NIC of 0.8, 3.6 s of the link are wasted, where B13 allows 3. None of this has been measured at full size.
 
 **Trying to break it.** An independent test cut one relay from the stores under a limit. It kept its half, and a delta of 20 s took 33. A relay that reaches no store now gives its part up too.
+The same case then took 31.7 s on overloaded cores, and 20.8 s in a second run. The first was not traced.
 
-**Still open.** A relay that *receives* at a crawl is not found slow, since it has nothing to send. Its connections back off, it takes its sibling for dead, and each store that it tries sends a burst that its NIC drops.
+**Many runs side by side,** on four crowded cores, found two more. Under a limit 6 of 6 were in time. Without one, 2 of 12 took 35.3 and 32.3 s.
+In the one that has logs, the relay had taken itself to have recovered, probably since TCP acknowledges many bytes at once after a loss. It now also needs to have no backlog.
+Eight more runs took 24.0, 25.7, 23.3, 24.1, 24.6, **30.4**, 25.2 and 27.6 s.
+
+**Still open.** In that late run, the slow NIC held up the relay's own downloads to a piece in 6 s. It was never found slow, since such pieces don't count, and its claims cost a stall.
+So the script still fails now and then, and CI doesn't run it. `test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly` has a like case, which is certain.
+Next to try: count the time for which a relay has had a backlog, whatever has crossed.
+
+**Also open.** A relay that *receives* at a crawl is not found slow, since it has nothing to send. Its connections back off, it takes its sibling for dead, and each store that it tries sends a burst that its NIC drops.
 On real processes that broke B13 in one run of two, with 1.2 and 1.3 copies. `test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link` makes the backoff certain, and replaces that script. No fix was tried.

@@ -31,7 +31,6 @@ BUGS = [
     pytest.param(
         "under_a_link_limit_one_slow_relay_still_makes_a_dense_delta_late", marks=NEEDS_ROOT
     ),
-    pytest.param("the_first_dense_delta_after_a_relay_turns_slow_is_often_late", marks=NEEDS_ROOT),
     bug("T22", "deltas_cross_a_very_slow_link_twice", needs_root=True),
     # The case that first showed T22, which is fixed.
     pytest.param("deltas_cross_a_very_slow_link_twice --300", marks=NEEDS_ROOT),

@@ -1,6 +1,7 @@
 """B8: one relay's NIC falls to a fifth of the link's rate, and the next delta, of 18%, is late.
 
-About one run in two shows it. It needs root. With --control the fault is left out.
+About one run in eight shows it, so it is run by hand, and test_link_bugs.py has a certain case.
+It needs root. With --control the fault is left out.
 """
 
 import sys
