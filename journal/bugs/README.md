@@ -364,3 +364,4 @@
 - [f15-outdated-scripts](f15-outdated-scripts.md): F15, eight old scripts no longer ran
 - [x-keyframe-beyond-the-head](x-keyframe-beyond-the-head.md): A state with a keyframe beyond its head raised a bare `ValueError`
 - [k43-a-hostile-store](k43-a-hostile-store.md): K43, one hostile store, or etcd, can lie about the head (open)
+- [x-manifest-among-snapshot-pieces](x-manifest-among-snapshot-pieces.md): An announcement could make the scheduler raise KeyError

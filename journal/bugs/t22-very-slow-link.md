@@ -40,5 +40,3 @@ One drop to 160 kbit/s in mid-transfer took 43 s where 29 are ideal, at 2.7 copi
 
 **A piece that needs over 15 s** is still open too. A relay that has not yet timed the link gives its sibling a stall and twice 5 s, and then fetches the piece itself. On virtual time, one piece of 21 s took 28, at 1.3 copies,
 with each of eight seeds (`test_a_piece_that_needs_over_15_s_on_the_link_crosses_once`). Waiting longer would give a false claim as long, so a store would have to vouch that it is sending. We have not tried that.
-
-**A certain trigger.** At 100 kbit/s the script now counts only lateness, of a delta that an ideal link needs 29.7 s for. That took 48.7 s, at 1.75 copies. No further fix was tried.
