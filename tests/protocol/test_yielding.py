@@ -52,6 +52,17 @@ def test_it_yields_until_it_has_been_seen_to_send_quickly_however_long_that_is()
     assert not relay.yielding.is_on
 
 
+@pytest.mark.parametrize(("share", "yields"), [(0.1, False), (1, True)])
+def test_or_until_its_sibling_starves_it(share: float, yields: bool) -> None:
+    relay = Relay()
+    relay.download(500_000)
+    relay.send(3, 50_000)
+    for tick in range(round(2 * TIMING.stall_s / TIMING.tick_s)):
+        received_bytes = round(tick * TIMING.tick_s * share * LINK_BYTES_PER_S)
+        relay.yielding.note_hunger(True, received_bytes, LINK_BYTES_PER_S)
+    assert relay.yielding.is_on == yields
+
+
 def test_a_relay_that_runs_only_in_bursts_yields_until_it_runs_steadily() -> None:
     relay, yielded = Relay(), []
     for pause_s in (0, 2, 2, 2, 0):

@@ -66,6 +66,7 @@ class Scheduler:
         self.preferred = ItemSet()  # These are requested before the others of their series.
         self._from_peers = deque[tuple[float, int]]()  # in the last `stall_s`: when, and the bytes
         self.is_keyframe: Callable[[Series], bool] = lambda _: False  # A relay knows by the log.
+        self.received_bytes = 0
         self.link = Crossing(self._table, timing, owned, rank, claimed or ItemSet())
 
     # Events.
@@ -231,6 +232,9 @@ class Scheduler:
 
     def wanted(self) -> dict[Series, int]:
         return {series: want.bits for series, want in self._wants.items() if want.bits}
+
+    def is_waiting(self) -> bool:
+        return any(want.bits and want.is_awaited for want in self._wants.values())
 
     def state_of(self, name: str) -> State:
         return self._sources[name].state if name in self._sources else State.IDLE
@@ -410,6 +414,7 @@ class Scheduler:
         cross, so that another relay can't hold it up by passing on a piece now and then. One that
         has withdrawn could do no better itself, so it counts as a worker does.
         """
+        self.received_bytes += size_bytes
         earned_s = math.inf if self.link.has_withdrawn else self.link.time_s(size_bytes)
         latest_s = now_s + self._timing.stall_s + (0 if earned_s == math.inf else earned_s)
         for series, want in self._wants.items():

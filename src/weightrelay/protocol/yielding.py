@@ -23,6 +23,7 @@ _ENOUGH_SHARE = 0.75
 # But in a long transfer it is, if it is busy nearly all the time and still sends fewer than these
 # copies of what crosses. Two are for the seeds alone. It has recovered once it does clearly better.
 _LEAST_COPIES, _BUSY_SHARE, _RECOVERY_GAIN = 1.75, 0.8, 1.25
+_STARVED_SHARE = 0.5  # of the link's rate
 _KEPT_S = TIMING.stall_s - TIMING.deadline_s
 _RATES_KEPT = 4  # A slow NIC holds up requests, and so soon slows the downloads too.
 _PAUSES_IN_A_ROW = 2
@@ -41,6 +42,8 @@ class Yielding:
         self._quick_at_s = -math.inf  # when it last sent enough, which clears what had crossed
         self._crossed = deque[tuple[float, Item, int]]()  # in the last `_KEPT_S`
         self._was_busy = deque([False], maxlen=round(_KEPT_S / TIMING.tick_s))  # at those ticks
+        self._was_hungry = deque[bool](maxlen=_WINDOW_TICKS)
+        self._received_bytes = deque[int](maxlen=_WINDOW_TICKS + 1)
         self._sent_bytes = deque([0], maxlen=_WINDOW_TICKS + 1)  # in all, by each of its ticks
 
     @property
@@ -55,6 +58,17 @@ class Yielding:
     def end(self) -> None:
         self._failed_bytes = math.inf
         self._crossed.clear()
+
+    def note_hunger(self, is_hungry: bool, received_bytes: int, link_bytes_per_s: float) -> None:
+        """At each tick: whether it waits for pieces and has nothing to send. If that lasts, and
+        little comes, its sibling is the slower one, and would never let it show a recovery."""
+        hungry, received = self._was_hungry, self._received_bytes
+        hungry.append(is_hungry and self.is_slow)
+        received.append(received_bytes)
+        due_bytes = _STARVED_SHARE * link_bytes_per_s * TIMING.stall_s
+        if sum(hungry) >= _BUSY_SHARE * _WINDOW_TICKS and received[-1] - received[0] < due_bytes:
+            hungry.clear()
+            self.end()
 
     def began_version(self, link_bytes_per_s: float) -> None:
         if not self.is_on:

@@ -337,6 +337,8 @@ class Link:
         sent_bytes = self._for_workers.count_sent_bytes() + self._for_siblings.count_sent_bytes()
         is_busy = self._for_workers.has_backlog()
         self._yielding.tick(now_s(), sent_bytes, link_bytes_per_s, copies_due, has_backlog=is_busy)
+        is_hungry = self.scheduler.is_waiting() and not is_busy
+        self._yielding.note_hunger(is_hungry, self.scheduler.received_bytes, link_bytes_per_s)
         if self._is_yielding() and not was_on:
             logger.warning("this relay is slow to pass pieces on, so it gives up its share")
 

@@ -1,0 +1,20 @@
+# T42: a relay that had recovered left the link to one that crawled (narrowed)
+
+**How it showed.** An independent test of [T42's fix](t42-a-slow-relay-s-pieces.md) slowed one relay's NIC, and then the other's in its place. A delta of 10 s was not served after 60 s. Before that fix, the worst was 22 s.
+
+**Cause.** The first relay stays out until it has sent quickly, and its crawling sibling never gave it enough to send. The sibling is not found slow, as its downloads crawl too.
+
+**Tries.** Each run slowed the two in turn, on real processes, for three to five deltas.
+
+| | Runs with a delta of over 60 s | |
+|---|---|---|
+| As it was | 4 of 6 | |
+| A relay that is out stalls below half of the link's rate | 2 of 6 | Four tests of one slow relay fail. |
+| It comes back if it has waited for 4 s of 5, with nothing to send | 0 of 8 | A dripping liar comes back too, and costs 12.7 s of the 10 that its test allows. |
+| And only if it gets under half of the best recent rate of the link | 0 of 8 | The same, as that rate is from before the link was slowed. |
+| **Kept:** under half of its own last measure of the link | 1 of 8 | The other deltas took 8 to 29.7 s, and 1.1 to 2.4 copies. |
+
+**Test.** `test_or_until_its_sibling_starves_it`, of the rule alone. On virtual time the old code was not late, so the rest has no expected failure.
+
+**Still open.** The last measure is probably too low when the slow NIC had held up the downloads too. Next to try: the rate from just before it was found slow.
+We kept T42's fix, since that bug needed only one slow relay, and this one needs two in turn.
