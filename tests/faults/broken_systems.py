@@ -214,7 +214,7 @@ BROKEN = {
         "us-relay-1 sent",
         [
             Patch("protocol/tracker.py", "_LISTED_PEERS = 6", "_LISTED_PEERS = 0"),
-            Patch("protocol/tracker.py", "return unchoked |", "return ALL |"),
+            Patch("protocol/tracker.py", "return unchoked |", "return ~0 |"),
         ],
     ),
     "gives the tensors back too soon": Broken(
