@@ -14,3 +14,16 @@
 So a delta takes about 9% longer. The sample is small, and the host was busy during the first run.
 
 Which fix costs that has not been traced. One candidate is L21, by which each change of the log is read from a second member. This profile has no replicas, engines or torch modules, so it doesn't show what their fixes cost.
+
+## With the later fixes
+
+2edaa188 and 0bdb56eb ran in the same way, and all were exact.
+
+| Seconds | 2edaa188 | 0bdb56eb |
+|---|---|---|
+| Time-to-fleet, median | 3.16, 3.13, 3.33 | 3.41, 2.89, 3.01 |
+| Time-to-fleet, worst | 3.58, 3.21, 3.80 | 3.47, 3.32, 3.67 |
+| `publish`, median | 2.33, 2.32, 2.06 | 2.04, 2.07, 2.18 |
+| The keyframe's time-to-fleet | 31.9, 21.9, 21.8 | 22.3, 22.5, 21.5 |
+
+These show no cost, though they include the earlier fixes. So the 9% were probably noise.
