@@ -366,3 +366,4 @@
 - [k43-a-hostile-store](k43-a-hostile-store.md): K43, one hostile store, or etcd, can lie about the head (open)
 - [x-manifest-among-snapshot-pieces](x-manifest-among-snapshot-pieces.md): An announcement could make the scheduler raise KeyError
 - [t42-relays-that-swap-their-speeds](t42-relays-that-swap-their-speeds.md): T42, a relay that had recovered left the link to one that crawled (narrowed)
+- [x-hedged-reads-left-connections](x-hedged-reads-left-connections.md): A hedged read left idle connections over the link

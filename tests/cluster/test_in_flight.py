@@ -1,4 +1,5 @@
 import asyncio
+import time
 import tracemalloc
 from pathlib import Path
 
@@ -39,6 +40,25 @@ def test_a_relay_crosses_its_link_on_few_connections(launch: Launch, train: Trai
     at_once = connections_to_stores(local, "us-relay-1")
     assert 1 <= sum(at_once) <= 6 or at_once == [2, 2, 3]
     # Any that a burst left idle would stay 15 s.
+    wait_until(lambda: sum(connections_to_stores(local, "us-relay-1")) <= 6, "6 connections", 5)
+
+
+def test_stores_that_all_answer_a_hedged_read_at_once_leave_no_idle_connections(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(settings=Settings(), network=ShapedProxy(200e6))
+    trainer = train(local)
+    trainer.assert_served(trainer.publish().number)
+    stores = [store.name for store in local.cluster.stores]
+    for store in stores:
+        local.pause(store)
+    wait_until(lambda: sum(connections_to_stores(local, "us-relay-1")) >= 7, "a read of each store")
+    local.pause("us-relay-1")
+    for store in stores:
+        local.resume(store)
+    time.sleep(0.5)  # The length of the pause, in which the answers gather.
+    local.resume("us-relay-1")
+    trainer.assert_served(trainer.publish().number)
     wait_until(lambda: sum(connections_to_stores(local, "us-relay-1")) <= 6, "6 connections", 5)
 
 

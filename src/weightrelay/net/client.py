@@ -121,10 +121,12 @@ class Client:
         timeout_s: float | None,
         limit_bytes: int = _SMALL_REPLY_BYTES,
         in_replica: bool = False,
+        keep_alive: bool = True,
     ) -> bytearray:
         """With `in_replica`, the server must show that it is a host of this node's replica."""
         pool = self._replica_pool if in_replica else self._pool
-        return await self._send(pool, address, method, path, body, timeout_s, limit_bytes)
+        headers = None if keep_alive else {"Connection": "close"}
+        return await self._send(pool, address, method, path, body, timeout_s, limit_bytes, headers)
 
     async def ask(
         self, address: str, method: str, path: str, body: bytes | None = None, *, timeout_s: float

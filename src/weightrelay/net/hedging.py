@@ -97,7 +97,7 @@ class Sources:
                 done, _ = await asyncio.wait(
                     asked, timeout=hedge_s if unasked else None, return_when=asyncio.FIRST_COMPLETED
                 )
-                for task in done:
+                for task in [it for it in asked if it in done]:  # A tie changes no preference.
                     address = asked.pop(task)
                     try:
                         answer = task.result()

@@ -8,6 +8,7 @@ import math
 import secrets
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Unavailable, WeightRelayError
@@ -195,8 +196,10 @@ class HeadWatcher:
     async def _ask(self, store: str, root: bytes) -> tuple[SignedHead, LogState]:
         before, asked_at_s = self.state, now_s()
         known = messages.encode(before)
+        # A relay is to have few connections over the link, so a hedge leaves none behind.
+        send = partial(self._client.request, keep_alive=store == self._stores.addresses[0])
         head, state = await ask_head(
-            self._client, store, root, self._timeout_s, known=known, over_link=True
+            self._client, store, root, self._timeout_s, known=known, send=send
         )
         check_follows(state, before)
         self._round_trips_s.append(now_s() - asked_at_s)

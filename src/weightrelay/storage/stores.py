@@ -424,16 +424,15 @@ async def ask_head(
     *,
     remember: bool = False,
     known: bytes = b"",
-    over_link: bool = False,
+    send: Callable[..., Awaitable[bytearray]] | None = None,
 ) -> tuple[SignedHead, LogState]:
     """With `remember`, the store gives its own read, with no second's, once that is on its disk.
 
     If the state is still the `known` one, the store sends only its signature.
-    A late read keeps its connection, but not `over_link`, where a relay is to have few.
+    A late read keeps its connection, unless `send` takes the place of `Client.ask`.
     """
     query = "?remember" if remember else f"?known={state_tag(known)}" if known else ""
-    send = client.request if over_link else client.ask
-    reply = await send(store, "POST", f"/head{query}", root, timeout_s=timeout_s)
+    reply = await (send or client.ask)(store, "POST", f"/head{query}", root, timeout_s=timeout_s)
     head = messages.decode(reply, SignedHead)
     head = replace(head, state=head.state or known)
     return head, open_head(head, unvouched(root) if remember else root, client.keys.verify_store)
