@@ -378,6 +378,7 @@ class _Reloader:
         """Returns the parameters that it couldn't."""
         model = self._model
         _forget_expert_kernels(model)
+        _restore_freed_projections(model)
         layerwise.initialize_layerwise_reload(model)
         for name in self._direct:
             materialize_layer(layer := _layer_of(model, name), layerwise.get_layerwise_info(layer))
@@ -473,6 +474,8 @@ def _add_head_bias(model: Any, tensors: dict[str, Any]) -> None:
     if isinstance(head, ParallelLMHead) and head.bias is None and "lm_head.bias" in tensors:
         with head.weight.device:
             head._register_bias()
+        if hasattr(head, "cpu_linear"):  # With AMX, packing gives the bias the dtype that it needs.
+            _repack(head)
 
 
 def _renew_convolutions(model: Any) -> None:
@@ -489,6 +492,17 @@ def _forget_expert_kernels(model: Any) -> None:
         method = getattr(layer, "quant_method", None)
         if current_platform.is_cpu() and isinstance(method, UnquantizedFusedMoEMethod):
             method.moe_kernel = None
+
+
+def _restore_freed_projections(model: Any) -> None:
+    """With AMX, latent attention packs a projection's weight and frees it. A reload would put the
+    new one into no memory, and then try to pack that."""
+    for layer in model.modules():
+        if getattr(layer, "is_amx_bmm_enabled", False):
+            as_built, _ = layerwise.get_layerwise_info(layer.kv_b_proj).restore_metadata
+            if (like := as_built.get("weight")) is not None:
+                room = torch.zeros(like.shape, dtype=like.dtype, device="cpu")
+                layer.kv_b_proj.weight = torch.nn.Parameter(room, requires_grad=False)
 
 
 def _repack(layer: Any) -> None:
