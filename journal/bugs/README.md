@@ -367,3 +367,4 @@
 - [x-manifest-among-snapshot-pieces](x-manifest-among-snapshot-pieces.md): An announcement could make the scheduler raise KeyError
 - [t42-relays-that-swap-their-speeds](t42-relays-that-swap-their-speeds.md): T42, a relay that had recovered left the link to one that crawled (narrowed)
 - [x-hedged-reads-left-connections](x-hedged-reads-left-connections.md): A hedged read left idle connections over the link
+- [x-vllm-reloads-with-amx](x-vllm-reloads-with-amx.md): With AMX, vLLM couldn't reload DeepSeek, and died at Phi's first token
