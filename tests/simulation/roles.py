@@ -229,7 +229,7 @@ class RealFleet(Fleet):
             "weightrelay.codec.placement.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
             "weightrelay.storage.compaction.COMPACTION_THREADS": 2,
-            "weightrelay.store.replicator.COMPACTION_THREADS": 2,
+            "weightrelay.store.compactions.COMPACTION_THREADS": 2,
             "weightrelay.relay.prefetch.COMPACTION_THREADS": 2,
             "weightrelay.worker.building.builder.core_count": lambda: 1,
             "weightrelay.worker.buffers.Pin.__hash__": serial,

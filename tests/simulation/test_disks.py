@@ -25,6 +25,7 @@ from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.items import ItemServer
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
+from weightrelay.store.compactions import Compactions
 from weightrelay.store.durable import DurableDisk
 from weightrelay.store.node import Store
 from weightrelay.store.replicator import Replicator
@@ -157,7 +158,7 @@ def _prune(fleet: RealFleet) -> None:
 def _lose_a_store_while_another_is_full(fleet: RealFleet, lacks: str) -> bool:
     _stop_with_an_older_chain(fleet)
     lost, _, full = STORES
-    with _asking_for_no_keyframe(), patch.object(Replicator, "compact", AsyncMock()):
+    with _asking_for_no_keyframe(), patch.object(Compactions, "compact", AsyncMock()):
         fleet.kill(full)
         if lacks == "the head":
             assert _publishes_again(fleet)
@@ -185,7 +186,7 @@ def test_the_older_chain_can_be_pruned_on_a_full_store_that_has_fallen_behind(la
 
 def _copies_once_a_store_returns_full_of_garbage(fleet: RealFleet) -> set[int]:
     world, ledger, full = fleet.world, fleet.ledger, STORES[0]
-    with _asking_for_no_keyframe(), patch.object(Replicator, "compact", AsyncMock()):
+    with _asking_for_no_keyframe(), patch.object(Compactions, "compact", AsyncMock()):
         _restart_the_trainer(fleet)
         world.run(15)
         fleet.kill(full)
@@ -485,7 +486,7 @@ def _publishes_after_deletions_that_no_repair_lacks_room_for(fleet: RealFleet) -
         fleet.world.run(10)
         ballast.unlink()
     refused = set(fleet.ledger._refused)
-    with _asking_for_no_keyframe(), patch.object(Replicator, "compact", AsyncMock()):
+    with _asking_for_no_keyframe(), patch.object(Compactions, "compact", AsyncMock()):
         assert _publishes_again(fleet) and fleet.ledger._refused == refused
     return fleet.ledger.state.floor == floor
 

@@ -27,7 +27,7 @@ from weightrelay.publisher.previous import Options
 from weightrelay.publisher.session import Session
 from weightrelay.storage.compaction import Compactor
 from weightrelay.storage.stores import Stores
-from weightrelay.store.replicator import Replicator
+from weightrelay.store.compactions import Compactions
 
 _EVERY = 5
 
@@ -45,21 +45,21 @@ def _leave_the_promised_room(fleet: Paced) -> None:
 def _publish_in_the_promised_room(stores: int, piece_s: float, late: int) -> tuple[int, int]:
     """Returns the oldest version that is left, and how many calls were refused. The ledger fails
     the run if one of the last versions goes."""
-    compact, begin = Compactor.compact, Replicator.compact
+    compact, begin = Compactor.compact, Compactions.compact
 
     async def compact_slowly(*arguments: Any) -> None:
         await asyncio.sleep(piece_s * (fleet.world.current.name in STORES[:stores]))
         await compact(*arguments)
 
-    async def begin_late(replicator: Replicator, state: LogState) -> None:
+    async def begin_late(compactions: Compactions, state: LogState) -> None:
         if state.version > _EVERY + late:
-            await begin(replicator, state)
+            await begin(compactions, state)
 
     with _started(keyframe_every=_EVERY) as fleet:
         _leave_the_promised_room(fleet)
         with (
             patch.object(Compactor, "compact", compact_slowly),
-            patch.object(Replicator, "compact", begin_late),
+            patch.object(Compactions, "compact", begin_late),
         ):
             fleet.orders += 2 * _EVERY
             assert fleet.world.run_until(lambda: not fleet.orders, 400), fleet.world.violation
@@ -186,7 +186,7 @@ def _prune_after_a_restore_has_skipped_a_number() -> tuple[int, int]:
             fleet.orders += 1
             fleet.world.run(5)
             fleet.kill(TRAINERS[0])
-        with patch.object(Replicator, "compact", die):
+        with patch.object(Compactions, "compact", die):
             fleet.lose_log({})
             _restore(fleet)
             fleet.operate(prune)

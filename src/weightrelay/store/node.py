@@ -54,6 +54,7 @@ from weightrelay.storage.items import ItemServer
 from weightrelay.storage.stores import Stores
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.commits import Commits
+from weightrelay.store.compactions import Compactions
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer
 from weightrelay.store.machine import boot_id, file_servers
@@ -138,6 +139,7 @@ class Store:
         self._replicator = Replicator(
             cluster, node.name, client, cache, log, reader, durables, self._scheduler.is_available
         )
+        self._compactions = Compactions(cluster, client, cache, log, reader, self._replicator)
         self._repaired_count = 0  # of the damaged files that have been found
         self._recount_at_s = -math.inf
         self._recounting = asyncio.Lock()
@@ -229,7 +231,7 @@ class Store:
 
     async def _compact(self, _: DurableStore, state: LogState) -> None:
         try:
-            await self._replicator.compact(state)
+            await self._compactions.compact(state)
         except NoSpace:
             await self._recount()
             raise
@@ -301,7 +303,7 @@ class Store:
         }
 
     def _shortfall_bytes(self) -> int:
-        return self._replicator.shortfall_bytes(self._high_water.seen)
+        return self._compactions.shortfall_bytes(self._high_water.seen)
 
     async def check_ready(self) -> None:
         self._open_requests.check_staying()
@@ -473,13 +475,13 @@ class Store:
         """NoSpace is this store's word on its own disk. A release may fail for another's."""
         with contextlib.suppress(NoSpace):
             await self._make_room(request)  # It may be just what the compaction is waiting for.
-        await self._replicator.finish_compaction()
+        await self._compactions.finish()
         with contextlib.suppress(NoSpace):
             await self._make_room(request)
         return web.Response(text=self._name)
 
     async def _give_up_compaction(self, _: web.Request) -> web.Response:
-        return await self._free(self._replicator.give_up_compaction())
+        return await self._free(self._compactions.give_up())
 
     async def _prune(self, request: web.Request) -> web.Response:
         return await self._free(self._replicator.prune(int(request.match_info["versions"])))

@@ -1,8 +1,7 @@
-"""Keeps everything that the head needs safe, and the chain short."""
+"""Keeps on a store all that the log keeps, as far as there is room, and deletes the rest."""
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import groupby
@@ -18,23 +17,17 @@ from weightrelay.protocol.log import (
     Chain,
     Keyframe,
     LogState,
-    begin_compaction,
-    expire_ended_chains,
-    record_keyframe,
     release_older_chain,
-    supersede_compaction,
-    version_to_compact,
 )
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Progress, Replicate
-from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes
+from weightrelay.protocol.retention import older_chain_bytes
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import (
     find_route,
-    manifests_after,
     named_manifest,
     surviving_manifests,
 )
@@ -70,7 +63,6 @@ class Replicator:
         self._log = log
         self._reader = reader
         self._replicating = SingleFlight[tuple[DurableStore, Replicate], None]()
-        self._compacting = SingleFlight[Entry, None]()
         self._durables = durables
         self._is_on_another = is_on_another
         self._seen_whole: Keyframe | None = None  # the oldest that the log kept, at the last look
@@ -299,61 +291,6 @@ class Replicator:
         if lost:
             raise lost[0]
 
-    async def compact(self, state: LogState) -> None:
-        """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
-        every = self._settings.keyframe_every
-        if expire_ended_chains(state, every) != state:
-            await self._log.change(partial(expire_ended_chains, every=every))
-        version = version_to_compact(state, every)
-        if state.head and version and not await self._would_crowd_out_deltas(state, version):
-            head, epoch = await named_manifest(self._cache, state.head), state.epoch
-            entry = (await manifests_after(self._cache, version - 1, head))[0].entry
-            # A restore may have left that version out of the chain.
-            await self._log.change(
-                lambda now: begin_compaction(now, every, entry) if now.epoch == epoch else now
-            )
-            state = await self._reader.read()
-        if state.compacting and not state.is_older_chain_pinned:
-            await self._compacting.join(state.compacting, partial(self._make_keyframe, state))
-
-    async def _would_crowd_out_deltas(self, state: LogState, version: int) -> bool:
-        """An early keyframe releases nothing for `keyframe_every` versions. So it may be a third
-        only on disks that then have room for as many deltas, however large those turn out."""
-        assert state.head is not None
-        newest, every = state.keyframes[-1], self._settings.keyframe_every
-        is_regular = version >= state.version_after(newest.version, every)
-        if is_regular or state.oldest_needed(every) == newest:
-            return False
-        chain_bytes = state.head.total_bytes - newest.entry.total_bytes
-        count = state.count_between(newest.version, state.version)
-        delta_bytes = max(chain_bytes // count, newest.size_bytes)
-        with contextlib.suppress(NoSpace):
-            await self._stores.check_room(newest.size_bytes + every * delta_bytes)
-            return False
-        return True
-
-    async def _make_keyframe(self, state: LogState) -> None:
-        assert state.compacting is not None
-        step = Step(await named_manifest(self._cache, state.compacting), compacted=True)
-        try:
-            await self._cache.reserve(step)
-        except NoSpace:
-            await self._make_room_to_compact(state, compaction_bytes(state, step.manifest))
-            raise
-        missing = await in_thread(None, self._blobs.missing_pieces, step)
-        await map_bounded(missing, self._cache.obtain, width=COMPACTION_THREADS)
-        size_bytes = await in_thread(None, self._blobs.size_bytes, step)
-        keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
-        state, every = await self._reader.read(), self._settings.keyframe_every
-        if state.head is not None and state.compacting == keyframe.entry:
-            wish = Replicate(state.head.attempt, keyframe, frees_others=True)
-            try:
-                await self._stores.replicate(wish)
-            except NoSpace as error:  # This store had the room, and must not be taken to lack it.
-                raise Unavailable(f"the new keyframe has no second copy: {error}") from None
-            await self._log.change(lambda latest: record_keyframe(latest, keyframe, every))
-            logger.info("compacted a keyframe", extra={"version": keyframe.version})
-
     async def _compact_again(self, step: Step) -> None:
         """A keyframe that no other store supplies can still be made from the older chain.
 
@@ -364,58 +301,14 @@ class Replicator:
             compact = partial(self._cache.compact_again, step)
             await map_bounded(missing, compact, width=COMPACTION_THREADS)
 
-    # Making room for a publish. The writer asks for each of these in turn: see `storage/stores.py`.
+    # Making room. For a publish, the writer asks for that: see `storage/stores.py`.
 
     async def prune(self, versions: int) -> None:
         """Has the log release all that this many of the last versions don't need."""
         state = await self._reader.read()
-        if kept := _first_after_release(state, versions):
+        if kept := first_after_release(state, versions):
             await self._make_room_for(kept, versions)
-            await self._release_before(kept, versions)
-
-    async def finish_compaction(self) -> None:
-        """Waits for it as long as it gains. Raises NoSpace if it can't be finished at all."""
-        state = await self._reader.read()
-        if (entry := state.compacting) is None:
-            return
-        if state.is_older_chain_pinned:
-            raise NoSpace("a rollback needs the room")
-        making = self._compacting.start(entry, partial(self._make_keyframe, state))
-        try:
-            step = Step(await named_manifest(self._cache, entry), compacted=True)
-            fewest = math.inf
-            while not making.done():
-                missing = len(await in_thread(None, self._blobs.missing_pieces, step))
-                if missing >= fewest and missing:  # With none, it watches the second store.
-                    raise Unavailable(f"the compaction of version {entry.version} stands still")
-                fewest = missing
-                await asyncio.wait([making], timeout=self._settings.publish_timeout_s)
-            making.result()
-        except (NoSpace, Missing, Corrupt) as error:
-            if (await self._reader.read()).compacting == entry:
-                raise NoSpace(f"version {entry.version} can't be compacted: {error}") from None
-
-    async def give_up_compaction(self) -> None:
-        await self._log.change(supersede_compaction)
-
-    def shortfall_bytes(self, state: LogState) -> int:
-        """What this disk lacks for the next compaction, even if the older chain is released."""
-        if not state.keyframes:
-            return 0
-        attempt = state.compacting.attempt if state.compacting else None
-        short_bytes = self._blobs.reservations.shortfall_bytes(
-            state.keyframes[-1].size_bytes, attempt, headroom=0.0
-        )
-        return max(short_bytes - older_chain_bytes(state), 0)
-
-    async def _make_room_to_compact(self, state: LogState, size_bytes: int) -> None:
-        """The compaction would release the older chain anyway, so that may as well go first."""
-        every = self._settings.keyframe_every
-        if kept := _first_after_release(state, every):
-            try:
-                await self._stores.check_room(size_bytes)
-            except NoSpace:
-                await self._release_before(kept, every)
+            await self.release_before(kept, versions)
 
     def _deltas_due_bytes(self, state: LogState) -> int:
         """Of those that must yet come before the older chain may be released."""
@@ -484,9 +377,9 @@ class Replicator:
             return False
         except NoSpace:
             every = self._settings.keyframe_every
-            if (first := _first_after_release(state, every)) is None:
+            if (first := first_after_release(state, every)) is None:
                 return False
-            await self._release_before(first, every)
+            await self.release_before(first, every)
             await self.collect(self._durables[0], await self._reader.read())
         finally:
             self._leaving_before.remove(kept.version)
@@ -517,7 +410,7 @@ class Replicator:
         finally:
             self._drop_count += 1
 
-    async def _release_before(self, kept: Keyframe, versions: int) -> None:
+    async def release_before(self, kept: Keyframe, versions: int) -> None:
         """Only the keyframe that stays takes its place. The deltas after that are needed either
         way, and a store may have no room for them until this is done."""
         await self._stores.replicate(_keyframe_alone(kept))
@@ -530,7 +423,7 @@ def _disclaim(durable: DurableStore, state: LogState, chain: Chain) -> None:
     durable.oldest_version = max(durable.oldest_version, after)
 
 
-def _first_after_release(state: LogState, versions: int) -> Keyframe | None:
+def first_after_release(state: LogState, versions: int) -> Keyframe | None:
     """The oldest keyframe that this many of the last versions need, if any is older."""
     kept = state.oldest_needed(versions) if state.head else None
     return kept if kept and kept.version > state.oldest_kept else None
