@@ -23,7 +23,14 @@ import msgspec
 from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Missing, Unavailable, WeightRelayError
 from weightrelay.log.comparison import DAMAGED, Comparison, Copy
-from weightrelay.log.record import decode_state, decode_value, encode_state, has_checksum
+from weightrelay.log.record import (
+    HISTORY,
+    decode_state,
+    decode_value,
+    encode_state,
+    has_checksum,
+    key_of,
+)
 from weightrelay.net.client import Client, Post, PostWithHeaders
 from weightrelay.net.hedging import Patience, Sources
 from weightrelay.protocol.address import Address
@@ -464,11 +471,11 @@ async def _call(post: Post, verb: str, arguments: object, kind: type[V]) -> V:
 
 
 def _key(cluster_name: str, key: str) -> str:
-    return base64.b64encode(f"/weightrelay/{cluster_name}/{key}".encode()).decode()
+    return base64.b64encode(key_of(cluster_name, key).encode()).decode()
 
 
 def _history_key(version: int) -> str:
-    return f"versions/{version:019d}"
+    return f"{HISTORY}{version:019d}"
 
 
 def _holder_key(fence: int) -> str:

@@ -11,6 +11,7 @@ from weightrelay.protocol.manifest import Natural
 
 V = TypeVar("V")
 
+HISTORY = "versions/"  # Each commit has a key that begins so.
 _FORMAT = 5
 _LAST_UNCHECKED_FORMAT = 4
 # The record opens with this, which tells it from the first format: that was the bare state.
@@ -24,6 +25,10 @@ class _Record(msgspec.Struct):
     format: Natural
     state: msgspec.Raw
     checksum: str | None = None
+
+
+def key_of(cluster_name: str, key: str) -> str:
+    return f"/weightrelay/{cluster_name}/{key}"
 
 
 def encode_state(state: LogState) -> bytes:

@@ -5,6 +5,8 @@ old disk from a current one, or an emptied disk from a new one. So a member asks
 
 - If a majority works without it, that majority has every commit. The member starts from its disk,
   and keeps its seat. Only if the disk is empty, or proves useless, does it join as a new member.
+- But if that majority has begun a new log, and no `restore` has carried the versions over to it, a
+  member whose own log has versions waits. The others may just have been given the wrong folders.
 - Otherwise it waits to hear from all the others, and then for its turn, as `turn` has it.
 - If every member is waiting with an empty disk, they found a new log.
 
@@ -25,20 +27,23 @@ import shutil
 import socket
 import ssl
 import time
+from collections.abc import Callable
 from dataclasses import replace
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
 from weightrelay.config import Cluster, join_address, load_cluster, split_address
-from weightrelay.errors import BadConfig, Unavailable
+from weightrelay.errors import BadConfig, BadLog, Unavailable
 from weightrelay.local import etcd
 from weightrelay.local.folder import locked
 from weightrelay.local.probe import Probe
 from weightrelay.local.processes import Processes
+from weightrelay.log.record import HISTORY, decode_state, key_of
 from weightrelay.machine.peer_port import ASK_S, look_at
 from weightrelay.machine.peers import Peer, Running, Waiting, majority_of
 from weightrelay.machine.turn import POLL_S, Look, Turn
-from weightrelay.machine.wal import Disk, read_disk, wal_files
+from weightrelay.machine.wal import Disk, mentions, read_disk, wal_files
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import make_folder, replace_file, sync_folder
 
@@ -50,6 +55,11 @@ _LISTS = "/weightrelay-run/members/"
 def peer_address(address: str) -> str:
     host, port = split_address(address)
     return join_address(host, port + 1)
+
+
+def _read(key: str, through: Probe) -> bytes:
+    reply = through.ask_json("/v3/kv/range", {"key": etcd.encode(key)})
+    return b"".join(base64.b64decode(it["value"]) for it in reply.get("kvs", []))
 
 
 class Membership:
@@ -130,6 +140,8 @@ class Membership:
         disk = read_disk(self._own.data_dir) if self.has_started() else None
         ticket = None if disk else self._ticket()
         usable = disk if disk and not self._is_disk_useless() else None
+        history = key_of(load_cluster(self._config).cluster, HISTORY)
+        has_versions = cache(partial(mentions, self._own.data_dir, history))
 
         def state() -> Waiting:
             return Waiting(ticket, sorted(load_cluster(self._config).etcd), disk, self._failures)
@@ -137,7 +149,7 @@ class Membership:
         def start(look: Look) -> list[str] | None:
             cluster, others, peers, through = look
             if through:
-                return self._beside_majority(cluster, others, through, usable)
+                return self._beside_majority(cluster, others, through, usable, has_versions)
             if ticket:
                 return self._found_if_all_are_empty(cluster, others, peers, ticket)
             has_come = self._turn.has_come(peers, state(), self._has_kept_its_disk())
@@ -203,13 +215,22 @@ class Membership:
     # The others have a majority.
 
     def _beside_majority(
-        self, cluster: Cluster, others: list[etcd.Member], through: Probe, disk: Disk | None
+        self,
+        cluster: Cluster,
+        others: list[etcd.Member],
+        through: Probe,
+        disk: Disk | None,
+        has_versions: Callable[[], bool],
     ) -> list[str] | None:
         try:
             seats = {int(it["ID"]) for it in etcd.list_members(through)}
             if disk and disk.member_id in seats:
                 self._turn.say("etcd joins the others from its own disk, as they have every commit")
                 return self._from_disk(cluster, others)
+            log = int(through.ask_json("/v3/cluster/member/list", {})["header"]["cluster_id"])
+            has_another = disk and disk.cluster_id not in (0, log) and has_versions()
+            if has_another and not self._may_give_up_its_log(cluster, through):
+                return None
             if not self._make_room(others, through):
                 return None
             self._turn.say(
@@ -219,7 +240,6 @@ class Membership:
             if not etcd.readmit(self._own, through):
                 return None
             members = self._members(etcd.list_members(through))
-            log = int(through.ask_json("/v3/cluster/member/list", {})["header"]["cluster_id"])
         except Unavailable:
             return None
         if (own_log := read_disk(self._own.data_dir).cluster_id) not in (0, log):
@@ -231,6 +251,20 @@ class Membership:
         self._failures, self._has_passed_trial = 0, False
         members = [it for it in members if it.peer_url != self._own.peer_url]
         return etcd.command(self._own, [self._own, *members], cluster.cluster, joining=True)
+
+    def _may_give_up_its_log(self, cluster: Cluster, through: Probe) -> bool:
+        """Only `restore` raises the epoch of the others' log."""
+        with contextlib.suppress(BadLog):
+            if decode_state(_read(key_of(cluster.cluster, "state"), through)).epoch:
+                return True
+        if self._permit_path.exists():
+            return True
+        self._turn.say(
+            "etcd waits, as its log has versions, and the others have begun a new one. If they were"
+            " started on the wrong --data-root, put each right. If their log was lost, run"
+            f" `weightrelay restore`. To join them all the same: touch {self._permit_path}"
+        )
+        return False
 
     def _is_disk_useless(self) -> bool:
         """etcd exits on a disk that is damaged, or older than the leader knows it to have been.
@@ -305,9 +339,7 @@ class Membership:
 
     def _announced_by(self, other: etcd.Member, through: Probe) -> set[str]:
         """The peer URLs of the members in its cluster.toml."""
-        reply = through.ask_json("/v3/kv/range", {"key": etcd.encode(_LISTS + other.address)})
-        values = (base64.b64decode(it["value"]) for it in reply.get("kvs", []))
-        return {url for value in values for url in value.decode(errors="replace").split()}
+        return set(_read(_LISTS + other.address, through).decode(errors="replace").split())
 
     # Asking.
 

@@ -40,6 +40,15 @@ def read_disk(data_dir: Path) -> Disk:
     return Disk(cluster_id, member_id, last)
 
 
+def mentions(data_dir: Path, key: str) -> bool:
+    """Whether a key that begins so was ever written. etcd stores keys as they are."""
+    for path in (data_dir / "member/snap/db", *wal_files(data_dir)):
+        with suppress(OSError):
+            if key.encode() in path.read_bytes():
+                return True
+    return False
+
+
 def _records(path: Path) -> Iterator[tuple[int, dict[int, int]]]:
     try:
         stream = BytesIO(path.read_bytes())

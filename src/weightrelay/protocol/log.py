@@ -568,6 +568,12 @@ def check_follows(state: LogState, seen: LogState) -> None:
         entry = seen.prepared.entry
         if state.version <= entry.version and not has_decided(state, entry):
             raise lost_commit(entry)
+    # By its numbers alone, another log that has gone further passes for this one's future.
+    if seen.epoch == state.epoch and state.is_another_log(seen):
+        raise BadLog(
+            "the log has been begun anew since this node's data was written: see that every"
+            f" server has its right --data-root or, if the old log is lost, {RESTORE_ADVICE}"
+        )
 
 
 def gone_backwards(state: LogState, seen_version: int) -> BadLog:
