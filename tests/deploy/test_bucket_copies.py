@@ -9,7 +9,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from tests.cluster.kit import cli
+from tests.cluster.kit import Trainer, cli
 from tests.deploy.gate import Gate
 from tests.deploy.programs import program
 from tests.deploy.test_bucket import MEMBERS, STORES, Lab
@@ -29,6 +29,7 @@ from weightrelay.protocol.keeps import add_keep
 from weightrelay.protocol.log import Chain, LogState
 from weightrelay.runtime.retries import retry
 from weightrelay.storage.bucket import BucketHighWaterMarks, Stamps
+from weightrelay.storage.export import export
 
 # No scrub comes to anyone's aid.
 SETTINGS = Settings(cutoff_s=1.0, keyframe_every=4, scrub_pause_s=3600)
@@ -195,3 +196,30 @@ def test_a_delta_does_not_wait_for_restarted_stores_to_read_the_keyframe_again(l
             local.kill(name)
         lab.start(*STORES)
         assert not lab.trainer.publish().keyframe
+
+
+def test_a_region_exports_a_version_that_only_the_bucket_has(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    program("weed")
+    for variable, value in s3.CREDENTIALS.items():
+        monkeypatch.setenv(variable, value)
+    with LocalCluster(tmp_path, 1, 0, relays=1, bucket="local") as local:
+        cluster, stores = local.cluster, [it.name for it in local.cluster.stores]
+        local.kill("us-relay-1")
+        trainer = Trainer(local, 10_000_000)
+        with trainer.publisher:
+            first = trainer.publish()
+            trainer.publisher.publish(trainer.synth.tensors, keyframe=True)
+        small = replace(cluster.settings, disk_limit_bytes=11_000_000)
+        write_config(local.config_path, replace(cluster, settings=small))
+        for name in stores:
+            local.wipe(name)
+        for name in (*stores, "us-relay-1"):
+            local.start(name)
+        wait_until(lambda: all(local.status(it)["lacks_room_for_older"] for it in stores))
+        wait_until(lambda: all(local.status(it)["bucket_oldest"] == 1 for it in stores))
+        wait_until(lambda: local.status("us-relay-1")["version"] == 2)
+        assert asyncio.run(export(cluster, 1, tmp_path / "at-stores")).hash == first.hash
+        exported = asyncio.run(export(cluster, 1, tmp_path / "in-region", region="us"))
+        assert exported.hash == first.hash

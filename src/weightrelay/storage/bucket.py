@@ -168,6 +168,12 @@ class BucketBlobStore(BlobStore):
         items: list[Item] = [attempt, *step.pieces()]
         return [item for item in items if not is_proven(_leaf_of(item))]
 
+    def proven_items(self, is_wanted: Callable[[int], bool]) -> Iterator[Item]:
+        """Those of the wanted versions that were intact when they were last read."""
+        for name, stamps in self.intact.copy().items():
+            if is_wanted((attempt := Attempt.parse(name)).version):
+                yield from items_named(attempt, [it for it, read in stamps.copy().items() if read])
+
     def forget(self, is_doomed: Callable[[Attempt], bool]) -> None:
         self.damaged -= {it for it in self.damaged.copy() if is_doomed(attempt_of(it))}
         for name in list(self.intact):

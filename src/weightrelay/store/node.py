@@ -14,10 +14,9 @@ from aiohttp import web
 from msgspec.structs import replace
 from rich.filesize import decimal
 
-from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
-from weightrelay.codec.placement import MAX_SPAN_BYTES
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
-from weightrelay.errors import BadLog, Declined, Missing, NoSpace, WeightRelayError
+from weightrelay.errors import BadLog, Missing, NoSpace, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.tethers import Tethers
@@ -57,6 +56,7 @@ from weightrelay.store.commits import Commits
 from weightrelay.store.compactions import Compactions
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer
+from weightrelay.store.lending import Lender
 from weightrelay.store.machine import boot_id, file_servers
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
@@ -145,10 +145,15 @@ class Store:
         self._recounting = asyncio.Lock()
         self._open_requests = OpenRequests()
         self._for_stores = Uploader(cache.held, self._open_requests.counted_blocks(cache.blocks))
-        self._fresh = Fresh(cache.blocks)
+        self._lender = Lender(
+            cache, bucket, self._high_water, self._replicator, self._scheduler.is_available
+        )
+        self._fresh = Fresh(self._lender.blocks)
         read = self._open_requests.counted_blocks(self._fresh.read)
         self._for_relays = LinkUploader(
-            cache.held, read, lambda: {it.address: it.region for it in client.cluster.relays}
+            self._lender.on_offer,
+            read,
+            lambda: {it.address: it.region for it in client.cluster.relays},
         )
         self._pending_version: PendingVersion | None = None
         self._history = VersionHistory(folder, Publication)
@@ -156,7 +161,7 @@ class Store:
         self._stores = Stores(cluster, client)
         self._histories_copied = {node.address}
         self._items = ItemServer(
-            node.name, cache, self._check_and_keep, self._open_requests, self._lend
+            node.name, cache, self._check_and_keep, self._open_requests, self._lender.obtain
         )
         metrics.HEAD_VERSION.set_function(lambda: self._high_water.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: durable.whole_version)
@@ -195,6 +200,7 @@ class Store:
             forever("scrub the bucket", lambda: bucket.scrub(rest_s)),
             forever("sign the bucket's mark again", bucket.renew_the_mark),
             forever("save the bucket's stamps", self._stamps.save_changes),
+            forever("offer what is in the bucket", self._lender.review_the_offer),
             forever("use the bucket", bucket.end_trouble),
         )
 
@@ -379,20 +385,6 @@ class Store:
                 await self._fetcher.fetch(item)
             except WeightRelayError:
                 raise error from None
-
-    async def _lend(self, item: Item) -> bytes | None:
-        """For a reader, who must not fill a small disk with what the head doesn't need."""
-        keyframes, bucket = self._high_water.seen.keyframes, self._async_bucket
-        is_older = keyframes and attempt_of(item).version < keyframes[-1].version
-        if is_older and self._replicator.lacks_room_for_older and not self._cache.blobs.holds(item):
-            if self._scheduler.is_available(item):
-                raise Declined(f"another store has {item}")
-            if bucket:
-                with contextlib.suppress(WeightRelayError):  # A file that is set aside may do.
-                    async with bucket.reading.claim(MAX_SPAN_BYTES):
-                        return await bucket.ask(bucket.blobs.read, item)
-        await self._cache.obtain(item)
-        return None
 
     async def _put_pending_version(self, request: web.Request) -> web.Response:
         pending, last = messages.decode(await request.read(), PendingVersion), self._pending_version
