@@ -53,6 +53,13 @@ def test_no_name_waits_for_readiness_and_no_drain_is_cut_short() -> None:
             assert grace_s > Settings().stop_timeout_s + 15
 
 
+def test_a_member_of_etcd_may_wait_for_the_others_for_years() -> None:
+    """A restart would delete its permit, and hide it from the others while it backs off."""
+    [members] = [it for it in WORKLOADS if it["metadata"]["name"] == "etcd"]
+    probe = members["spec"]["template"]["spec"]["containers"][0]["startupProbe"]
+    assert probe["periodSeconds"] * probe["failureThreshold"] > 1e8
+
+
 def test_vllm_has_the_workers_buffers_and_our_classes_and_outlasts_its_drain() -> None:
     spec = VLLM["spec"]["template"]["spec"]
     for container in spec["containers"]:

@@ -74,11 +74,11 @@ spec:
             - {name: DOMAIN, value: etcd.weightrelay.svc.cluster.local}
           ports: [{containerPort: 2379}, {containerPort: 2380}, {containerPort: 2381}]
           resources: {requests: {cpu: "1", memory: 1Gi}}
-          startupProbe:
+          startupProbe:  # The guard waits for the other members, however long that takes.
             httpGet: {port: 2381, path: /metrics}
             periodSeconds: 2
             timeoutSeconds: 5
-            failureThreshold: 150
+            failureThreshold: 2147483647
           livenessProbe:  # Only of the process: a restart fixes nothing that is cut off.
             httpGet: {port: 2381, path: /metrics}
             timeoutSeconds: 10
