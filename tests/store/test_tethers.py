@@ -7,6 +7,7 @@ from unittest.mock import Mock, patch
 
 import pytest
 
+from tests.known.test_open_bugs import BugShows
 from weightrelay.errors import Unavailable
 from weightrelay.log.tethers import Tethers
 from weightrelay.runtime.clock import now_s
@@ -41,9 +42,8 @@ def test_a_connection_that_has_fallen_silent_does_not_count() -> None:
     assert not asyncio.run(fall_silent())
 
 
-@pytest.mark.parametrize(("unheard_s", "counts"), [(10, True), (20, False)])
-def test_a_member_that_was_long_unheard_may_have_been_resumed(unheard_s: int, counts: bool) -> None:
-    """From a snapshot of its memory, which has the same connection and the same process."""
+def _counts_after(unheard_s: int) -> bool:
+    """A member that answers as it did before, on the same connection and as the same process."""
 
     async def post(path: str, _: bytes) -> bytes:
         if path == "/metrics":
@@ -63,4 +63,16 @@ def test_a_member_that_was_long_unheard_may_have_been_resumed(unheard_s: int, co
                 return bool(await tethers.read(since_s=1, timeout_s=0))
         return False
 
-    assert asyncio.run(is_believed()) == counts
+    return asyncio.run(is_believed())
+
+
+@pytest.mark.parametrize(("unheard_s", "counts"), [(10, True), (20, False)])
+def test_a_member_that_was_long_unheard_may_have_been_resumed(unheard_s: int, counts: bool) -> None:
+    assert _counts_after(unheard_s) == counts
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="K3: it answers as one that ran on")
+def test_a_member_that_was_resumed_from_a_recent_snapshot_is_noticed() -> None:
+    """The snapshot has undone a commit, and every trace of it."""
+    if _counts_after(10):
+        raise BugShows
