@@ -1,11 +1,21 @@
-# `run` erased the real log to join an empty one
+# `run` gave up the real log for one that was begun by mistake
 
 **How it showed.** In an independent test of the operator's tools, all servers were once started with a wrong `--data-root`, and then put right in turn. Each deleted its copy of the real log.
 
 **Cause.** A disk that has no seat among the majority was deleted, whichever log it had.
 
-**Fix.** Another log is set aside. The member still joins the majority, as it must after a restore that it missed. So the operator runs `restore`, or moves the three folders back.
+**A first fix** set another log aside. The member still joined the majority, as it must after a restore that it missed. So the new log won, and the operator had to run `restore`.
+We had written that no version is lost then. That was wrong if a trainer had published on the new log until it was further than the real one. By its numbers it then passed for the real one's future, so each store took it, and its own versions for garbage.
 
-**Test.** `test_two_begin_a_new_log_and_the_third_joins_it_but_keeps_the_old_one`.
+**Fix.** Three places now tell the two logs apart.
 
-**Cost.** That folder stays until it is deleted.
+- A member whose disk has a commit joins another log only once `restore` has raised that log's epoch, or the operator says so. While it waits it shows its disk, so when the last server is put right they start the real log as after a power cut.
+- Every node refuses a log of the same epoch that has another [origin](x-another-cluster-s-bucket.md).
+- `restore` refuses while the stores have the versions of two logs. It would have kept those with the higher numbers.
+
+We also weighed having `run` remember its last root in the home. That misses a disk that is not mounted, and a unit has no home to write in.
+
+**Tests.** `test_the_real_log_outlasts_one_that_went_further_on_a_wrong_data_root` and `test_a_member_that_waits_beside_a_new_log_joins_it_once_that_is_restored`.
+
+**Cost.** A machine that was off while the log was begun anew has no vote until `restore` has run. A node that saw a first commit which the log then lost needs a `restore` too, however far the log has gone since.
+What was published on the wrong root stays in that folder.

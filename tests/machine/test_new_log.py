@@ -41,7 +41,7 @@ def _publish(site: Site, count: int) -> int:
         return [publish(publisher, synth) for _ in range(count)][-1]
 
 
-def _publish_one_version_and_stop(site: Site) -> list[str]:
+def _publish_two_versions_and_stop(site: Site) -> list[str]:
     hosts, relay = site.hosts[:3], site.hosts[3]
     servers = [f"--{role}={','.join(hosts)}" for role in ("etcd", "store")]
     site.init("--name=lab", "--trial", *servers, f"--relay=eu={relay}")
@@ -49,17 +49,17 @@ def _publish_one_version_and_stop(site: Site) -> list[str]:
     for host in hosts:
         site.start(host)
     _wait_for_the_stores(site, hosts)
-    _publish(site, 1)
+    _publish(site, 2)
     for host in hosts:
-        wait_until(partial(_has_version_1, site, host), f"{host} to have the version")
+        wait_until(partial(_has_version_2, site, host), f"{host} to have the version")
     for host in hosts:
         site.kill(host)
     return hosts
 
 
-def _has_version_1(site: Site, host: str) -> bool:
+def _has_version_2(site: Site, host: str) -> bool:
     [store], [member] = site.data(host).glob("store-*"), site.data(host).glob("etcd-*/data")
-    return HighWaterMark("lab", store).seen.version == 1 and mentions(member, "/lab/versions/")
+    return HighWaterMark("lab", store).seen.version == 2 and mentions(member, "/lab/versions/")
 
 
 def _stores(site: Site) -> list[StoreReport]:
@@ -84,21 +84,23 @@ def _put_right(site: Site, host: str) -> None:
 
 
 def test_the_real_log_outlasts_one_that_went_further_on_a_wrong_data_root(site: Site) -> None:
-    a, b, c = hosts = _publish_one_version_and_stop(site)
+    a, b, c = hosts = _publish_two_versions_and_stop(site)
     _restart_on_a_wrong_root(site, hosts)
-    assert _publish(site, 2) == 2
+    assert _publish(site, 3) == 3
     _put_right(site, a)
     assert "the others have begun a new one" in site.log(a)
     wait_until(lambda: (it := _stores(site)[0]).state == "up" or "anew" in (it.reason or ""))
-    assert _has_version_1(site, a)
+    assert _has_version_2(site, a)
+    refused = cli("restore", "--config", site.lab / "cluster.toml")
+    assert refused.returncode and "two different logs" in refused.stderr
     for host in (b, c):
         _put_right(site, host)
     _wait_for_the_stores(site, hosts)
-    assert _publish(site, 1) == 2
+    assert _publish(site, 1) == 3
 
 
 def test_a_member_that_waits_beside_a_new_log_joins_it_once_that_is_restored(site: Site) -> None:
-    a, b, c = hosts = _publish_one_version_and_stop(site)
+    a, b, c = hosts = _publish_two_versions_and_stop(site)
     folders = {host: site.data(host) / f"etcd-{host}-2379" for host in hosts}
     for host in (a, b):
         shutil.rmtree(folders[host])

@@ -11,9 +11,11 @@ import asyncio
 import contextlib
 import math
 import secrets
+from collections import Counter
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field, replace
 from functools import partial
+from itertools import combinations
 from typing import NamedTuple
 
 import msgspec
@@ -165,6 +167,21 @@ class _Survey:
         # in only for disks that are gone, and not for one that is silent.
         return not (self.has_witness or (self.marked_version and not self.silences))
 
+    @property
+    def with_rival_logs(self) -> tuple[str, ...]:
+        """Two stores, of which one would lose all its versions. A first commit that one store alone
+        has seen may just have been lost with the log, and so makes no rival."""
+        seen = {store.name: inventory.seen for store, inventory in self.inventories.items()}
+        epoch = max((it.epoch for it in seen.values()), default=0)
+        origins = Counter(it.origin for it in seen.values())
+        names = [
+            name
+            for name, it in sorted(seen.items())
+            if it.epoch == epoch and (it.version > 1 or origins[it.origin] > 1)
+        ]
+        pairs = combinations(names, 2)
+        return next(((a, b) for a, b in pairs if seen[a].is_another_log(seen[b])), ())
+
     def may_have_failed(self, attempt: Attempt) -> bool:
         """Whether it has a rival for a number of which only a mark's name tells."""
         has_rival = any(it.version == attempt.version for it in self.live_attempts - {attempt})
@@ -182,6 +199,11 @@ class _Survey:
         marks = (LogState(self.cluster.cluster, origin=it) for it in self.marked_origins)
         if any(it.seen.is_another_log(mark) for mark in marks for it in self.inventories.values()):
             return foreign_bucket(self.cluster.cluster)
+        if (rivals := self.with_rival_logs) and not accept_loss:
+            return Unavailable(
+                f"{' and '.join(rivals)} have the versions of two different logs: see that every"
+                " store has its right --data-root, or empty those whose versions you give up"
+            )
         if len({store.failure_domain for store in self.silences}) > 1:
             return Unavailable(
                 "too few stores: start all but one, each with its disk if it has that, or else"
