@@ -42,12 +42,12 @@ class Daemon(Service, Drains, Protocol):
 def run_node(
     name: str,
     main: Coroutine[Any, Any, None],
-    drain_s: float | None = None,
+    limit_s: float | None = None,
     on_restart: Callable[[], None] | None = None,
 ) -> None:
     """Runs `main` until it fails. Each signal to stop cancels it: see `stopping.py`.
 
-    A node that has nothing to clean up gives its `drain_s`. Soon after that its process ends, even
+    A node that has nothing to clean up gives its `limit_s`. Its process ends within that, even
     if threads are still waiting for a hung disk or bucket. Any other waits only for `main`.
     """
     start_logging(name)
@@ -67,8 +67,12 @@ def run_node(
             signals[is_from_run] += 1
             if signals[is_from_run] <= signals[not is_from_run]:
                 return
-            if drain_s is not None:
-                _exit_after(_WINDING_UP_S + (0.0 if task.cancelling() else drain_s))
+            if limit_s is not None and task.cancelling():
+                _exit_after(_WINDING_UP_S)
+            elif limit_s is not None:
+                winding_up_s = min(_WINDING_UP_S, limit_s / 2)
+                asyncio.get_running_loop().call_later(limit_s - winding_up_s, task.cancel)
+                _exit_after(limit_s - winding_up_s / 2)
             task.cancel()
 
         for number in (signal.SIGTERM, signal.SIGINT, PASSED_ON, *restarts):
