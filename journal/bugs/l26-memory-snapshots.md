@@ -17,3 +17,23 @@ The cost is that with two stores down, the third refuses once it has been paused
 B and C have the same memory, disks, clocks and messages in both. In the first, D4 says that they must publish, and so they do in the second.
 They could wait for A after every pause or cut, as they do [after a restart](l26-old-disk-votes.md). But then one dead server and one short cut would stop the fleet until an operator came, to guard against something that only an operator does.
 Nor would it help if all three are resumed. Relays and workers that saw the commit still refuse such a log. This case is listed under the limits.
+
+## Why the last 15 s stay open
+
+Take two runs. In each, stores A and B die at time T, and store S has been unable to hear from them for the 10 s before, as has the trainer from S.
+
+1. Nothing is committed.
+2. The members' memory is saved just after they have answered S. The trainer commits through A and B, and the members are resumed before S asks again.
+
+S sends and gets the same bytes in both, TCP's too, at the same times by its own clock. So it does the same in both. If it signs reads in the first, it signs an old head in the second.
+The only store that is never fooled therefore signs nothing once it is alone, whatever etcd says. Then the loss of two stores stops every worker within `lease_s`, where D14 has a worker serve on through one store.
+That is a common fault against one that takes an operator's forbidden act and three failures within seconds, so we left it, as a known issue and not as a limit.
+
+| What else we weighed | Why it is no fix |
+|---|---|
+| A shorter time than 15 s | The second run fits between any two questions. And each election or starved second would again stop the last store, which is [the bug that the tethers mended](../last-store.md). |
+| A counter that S writes through each member | A snapshot taken after the last write has it. |
+| The members' clocks, by TCP's timestamps or a lease's TTL | A hypervisor may move a resumed machine's clocks on, and a proxy has timestamps of its own. |
+| Asking the relays | Those that saw the commit refuse the old head already. The others know no more than S. |
+
+The expected failure is `test_a_member_that_was_resumed_from_a_recent_snapshot_is_noticed`. It and the test beside it give the store the same answers, and ask opposite things of it.

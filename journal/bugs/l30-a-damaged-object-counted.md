@@ -24,3 +24,6 @@ Comparing the ETag with an MD5 of our own would need no read, but an encrypted b
 The store now saves those stamps (`test_a_delta_does_not_wait_for_restarted_stores_to_read_the_keyframe_again`).
 
 **What no fix can tell.** An object that rots inside the server after its last read looks whole to every request but another read, and can rot just after that one too.
+
+Nor can the first commit after an upgrade do without reading the chain. 0.2.0 counted objects that it had never read, so one of them may be damaged, and its listing is then that of a sound one.
+A commit that didn't wait would return in both cases, and break D45 in one. The trainer is stopped for that upgrade anyway, so its steps end with `weightrelay wait`, which waits for the reading.
