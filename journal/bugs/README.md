@@ -368,3 +368,6 @@
 - [t42-relays-that-swap-their-speeds](t42-relays-that-swap-their-speeds.md): T42, a relay that had recovered left the link to one that crawled (narrowed)
 - [x-hedged-reads-left-connections](x-hedged-reads-left-connections.md): A hedged read left idle connections over the link
 - [x-vllm-reloads-with-amx](x-vllm-reloads-with-amx.md): With AMX, vLLM couldn't reload DeepSeek, and died at Phi's first token
+- [x-a-hung-disk-s-late-exit](x-a-hung-disk-s-late-exit.md): A store or relay with a hung disk exited 2 s late
+- [x-kubernetes-restarts-a-waiting-member](x-kubernetes-restarts-a-waiting-member.md): Kubernetes would restart a member of etcd that waited for another
+- [x-only-the-bucket-has-it](x-only-the-bucket-has-it.md): A region couldn't export a version that only the bucket had
