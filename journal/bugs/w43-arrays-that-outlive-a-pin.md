@@ -41,7 +41,7 @@ A worker never writes, shrinks or takes up a reserved buffer, also after a crash
 | `MADV_POPULATE_WRITE`, which can't race | It copies only private, writable mappings, and the kernel drops those copies when the file shrinks. |
 | The worker asks the kernel who has the file, by a lease | Its own engine and every idle reader have it too. |
 
-**What is left.** Another process that was given the path is not seen (`test_another_process_s_mapping_of_a_pin_s_file_keeps_its_values`, expected to fail), nor is a file that is first opened after the block.
+**What was left.** Another process that was given the path was not seen, nor was a file that is first opened after the block. [A later fix](w43-a-pin-s-path.md) closed both, and moved the reservation to the worker.
 A thread outside any pin that unmaps the file just as the pin ends is noticed by a last look before the replacement. Linux has no call that does both, so some microseconds remain.
 
 **Tests.** `tests/cluster/test_handles.py`, and `test_a_model_that_was_assigned_a_pin_s_tensors_keeps_that_version[True]`.

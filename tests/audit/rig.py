@@ -964,10 +964,10 @@ class Rig:
             with weightrelay.attach(self.config, worker).pin() as pinned:
                 others = [
                     p
-                    for p in pinned.path.parent.glob("*" + pinned.path.suffix)
-                    if not p.samefile(pinned.path)
+                    for p in pinned._path.parent.glob("*" + pinned._path.suffix)
+                    if not p.samefile(pinned._path)
                 ]
-                self._flip(others[0] if standby else pinned.path)
+                self._flip(others[0] if standby else pinned._path)
                 return pinned.version
 
         async def look():

@@ -68,7 +68,7 @@ def _until_pinned() -> Any:
 def _pinned() -> tuple[Path, bytes] | None:
     try:
         with weightrelay.attach("cluster.toml", "evals@2").pin(version=2) as weights:
-            return weights.path, flatten(weights.tensors)
+            return weights._path, flatten(weights.tensors)
     except (weightrelay.Stale, weightrelay.PinRevoked):
         return None
 

@@ -98,7 +98,7 @@ class Lab:
 
     def rot(self) -> None:
         with weightrelay.attach(self.local.config_path, WORKER).pin() as weights:
-            path = weights.path
+            path = weights._path
         flip_byte(path, path.stat().st_size - 9)
 
 

@@ -3,8 +3,10 @@
 import contextlib
 import mmap
 import os
-from concurrent.futures import ThreadPoolExecutor, wait
+import subprocess
+import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -13,8 +15,7 @@ from tests.cluster.kit import Train
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings
-from weightrelay.worker import views
-from weightrelay.worker.handles import Handles
+from weightrelay.worker import handles, views
 from weightrelay.worker.mapping import is_reserved
 
 WORKER, PATIENT = "us-worker-1", Settings(cutoff_s=6.0)
@@ -40,7 +41,7 @@ def test_a_program_s_own_mapping_of_a_pin_s_file_keeps_its_values(
             local.wait_for_version(trainer.publish().number)
         same = private[:] == b"mine" + pinned[4:], shared[:] == pinned[mmap.PAGESIZE :]
         assert same == (True, True)
-        assert weights.path.read_bytes() != pinned, "the worker has needed no third buffer"
+        assert weights._path.read_bytes() != pinned, "the worker has needed no third buffer"
 
 
 @pytest.mark.parametrize("hindrance", ["another pin", "no room"])
@@ -69,13 +70,15 @@ def test_a_mapping_that_cannot_be_copied_is_left_alone_by_the_worker(
 
 
 def test_a_file_that_is_being_read_is_neither_replaced_nor_written(
-    launch: Launch, train: Train
+    launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     trainer = train(local := launch(settings=PATIENT))
     local.wait_for_version(trainer.publish().number)
     with weightrelay.attach(local.config_path, WORKER).pin() as weights:
         pinned, file = weights.path.read_bytes(), weights.path.open("rb", buffering=0)
-        begun, opened = file.read(4), weights.path.stat()
+        begun, opened = bytearray(file.read(4)), weights.path.stat()
+        reads_on = SimpleNamespace(select=lambda *_: begun.extend(file.read(4)))
+        monkeypatch.setattr(handles, "select", reads_on)
     with file:
         assert os.path.samestat(os.fstat(file.fileno()), opened)
         for _ in range(2):
@@ -84,33 +87,65 @@ def test_a_file_that_is_being_read_is_neither_replaced_nor_written(
         assert is_same
 
 
-def test_no_pin_gets_the_path_while_another_s_mappings_are_moved(
-    launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch
+def test_a_pin_s_names_go_with_it_and_no_other_pin_s_mapping_is_moved(
+    launch: Launch, train: Train
 ) -> None:
     local = launch(settings=PATIENT)
     local.wait_for_version(train(local).publish().number)
-    reader, got_it = weightrelay.attach(local.config_path, WORKER), list[bool]()
-
-    def ask_meanwhile(_: object) -> None:
-        got_it.append(bool(wait([pool.submit(lambda: other.path)], timeout=1).done))
-
-    monkeypatch.setattr(Handles, "move_to_copies", ask_meanwhile)
-    with reader.pin() as other, ThreadPoolExecutor() as pool:
-        with reader.pin() as weights:
-            own = mapped(weights.path)
-        own.close()
-    assert got_it == [False]
-
-
-def test_an_ended_pin_keeps_no_buffer_and_gives_no_files(launch: Launch, train: Train) -> None:
-    local = launch(settings=PATIENT)
-    local.wait_for_version(train(local).publish().number)
     reader = weightrelay.attach(local.config_path, WORKER)
-    with reader.pin() as outer, mapped(outer.path):
+    with reader.pin() as unasked, reader.pin() as outer, mapped(outer.path):
         with reader.pin() as inner:
-            path = inner.path
-        assert is_reserved(path)
-    wait_until(lambda: not is_reserved(path), "the worker to get its buffer back")
-    for late in ("files", "folder"):
+            names, own = (inner.path.resolve(), inner.folder), mapped(inner.path)
+        own.close()
+        assert not any(map(Path.exists, names))
+        assert str(outer.path.resolve()) in Path("/proc/self/maps").read_text()
+    assert not is_reserved(outer._path)
+    for late in ("files", "folder", "path"):
         with pytest.raises(weightrelay.PinRevoked, match="has ended"):
-            getattr(outer, late)
+            getattr(unasked, late)
+
+
+_KEEP_MAPPED = """import mmap, sys
+with open(sys.argv[1], "rb") as file:
+    pinned = (own := mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))[:]
+print(flush=True)
+input()
+print(own[:] == pinned)
+"""
+
+
+@pytest.mark.parametrize("then", ["it stays", "the worker is killed", "it ends"])
+def test_another_process_s_mapping_of_a_pin_s_file_keeps_its_values(
+    launch: Launch, train: Train, then: str
+) -> None:
+    trainer = train(local := launch(settings=PATIENT))
+    local.wait_for_version(trainer.publish().number)
+    with weightrelay.attach(local.config_path, WORKER).pin() as weights:
+        command, pipe = [sys.executable, "-c", _KEEP_MAPPED, str(weights.path)], subprocess.PIPE
+        other = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+        assert other.stdout and other.stdout.readline()
+    with other:
+        if then == "the worker is killed":
+            local.kill(WORKER)
+            local.start(WORKER)
+        for _ in range(0 if then == "it ends" else 2):
+            local.wait_for_version(trainer.publish().number)
+        assert other.communicate("\n")[0] == "True\n"
+    wait_until(lambda: not is_reserved(weights._path), "the worker to get its buffer back")
+
+
+def test_a_revoked_pin_s_file_can_still_be_opened_and_keeps_no_buffer(
+    launch: Launch, train: Train
+) -> None:
+    trainer = train(local := launch(settings=Settings(cutoff_s=6.0, pin_limit_s=0.1)))
+    local.wait_for_version(trainer.publish().number)
+    reader = weightrelay.attach(local.config_path, WORKER)
+    with pytest.raises(weightrelay.PinRevoked, match="discard"), reader.pin() as weights:
+        path = weights.path
+        trainer.publish()
+        wait_until(lambda: weights.revoked)
+        own = mapped(path)
+    with own:
+        wait_until(lambda: not path.parent.exists(), "its folder to go")
+        local.wait_for_version(trainer.publish().number)
+        assert weights._path.exists()

@@ -18,7 +18,6 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.restarts import Restart, may_restart
-from weightrelay.worker.mapping import is_reserved
 
 
 def known(reason: str) -> pytest.MarkDecorator:
@@ -58,17 +57,6 @@ def test_a_reader_outlives_a_file_that_was_cut_short(tmp_path: Path) -> None:
     assert reader.returncode == 0
 
 
-@known("K68: an open file's offset can't be moved to a copy")
-def test_a_file_that_is_left_open_costs_the_worker_no_buffer(launch: Launch, train: Train) -> None:
-    local = launch(settings=Settings(cutoff_s=6.0))
-    local.wait_for_version(train(local).publish().number)
-    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
-        file = weights.path.open("rb")
-    with file:
-        if is_reserved(weights.path):
-            pytest.fail("the worker will need a third")
-
-
 @known("S24: a relay can't tell an invented worker from a real one")
 def test_invented_workers_keep_no_engine_from_its_restart() -> None:
     invented, real = ["a-1", "a-2"], ["worker-1", "worker-2"]
@@ -84,29 +72,3 @@ def test_no_pin_reads_rot_before_the_scrub(launch: Launch, train: Train) -> None
     reader = weightrelay.attach(local.config_path, "us-worker-1")
     with pytest.raises(weightrelay.PinRevoked), reader.pin() as weights:
         flip_byte(weights.path, weights.path.stat().st_size - 1)
-
-
-_KEEP_OPEN = """import sys
-file = open(sys.argv[1], "rb", buffering=0)
-pinned = file.read()
-print(file.seek(0), flush=True)
-input()
-print(file.read() == pinned)
-"""
-
-
-@known("W43: only the process that has the pin is searched for what it keeps")
-def test_another_process_s_mapping_of_a_pin_s_file_keeps_its_values(
-    launch: Launch, train: Train
-) -> None:
-    trainer = train(local := launch(settings=Settings(cutoff_s=6.0)))
-    local.wait_for_version(trainer.publish().number)
-    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
-        command, pipe = [sys.executable, "-c", _KEEP_OPEN, str(weights.path)], subprocess.PIPE
-        other = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
-        assert other.stdout and other.stdout.readline() == "0\n"
-    with other:
-        for _ in range(2):
-            local.wait_for_version(trainer.publish().number)
-        if other.communicate("\n")[0] == "False\n":
-            pytest.fail("it has turned into a later version")

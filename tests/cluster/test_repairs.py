@@ -15,7 +15,7 @@ def test_rot_in_one_worker_draws_nothing_old_over_the_link(launch: Launch) -> No
     with trainer.publisher:
         local.wait_for_version(trainer.publish(2).number)
     with weightrelay.attach(local.config_path, WORKER).pin() as weights:
-        path = weights.path
+        path = weights._path
     for act in (local.wipe, local.start):
         for relay in RELAYS:
             act(relay)

@@ -95,7 +95,7 @@ class Host:
         for _ in range(2):
             self.publish()
             kept.append(self.read())
-        assert kept[0].path != kept[1].path
+        assert kept[0]._path != kept[1]._path
         return kept
 
 
@@ -135,7 +135,7 @@ def test_the_layout_changes_beside_an_idle_reader(start: Start, engine: str | No
     for add_tensor in (True, True, False):
         host.publish(add_tensor=add_tensor)
         host.assert_serves_the_head()
-    assert not any(weights.path.exists() for weights in kept)
+    assert not any(weights._path.exists() for weights in kept)
 
 
 def test_arrays_that_outlive_their_pin_keep_their_values(start: Start) -> None:
@@ -185,6 +185,26 @@ def test_only_what_outlives_a_pin_is_copied_and_only_if_there_is_room(
     monkeypatch.setattr(views, "_free_bytes", lambda: MODEL_BYTES)
     with pytest.raises(NoSpace, match="drop them"), host.reader.pin() as weights:
         host.tensors = dict(weights.tensors)
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_a_file_that_is_left_open_costs_the_worker_no_buffer(
+    start: Start, monkeypatch: pytest.MonkeyPatch, has_room: bool
+) -> None:
+    host = start()
+    host.read_both_buffers()
+    if not has_room:
+        monkeypatch.setattr(views, "_LARGE_BYTES", 0)
+        monkeypatch.setattr(views, "_free_bytes", lambda: 0)
+    with host.reader.pin() as weights:
+        pinned, file = weights.path.read_bytes(), weights.path.open("rb", buffering=0)
+        begun = file.read(4)
+    with file:
+        assert not mapping.is_reserved(weights._path)
+        host.read_both_buffers()
+        with ExitStack() if has_room else pytest.raises(OSError, match="Bad file descriptor"):
+            is_same = begun + file.read() == pinned
+            assert is_same
 
 
 READER = """
@@ -321,11 +341,11 @@ def test_a_pin_keeps_its_bits_if_someone_else_deletes_the_file(start: Start) -> 
     host = start()
     older, _ = host.read_both_buffers()
     with host.reader.pin() as weights:
-        weights.path.unlink()
-        older.path.unlink()
+        weights._path.unlink()
+        older._path.unlink()
         maps = Path("/proc/self/maps")
         wait_until(
-            lambda: older.path.name not in maps.read_text(), "the unpinned buffer to be unmapped"
+            lambda: older._path.name not in maps.read_text(), "the unpinned buffer to be unmapped"
         )
         assert flatten(weights.tensors) == flatten(host.tensors)
 
@@ -344,7 +364,7 @@ def test_a_worker_recovers_from_layouts_that_its_engine_could_not_load(start: St
 
 def test_a_worker_waits_for_memory_that_another_program_holds_and_says_so(start: Start) -> None:
     host = start()
-    path = host.read_both_buffers()[0].path
+    path = host.read_both_buffers()[0]._path
     with path.open("rb"):
         host.local.stop(WORKER)  # After a kill the next worker would take the file up.
         host.local.start(WORKER)
@@ -412,11 +432,11 @@ def test_both_buffers_are_taken_up_with_no_page_to_spare(start: Start) -> None:
 
 def test_a_change_to_the_small_files_costs_no_new_buffer(start: Start) -> None:
     host = start()
-    paths = {weights.path for weights in host.read_both_buffers()}
+    paths = {weights._path for weights in host.read_both_buffers()}
     for files in ({"config.json": b"{ }"}, {"config.json": b"{ }"}, {"vocab.txt": b"a", "b": b""}):
         host.files = files
         host.publish()
-        assert host.read().path in paths
+        assert host.read()._path in paths
         with host.reader.pin() as weights:
             assert weights.files == files
 

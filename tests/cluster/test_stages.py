@@ -213,7 +213,7 @@ def test_damage_on_a_later_host_has_every_stage_loaded_again(launch: Launch) -> 
     with lab.trainer.publisher:
         lab.advance()
         with weightrelay.attach(lab.local.config_path, LAST).pin() as weights:
-            path = weights.path
+            path = weights._path
         flip_byte(path, path.stat().st_size - 9)
         log = lab.local.log_path(FIRST)
         wait_until(lambda: log.read_text().count("the engine has version 1") > 1, "a second load")

@@ -67,8 +67,8 @@ def test_every_dtype_comes_as_it_was_published_and_nothing_is_copied(launch: Lau
         version = publisher.publish(state).number
     with pinned(local, version) as weights:
         assert described(weights.torch_tensors) == described(state)
-        assert _private_kb(weights.path) == [0]
-    assert _private_kb(weights.path) == []
+        assert _private_kb(weights._path) == [0]
+    assert _private_kb(weights._path) == []
     with pinned(local, version) as weights:
         pass
     with pytest.raises(weightrelay.PinRevoked, match="has ended"):
@@ -118,4 +118,4 @@ def test_a_revoked_pin_s_tensors_keep_no_deleted_buffer(launch: Launch) -> None:
         assert weights.torch_tensors["weight"].any()
         local.stop("us-worker-1")
         maps = Path("/proc/self/maps")
-        wait_until(lambda: weights.path.stem not in maps.read_text(), "it to be unmapped")
+        wait_until(lambda: weights._path.stem not in maps.read_text(), "it to be unmapped")

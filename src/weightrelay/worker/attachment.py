@@ -19,11 +19,11 @@ import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from pathlib import Path
-from typing import Any, BinaryIO, SupportsIndex
+from typing import Any, SupportsIndex
 
 import msgspec
 import numpy.typing as npt
@@ -38,11 +38,21 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import Header, decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.weights.torch_views import as_torch
-from weightrelay.worker.grants import SOUND, Exactly, Grant, Greeting, socket_path
-from weightrelay.worker.handles import Handles
-from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading, reserve
+from weightrelay.worker.grants import (
+    EXACT_SOCKET,
+    LOAN_SOCKET,
+    SOCKET,
+    SOUND,
+    Exactly,
+    Grant,
+    Greeting,
+    Loan,
+    socket_path,
+)
+from weightrelay.worker.handles import let_go_of
+from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 from weightrelay.worker.unlisted import default_name
-from weightrelay.worker.views import Copies, Views, check_room, copy_what_is_kept
+from weightrelay.worker.views import Copies, Views, copy_what_is_kept
 
 Tensors = Mapping[str, npt.NDArray[Any]]
 
@@ -55,12 +65,17 @@ class Weights:
     """One version, which stays as it is until the pin is left or revoked."""
 
     def __init__(
-        self, grant: Grant, path: Path, buffer: "_MappedBuffer", link: socket.socket
+        self,
+        grant: Grant,
+        path: Path,
+        buffer: "_MappedBuffer",
+        link: socket.socket,
+        borrow: Callable[[], Path],
     ) -> None:
         self.version = grant.version
         self.hash = grant.hash
         self.labels = grant.labels  # as they were published, with the step as "step"
-        self._path, self._buffer = path, buffer
+        self._path, self._borrow = path, borrow
         self._views = [Views(buffer.file, buffer.header, as_array)]
         self.tensors: Tensors = self._views[0]  # read-only views of that file
         self._folder = path.with_suffix("")
@@ -68,13 +83,11 @@ class Weights:
         self._header, self._link = buffer.header, link
         buffer.pins[link] = self._views
 
-    @property
+    @cached_property
     def path(self) -> Path:
-        """A safetensors file that any engine can map. Open it while it is pinned."""
-        if not self.revoked:
-            with self._buffer.copying:  # A pin that is ending would take what this one opens.
-                self._buffer.openers.add(self._link)
-        return self._path
+        """A safetensors file that any engine can map. The name is this pin's, and goes with it."""
+        self._check_is_pinned()
+        return self._borrow() / WEIGHTS_FILE
 
     @cached_property
     def torch_tensors(self) -> Mapping[str, Any]:
@@ -98,7 +111,7 @@ class Weights:
         """
         self._check_is_pinned()
         if CONFIG_TENSOR not in self.tensors:
-            return self.path.with_suffix("")
+            return self.path.parent
         folder = Path(tempfile.mkdtemp(prefix="weightrelay-"))
         weakref.finalize(self, shutil.rmtree, folder, ignore_errors=True)
         (folder / WEIGHTS_FILE).symlink_to(self.path)
@@ -147,7 +160,6 @@ class _MappedBuffer:
     header: Header
     # By each pin's link: its views of this mapping, and then those of its private ones.
     pins: dict[socket.socket, list[Views]] = field(default_factory=dict)
-    openers: set[socket.socket] = field(default_factory=set)  # the pins that have told its path
     kept: list[Views] = field(default_factory=list)  # that have outlived their pins
     copied_version: int | None = None  # whose bytes they keep, so that it can show no other
     copying: threading.Lock = field(default_factory=threading.Lock)
@@ -167,7 +179,6 @@ class _MappedBuffers:
     def __init__(self) -> None:
         self._buffers: list[_MappedBuffer] = []  # Only the last of each path gets new pins.
         self._copies: list[Copies] = []
-        self._reserved: dict[Path, BinaryIO] = {}
         self._reset()
         os.register_at_fork(after_in_child=self._reset)
 
@@ -181,7 +192,7 @@ class _MappedBuffers:
 
     @property
     def _needs_thread(self) -> bool:
-        return bool(self._buffers or self._copies or self._reserved)
+        return bool(self._buffers or self._copies)
 
     @contextlib.contextmanager
     def held(self, path: Path, grant: Grant, link: socket.socket) -> Iterator[_MappedBuffer]:
@@ -199,7 +210,6 @@ class _MappedBuffers:
         finally:
             with self._lock:
                 views = buffer.pins.pop(link)
-                buffer.openers.discard(link)
             for private in views[1:]:
                 private.file.release()
                 with self._lock:
@@ -215,29 +225,10 @@ class _MappedBuffers:
             with self._lock:  # First, or a pin on a later version might be given this mapping.
                 buffer.copied_version = version
                 buffer.kept.append(views[0])
-        if link in buffer.openers:
-            with buffer.copying:
-                buffer.openers.remove(link)
-                if not _has_ended(link):
-                    self._end_handles(buffer)
         if any(each.is_in_use for each in views):
             with buffer.copying:
                 if not _has_ended(link):
                     copy_what_is_kept(views)
-
-    def _end_handles(self, buffer: _MappedBuffer) -> None:
-        if not Handles(path := buffer.path):
-            return
-        if not buffer.openers:  # Otherwise some may be another pin's, which is about to close them.
-            with contextlib.suppress(MemoryError, OSError):
-                check_room(lambda: Handles(path).size_bytes)
-                Handles(path).move_to_copies()
-        # A buffer that has lost a file is replaced anyway.
-        with self._lock, contextlib.suppress(FileNotFoundError):
-            if path not in self._reserved and Handles(path):
-                if not self._needs_thread:
-                    self._start_thread()
-                self._reserved[path] = reserve(path)
 
     def _newest(self) -> dict[Path, _MappedBuffer]:
         return {buffer.path: buffer for buffer in self._buffers}
@@ -252,8 +243,6 @@ class _MappedBuffers:
             deleted = [path for path in self._newest() if not os.access(path, os.F_OK)]
             with self._lock:
                 self._copies = [it for it in self._copies if it.trim()]
-                for path in [it for it in self._reserved if not Handles(it)]:
-                    self._reserved.pop(path).close()
                 newest, files = self._newest(), list[MappedFile]()
                 for it in list(self._buffers):
                     if it.is_spent(it.path in deleted or it is not newest[it.path]):
@@ -289,10 +278,17 @@ class Attachment:
             raise BadConfig("give both the version and the hash to pin, or only the version")
         if isinstance(version, SupportsIndex):  # such as numpy's
             version = operator.index(version)
+        lent: set[Path] = set()
+
+        def end_uses() -> None:
+            if lent and not _has_ended(link):
+                let_go_of(*lent)
+            _mapped_buffers.end_views(buffer, grant.version, link)
+
         with socket.socket(socket.AF_UNIX) as link, contextlib.ExitStack() as stack:
             link.settimeout(self._timeout_s)
             try:
-                self._connect(link, is_exact=version is not None)
+                self._connect(link, SOCKET if version is None else EXACT_SOCKET)
                 if version is not None:
                     link.sendall(msgspec.json.encode(Exactly(version, hash)) + b"\n")
                 self._check_is_the_worker(link)
@@ -302,7 +298,7 @@ class Attachment:
                 file = self._folder / grant.file
                 stack.enter_context(reading(file))
                 buffer = stack.enter_context(_mapped_buffers.held(file, grant, link))
-                weights = Weights(grant, file, buffer, link)
+                weights = Weights(grant, file, buffer, link, partial(self._borrow, grant, lent))
             except Corrupt as error:
                 raise Stale(f"{self._name} has yet to repair its buffer ({error})") from None
             except (OSError, UnicodeError, msgspec.DecodeError) as error:
@@ -313,22 +309,40 @@ class Attachment:
                 yield weights
             except BaseException as error:
                 try:
-                    _mapped_buffers.end_views(buffer, grant.version, link)
+                    end_uses()
                 except NoSpace as lack:  # Its traceback alone may be what keeps them.
                     error.add_note(str(lack))
                 raise
-            _mapped_buffers.end_views(buffer, grant.version, link)
+            end_uses()
             if not _left_in_time(link):
                 raise PinRevoked(
                     f"the pin on version {grant.version} was revoked: discard what was made from it"
                 )
 
-    def _connect(self, link: socket.socket, *, is_exact: bool) -> None:
+    def _borrow(self, grant: Grant, lent: set[Path]) -> Path:
+        """The pin's folder (see `loans`), which is noted in `lent`."""
+        with socket.socket(socket.AF_UNIX) as link:
+            link.settimeout(self._timeout_s)
+            try:
+                self._connect(link, LOAN_SOCKET)
+                link.sendall(grant.token.encode() + b"\n")
+                self._check_is_the_worker(link)
+                loan = msgspec.json.decode(_read_line(link), type=Loan)
+            except (OSError, UnicodeError, msgspec.DecodeError, Stale) as error:
+                loan = Loan(refusal=f"{self._name} is not answering: {error}")
+        if not loan.folder:
+            raise PinRevoked(
+                f"the pin on version {grant.version} has no files ({loan.refusal}): take a new pin"
+            )
+        lent.add(folder := self._folder / loan.folder)
+        return folder
+
+    def _connect(self, link: socket.socket, name: str) -> None:
         """A worker soon makes its folder and socket again if a cleaner has deleted them."""
         deadline_s = time.monotonic() + 2 * LOOK_FOR_DELETED_S
         while True:
             try:
-                with socket_path(self._folder, is_exact=is_exact) as path:
+                with socket_path(self._folder, name) as path:
                     return link.connect(path)
             except FileNotFoundError:
                 if time.monotonic() >= deadline_s:

@@ -18,6 +18,7 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, Layout
 from weightrelay.weights.parts import Selection
 from weightrelay.worker.contents import Contents
+from weightrelay.worker.loans import Loans
 from weightrelay.worker.mapping import MappedFile, delete_mapped, is_reserved, pins_file
 from weightrelay.worker.room import advice, header_of
 
@@ -54,13 +55,14 @@ class Buffer:
         self.manifest: Manifest | None = None  # from its staging until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
+        self.loans = Loans(self.path)
         self.is_deleted = False  # by someone else, as far as `look_for_files` has found
         self._is_edited = False
         self.is_overdue = False  # The time of its pins is up.
         self._weights_file: MappedFile | None = None
         self._private: MappedFile | None = None
         self._small_files: dict[str, MappedFile] = {}
-        self._named: dict[Path, MappedFile] = {}  # what a reader must find under each name
+        self._named: dict[str, MappedFile] = {}  # what a reader must find in a folder
         weights, known = slice(layout.weights.chunk_count), None  # The files' rows come later.
         try:
             if replaces:
@@ -95,11 +97,11 @@ class Buffer:
         pins_file(self.path).touch(0o640)
         self.folder.mkdir(0o750)
         (self.folder / WEIGHTS_FILE).symlink_to(Path("..", self.path.name))
-        self._named = dict.fromkeys((self.path, self.folder / WEIGHTS_FILE), self._weights_file)
+        self._named = {WEIGHTS_FILE: self._weights_file}
         for name, file in self.layout.files.items():
             path = place_for(self.folder, name, 0o750)
             mapped = MappedFile.create(path, file.size_bytes)
-            self._small_files[file.name] = self._named[path] = mapped
+            self._small_files[file.name] = self._named[name] = mapped
             mapped.take_pages(0, file.size_bytes)
         return self._weights_file.view
 
@@ -129,12 +131,15 @@ class Buffer:
 
     def can_be_reused(self) -> bool:
         """Once it has no pins. If not, it must be replaced."""
+        self.loans.notice_returns()
         return self.look_for_files() and not is_reserved(self.path)
 
     def look_for_edits(self) -> bool:
         """Whether a reader may have found, under one of its names, other bytes than it maps."""
-        for path, file in self._named.items():
-            self._is_edited |= file.notice_edit(path)
+        folders = self.folder, *self.loans.folders
+        for name, file in self._named.items():
+            for path in [it / name for it in folders] + [self.path] * (name == WEIGHTS_FILE):
+                self._is_edited |= file.notice_edit(path)
         return self._is_edited
 
     def map_privately(self) -> MappedFile:
@@ -162,7 +167,8 @@ class Buffer:
 
     def _remove_folder(self) -> None:
         self._named = {}
-        shutil.rmtree(self.folder, ignore_errors=True)
+        for folder in (self.folder, *self.loans.folders):
+            shutil.rmtree(folder, ignore_errors=True)
         for file in self._small_files.values():
             file.release()
 

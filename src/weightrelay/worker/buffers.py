@@ -11,7 +11,7 @@ Readers in other processes notice that its file is gone and unmap it too (see `a
 A cleaner may delete a buffer's files. Its bytes stay, but no reader can open them, and Linux can't
 give them a name again. So that buffer is replaced in the same way, once it is the standby one.
 So is one with a file that someone has replaced or resized, which no check of the mapping can see,
-and one that a reader has reserved (see `handles`).
+and one that a program still has open from a pin that has ended (see `loans`).
 """
 
 import asyncio
@@ -395,6 +395,8 @@ class Buffers:
     def notice_deletion(self) -> None:
         """Has the active buffer repaired if it has lost files. Its pins are sound, and stay,
         unless something else has taken a file's place. That goes for the other buffer's too."""
+        for buffer in filter(None, (self.active, self._standby)):
+            buffer.loans.notice_returns()
         if self._standby and self.standby_pins and self._standby.look_for_edits():
             self.condemn(self._standby, None)
         if self.is_rotten or not (self.active and self.manifest) or self.active.look_for_files():

@@ -2,21 +2,31 @@
 
 `from_pretrained` leaves a model on such a mapping, and the worker will write that file again. So as
 the pin ends each is moved to a copy, at the same address or under the same number. Where that can't
-be done, the worker is made to leave the file alone (`mapping.reserve`).
+be done, the worker sees it and leaves the file alone (see `loans`).
 See journal/bugs/w43-arrays-that-outlive-a-pin.md.
 """
 
 import contextlib
+import ctypes
 import mmap
 import os
+import select
 import shutil
 from pathlib import Path
 from typing import NamedTuple
 
-from weightrelay.worker.mapping import map_over, own_addresses, pins_file, replacing_pages
+from weightrelay.worker.mapping import map_over, replacing_pages
+from weightrelay.worker.views import check_room
 
 _DESCRIPTORS = Path("/proc/self/fd")
 _PROTECTIONS = {"r": mmap.PROT_READ, "w": mmap.PROT_WRITE}
+_IDLE_S = 0.05  # A file whose offset stands still for so long is not being read.
+
+_libc = ctypes.PyDLL(None)  # Its calls keep the GIL, which another thread might hold for long.
+_libc.lseek.argtypes, _libc.lseek.restype = (
+    [ctypes.c_int, ctypes.c_long, ctypes.c_int],
+    ctypes.c_long,
+)
 
 
 class _Mapping(NamedTuple):
@@ -36,12 +46,25 @@ class _Mapping(NamedTuple):
             raise FileNotFoundError(link)
 
 
-class Handles:
-    """Those that this process now has, of one buffer's weights and small files."""
+def let_go_of(folder: Path) -> None:
+    """As far as it can, while the pin still holds. Other threads may read its files meanwhile."""
+    with contextlib.suppress(MemoryError, OSError):
+        if not _Handles(folder):
+            return
+        try:
+            check_room(lambda: _Handles(folder).size_bytes)
+        except MemoryError:
+            _Handles(folder).disable_idle_files()
+        else:
+            _Handles(folder).move_to_copies()
 
-    def __init__(self, path: Path) -> None:
-        path = path.resolve()
-        self._mappings, self._descriptors = _mappings_of(path), _descriptors_of(path)
+
+class _Handles:
+    """Those that this process now has, of the files in one pin's folder."""
+
+    def __init__(self, folder: Path) -> None:
+        inside = f"{folder.resolve()}/"
+        self._mappings, self._descriptors = _mappings_in(inside), _descriptors_in(inside)
 
     def __bool__(self) -> bool:
         return bool(self._mappings or self._descriptors)
@@ -54,15 +77,14 @@ class Handles:
         return sum(files.values()) + sum(len(it.addresses) for it in apart)
 
     def move_to_copies(self) -> None:
-        """If it can. Other threads may read them meanwhile. Raises OSError or MemoryError."""
-        offsets = {fd: os.lseek(fd, 0, os.SEEK_CUR) for fd in self._descriptors}
-        if not all(map(self._is_a_mapping_s, offsets, offsets.values())):
+        """If it can. Raises OSError or MemoryError."""
+        if self._is_being_read():
             return
         with contextlib.ExitStack() as stack:
             copies = {}
-            for name in set(self._descriptors.values()):
+            for name, fd in {name: fd for fd, name in self._descriptors.items()}.items():
                 stack.callback(os.close, copy := os.memfd_create("weightrelay-copy"))
-                shutil.copyfile(name, _DESCRIPTORS / str(copy))
+                shutil.copyfile(_DESCRIPTORS / str(fd), _DESCRIPTORS / str(copy))
                 copies[name] = copy
             for it in self._mappings:
                 if "w" in it.access or it.name not in copies:  # It may have been written.
@@ -77,16 +99,45 @@ class Handles:
                         it.offset_bytes,
                     )
             for fd, name in self._descriptors.items():
-                with (_DESCRIPTORS / str(copies[name])).open("rb", buffering=0) as file:
-                    is_open = str((_DESCRIPTORS / str(fd)).readlink()) == name
-                    if is_open and file.seek(offsets[fd]) == os.lseek(fd, 0, os.SEEK_CUR):
-                        os.dup2(file.fileno(), fd, os.get_inheritable(fd))
+                self._replace(fd, _DESCRIPTORS / str(copies[name]), os.O_RDONLY)
 
-    def _is_a_mapping_s(self, fd: int, offset_bytes: int) -> bool:
-        """Python's `mmap` keeps a descriptor that it never reads. Any other may be in a thread's
-        use, and its offset can't be moved to a copy in one step."""
+    def disable_idle_files(self) -> None:
+        """Reading them fails from now on. Otherwise one forgotten file might stop the worker."""
+        if not (self._mappings or self._is_being_read()):
+            for fd in self._descriptors:
+                self._replace(fd, Path(os.devnull), os.O_PATH)
+
+    def _is_being_read(self) -> bool:
+        """Such a file will soon be closed, and is better left alone."""
+        offsets = {fd: _offset(fd) for fd in self._descriptors if not self._is_a_mapping_s(fd)}
+        if offsets:
+            select.select([], [], [], _IDLE_S)  # Under libfaketime, `time.sleep` raises.
+        return any(_offset(fd) != offset for fd, offset in offsets.items())
+
+    def _is_a_mapping_s(self, fd: int) -> bool:
+        """Python's `mmap` keeps a descriptor that it never reads."""
         is_mapped = any(it.name == self._descriptors[fd] for it in self._mappings)
-        return is_mapped and offset_bytes in (0, os.fstat(fd).st_size)
+        return is_mapped and _offset(fd) in (0, os.fstat(fd).st_size)
+
+    def _replace(self, fd: int, path: Path, mode: int) -> None:
+        """Linux can't move an offset to another file in one step. So the number is unreadable for
+        some microseconds: a read that comes just then fails, where it would get the wrong bytes."""
+        with contextlib.ExitStack() as stack:
+            stack.callback(os.close, new := os.open(path, mode))
+            stack.callback(os.close, unreadable := os.open(path, os.O_PATH))
+            stack.callback(os.close, old := os.dup(fd))
+            flags = 0 if os.get_inheritable(fd) else os.O_CLOEXEC
+            name = os.fsencode(self._descriptors[fd])
+            found = ctypes.create_string_buffer(len(name) + 2)
+            _libc.readlink(bytes(_DESCRIPTORS / str(fd)), found, ctypes.c_size_t(len(name) + 1))
+            if found.value == name:  # Another thread may have closed it.
+                _libc.dup3(unreadable, fd, flags)
+                _libc.lseek(new, _libc.lseek(old, 0, os.SEEK_CUR), os.SEEK_SET)
+                _libc.dup3(new, fd, flags)
+
+
+def _offset(fd: int) -> int:
+    return os.lseek(fd, 0, os.SEEK_CUR)
 
 
 def _copy_pages(mapping: _Mapping) -> None:
@@ -100,24 +151,19 @@ def _copy_pages(mapping: _Mapping) -> None:
         mapping.check_is_there()
 
 
-def _mappings_of(path: Path) -> list[_Mapping]:
-    own = own_addresses()
-    lines = os.fsdecode(Path("/proc/self/maps").read_bytes()).split("\n")
-    own += own_addresses()  # Other threads may have made or dropped some meanwhile.
-    found, stem = [], str(path.with_suffix(""))
-    for line in (it for it in lines if stem in it):
+def _mappings_in(inside: str) -> list[_Mapping]:
+    found, lines = [], os.fsdecode(Path("/proc/self/maps").read_bytes()).split("\n")
+    for line in (it for it in lines if inside in it):
         span, access, offset, _, _, name = line.split(maxsplit=5)
         start, stop = (int(it, 16) for it in span.split("-"))
-        if not any(start in it for it in own):
-            found.append(_Mapping(range(start, stop), access, int(offset, 16), name))
+        found.append(_Mapping(range(start, stop), access, int(offset, 16), name))
     return found
 
 
-def _descriptors_of(path: Path) -> dict[int, str]:
-    found, stem, pins = {}, str(path.with_suffix("")), str(pins_file(path))
+def _descriptors_in(inside: str) -> dict[int, str]:
+    found = {}
     for link in _DESCRIPTORS.iterdir():
         with contextlib.suppress(FileNotFoundError):
-            name = str(link.readlink())
-            if name.startswith(stem) and not name.startswith(pins) and link.is_file():
+            if (name := str(link.readlink())).startswith(inside) and link.is_file():
                 found[int(link.name)] = name
     return found

@@ -33,9 +33,7 @@ import mmap
 import os
 import re
 import select
-import struct
 import time
-import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -45,7 +43,6 @@ _UNMAP_S = 3 * LOOK_FOR_DELETED_S
 _UNMAP_BYTES_PER_S = 12e9  # For a file that could be kept, it pays to wait until a reader is done.
 _SPARE = "-spare.buffer"
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
-_WHOLE_FILE_LOCK = struct.Struct("h30x")  # the type in Linux's `flock`, whose other fields are zero
 _SLICE_BYTES = 4 << 20
 _KEPT_SLICES = 16  # in one call: pages that exist are mapped sooner than the GIL is won back
 _HUGE_PAGE_BYTES = 2 << 20
@@ -69,8 +66,6 @@ _libc.mprotect.argtypes = _libc.madvise.argtypes
 _libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 _libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 
-_own_addresses: dict[object, range] = {}
-
 
 class MappedFile:
     def __init__(self, fd: int, *, writable: bool, sharing: int = mmap.MAP_SHARED) -> None:
@@ -81,8 +76,6 @@ class MappedFile:
         addresses = mmap.mmap(-1, self._length_bytes + _HUGE_PAGE_BYTES, _BLANK)
         lowest = ctypes.addressof(ctypes.c_char.from_buffer(addresses))
         self._address = lowest + -lowest % _HUGE_PAGE_BYTES
-        _own_addresses[key := object()] = range(lowest, lowest + len(addresses))
-        weakref.finalize(addresses, _own_addresses.pop, key).atexit = False
         self._is_taken = bytearray(-(-self._size_bytes // _SLICE_BYTES))  # for each slice
         self._kept_bytes = 0  # of the spare that it was made out of
         self._is_copied = bytearray(-(-self._length_bytes // _BLOCK_BYTES))  # for each block
@@ -268,11 +261,6 @@ class MappedFile:
             raise OSError(code, os.strerror(code))
 
 
-def own_addresses() -> list[range]:
-    """Of every `MappedFile` in this process."""
-    return list(_own_addresses.copy().values())
-
-
 def map_over(addresses: range, protection: int, flags: int, fd: int, offset_bytes: int = 0) -> None:
     at = addresses.start
     if _libc.mmap(at, len(addresses), protection, flags | _MAP_FIXED, fd, offset_bytes) != at:
@@ -301,7 +289,7 @@ def _slices(start_bytes: int, stop_bytes: int) -> tuple[int, int]:
 
 
 def pins_file(path: Path) -> Path:
-    """An empty file to lock. An open descriptor of the mapped one would keep its memory."""
+    """A file to lock. An open descriptor of the mapped one would keep its memory."""
     return path.with_suffix(".pins")
 
 
@@ -317,18 +305,16 @@ def reading(path: Path) -> Iterator[None]:
             fcntl.flock(pins, fcntl.LOCK_UN)  # A forked child may share the descriptor.
 
 
-def reserve(path: Path) -> BinaryIO:
-    """While it is pinned. Until the result is closed, no worker writes this buffer's files or takes
-    their memory. It unlinks them, and makes others."""
-    pins = pins_file(path).open("rb")
-    fcntl.fcntl(pins, fcntl.F_OFD_SETLK, _WHOLE_FILE_LOCK.pack(fcntl.F_RDLCK))
-    return pins
+def set_reserved(path: Path, is_wanted: bool) -> None:
+    """No worker writes a reserved buffer's files or takes their memory. It unlinks them, and makes
+    others. The mark is the size of the pins' file, which outlasts a crash and takes no page."""
+    with contextlib.suppress(FileNotFoundError):  # Without that file it is unlinked too.
+        os.truncate(pins_file(path), is_wanted)
 
 
 def is_reserved(path: Path) -> bool:
-    with contextlib.suppress(OSError), pins_file(path).open("rb") as pins:
-        found = fcntl.fcntl(pins, fcntl.F_OFD_GETLK, _WHOLE_FILE_LOCK.pack(fcntl.F_WRLCK))
-        return _WHOLE_FILE_LOCK.unpack(found) != (fcntl.F_UNLCK,)
+    with contextlib.suppress(OSError):
+        return pins_file(path).stat().st_size > 0
     return False
 
 

@@ -64,7 +64,7 @@ def pre_applied_memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None
             suppress(weightrelay.Stale, weightrelay.PinRevoked),
             weightrelay.attach(rig.local.config_path, worker).pin() as active,
         ):
-            buffers = {path for path in buffers if path.name != active.path.name}
+            buffers = {path for path in buffers if not path.samefile(active.path)}
         confirm(len(buffers) == 1, "the worker has no standby buffer, or won't say which")
         with frozen(rig, [worker]):
             flip_bits(buffers.pop(), Random(seed))

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -14,15 +16,93 @@ from weightrelay.worker.buffers import Pin
 from weightrelay.worker.grants import (
     EXACT_SOCKET,
     GREETING,
+    LOAN_SOCKET,
     REVOKED,
     SOCKET,
     SOUND,
     Exactly,
     Grant,
+    Loan,
     socket_path,
 )
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.wanted import Wanted
+
+
+@dataclass
+class _Granted:
+    """A reader's pin, and the folder that it has been lent."""
+
+    pin: Pin
+    token: str = field(default_factory=lambda: secrets.token_hex(8))
+    folder: Path | None = None
+
+    def lend_folder(self) -> Loan:
+        buffer = self.pin.buffer
+        if self.pin.revoked.is_set():
+            return Loan(refusal="it was revoked")
+        try:
+            self.folder = self.folder or buffer.loans.begin(buffer.layout.files)
+        except OSError as error:
+            return Loan(refusal=str(error))
+        return Loan(self.folder.name)
+
+    def end_loan(self, *, is_sound: bool) -> None:
+        if folder := self.folder:
+            self.folder = None
+            self.pin.buffer.loans.end(folder, is_sound=is_sound)
+
+
+class _Readers:
+    def __init__(self, admission: Admission) -> None:
+        self._admission = admission
+        self._granted: dict[bytes, _Granted] = {}  # by token
+        self.links: set[asyncio.StreamWriter] = set()
+
+    async def serve(
+        self, socket: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        self.links.add(writer)
+        _tell(writer, GREETING + b"\n")
+        # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
+        with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
+            try:
+                if socket == LOAN_SOCKET:
+                    await self._serve_loan(reader, writer)
+                else:
+                    await self._serve_pin(socket == EXACT_SOCKET, reader, writer)
+            except (Stale, Rejected) as refusal:
+                _tell(writer, msgspec.json.encode(Grant(refusal=str(refusal)[:1000])) + b"\n")
+            finally:
+                self.links.remove(writer)
+
+    async def _serve_loan(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(ValueError, OSError):
+            granted = self._granted.get((await reader.readline()).strip())
+            loan = granted.lend_folder() if granted else Loan(refusal="it has ended")
+            _tell(writer, msgspec.json.encode(loan) + b"\n")
+
+    async def _serve_pin(
+        self, is_exact: bool, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        admission = self._admission
+        await admission.until_openable()
+        pin = await (_pin_exactly(admission, reader) if is_exact else admission.admit())
+        granted = _Granted(pin)
+        self._granted[granted.token.encode()] = granted
+        try:
+            with pin:
+                await _hold(granted, reader, writer)
+                admission.notice_deletion()  # The reader may have opened an edited file.
+                if not pin.revoked.is_set():
+                    granted.end_loan(is_sound=True)
+                    _tell(writer, SOUND)
+            if granted.folder:  # It stays, so that a load that is under way ends with PinRevoked.
+                with contextlib.suppress(OSError):
+                    await reader.read(1)
+        finally:
+            del self._granted[granted.token.encode()]
+            granted.end_loan(is_sound=False)
 
 
 @contextlib.asynccontextmanager
@@ -30,47 +110,27 @@ async def serving_readers(
     folder: Path, admission: Admission
 ) -> AsyncIterator[Callable[[], Awaitable[None]]]:
     """Gives a function that makes a socket again if it has been deleted. That ends no pin."""
-    links: set[asyncio.StreamWriter] = set()
+    readers = _Readers(admission)
 
-    async def serve(
-        is_exact: bool, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        links.add(writer)
-        _tell(writer, GREETING + b"\n")
-        # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
-        with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
-            try:
-                await admission.until_openable()
-                with await (
-                    _pin_exactly(admission, reader) if is_exact else admission.admit()
-                ) as pin:
-                    await _lend(pin, reader, writer)
-                    admission.notice_deletion()  # The reader may have opened an edited file.
-                    if not pin.revoked.is_set():
-                        _tell(writer, SOUND)
-            except (Stale, Rejected) as refusal:
-                _tell(writer, msgspec.json.encode(Grant(refusal=str(refusal)[:1000])) + b"\n")
-            finally:
-                links.remove(writer)
+    async def listen(name: str) -> asyncio.Server:
+        with socket_path(folder, name) as path:
+            return await asyncio.start_unix_server(partial(readers.serve, name), path, backlog=1024)
 
-    async def listen(is_exact: bool) -> asyncio.Server:
-        with socket_path(folder, is_exact=is_exact) as path:
-            return await asyncio.start_unix_server(partial(serve, is_exact), path, backlog=1024)
-
-    servers = {name: await listen(name == EXACT_SOCKET) for name in (EXACT_SOCKET, SOCKET)}
+    servers = {name: await listen(name) for name in (LOAN_SOCKET, EXACT_SOCKET, SOCKET)}
 
     async def restore_socket() -> None:
         for name, server in servers.items():
             if not (folder / name).exists():
                 server.close()
-                servers[name] = await listen(name == EXACT_SOCKET)
+                servers[name] = await listen(name)
 
     try:
         yield restore_socket
     finally:
         for server in servers.values():
             server.close()
-        for writer in links:  # A reader unmaps a deleted buffer only once its pins have ended.
+        # A reader unmaps a deleted buffer only once its pins have ended.
+        for writer in readers.links:
             writer.close()
 
 
@@ -85,10 +145,14 @@ async def _pin_exactly(admission: Admission, reader: asyncio.StreamReader) -> Pi
     return await admission.admit_exactly(asked.version, asked.hash)
 
 
-async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    buffer, labels = pin.buffer, pin.manifest.labels
-    names = tuple(buffer.layout.files)
-    grant = Grant(pin.version, pin.hash, buffer.path.name, None, labels, buffer.header_hash, names)
+async def _hold(
+    granted: _Granted, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+) -> None:
+    pin, buffer = granted.pin, granted.pin.buffer
+    grant = Grant(
+        *(pin.version, pin.hash, buffer.path.name, None, pin.manifest.labels),
+        *(buffer.header_hash, tuple(buffer.layout.files), granted.token),
+    )
     _tell(writer, msgspec.json.encode(grant) + b"\n")
     # Told from inside the revocation, so the reader can know before the first byte is written.
     pin.on_revoked = lambda: _tell(writer, REVOKED)

@@ -1,0 +1,98 @@
+"""The folders through which readers open a buffer's files by name.
+
+A name can be passed to any process, and used at any time. So each pin that asks is *lent* a folder
+of hard links, which goes with the pin. No name then ever leads to a later version.
+
+Whatever was opened or mapped through that folder keeps the folder alive in the kernel, which ends a
+watch on it only once the last of those has gone. That shows users in any process or container. The
+buffer is reserved (`mapping.set_reserved`) for as long as a sound pin has left any.
+See journal/bugs/w43-a-pin-s-path.md.
+"""
+
+import contextlib
+import ctypes
+import os
+import secrets
+import shutil
+import struct
+from collections.abc import Iterable
+from pathlib import Path
+
+from weightrelay.runtime.logging import logger
+from weightrelay.weights.folder import place_for
+from weightrelay.weights.layout import WEIGHTS_FILE
+from weightrelay.worker.mapping import set_reserved
+
+_DELETE_SELF = 0x400
+_EVENT = struct.Struct("i12x")  # the watch in Linux's `inotify_event`, which here has no name
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class _Watches:
+    """A user may have only 128 instances of inotify, so a process has one, from its first loan."""
+
+    def __init__(self) -> None:
+        self._fd = -1
+        self._alive: set[int] = set()
+
+    def add(self, folder: Path) -> int | None:
+        if self._fd < 0:
+            self._fd = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
+        watch: int = _libc.inotify_add_watch(self._fd, bytes(folder), _DELETE_SELF)
+        if watch < 0:
+            logger.warning("can't watch a pin's folder, which costs a new buffer: raise fs.inotify")
+            return None
+        self._alive.add(watch)
+        return watch
+
+    def alive(self) -> set[int | None]:
+        """A folder that has no watch counts as in use for good."""
+        with contextlib.suppress(BlockingIOError):
+            while self._fd >= 0:
+                events = _EVENT.iter_unpack(os.read(self._fd, 256 * _EVENT.size))
+                self._alive -= {watch for (watch,) in events}
+        return {None, *self._alive}
+
+
+_watches = _Watches()
+
+
+class Loans:
+    """Of the buffer whose weights are in this file."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._running: dict[Path, int | None] = {}  # each folder's watch
+        self._outlived: set[int | None] = set()  # the watches of ended ones that are still in use
+
+    @property
+    def folders(self) -> list[Path]:
+        return list(self._running)
+
+    def begin(self, small_files: Iterable[str]) -> Path:
+        """Raises OSError, as when a file has been deleted."""
+        (folder := self._path.with_name(f"pin-{secrets.token_hex(8)}")).mkdir(0o750)
+        try:
+            (folder / WEIGHTS_FILE).hardlink_to(self._path)
+            for name in small_files:
+                place_for(folder, name, 0o750).hardlink_to(self._path.with_suffix("") / name)
+        except OSError:
+            shutil.rmtree(folder, ignore_errors=True)
+            raise
+        self._running[folder] = _watches.add(folder)
+        return folder
+
+    def end(self, folder: Path, *, is_sound: bool) -> None:
+        """A sound one ends before its pin. Any other's reader knows that the bytes may change."""
+        watch = self._running.pop(folder)
+        shutil.rmtree(folder, ignore_errors=True)
+        if watch in _watches.alive() and is_sound:
+            self._outlived.add(watch)
+            set_reserved(self._path, True)
+
+    def notice_returns(self) -> None:
+        if self._outlived:
+            self._outlived &= _watches.alive()
+            if not self._outlived:
+                set_reserved(self._path, False)
