@@ -143,3 +143,19 @@ store.find_node = store.take_over_data = lambda *_: None
 store.run("cluster.toml", "store-1")
 """
     subprocess.run([sys.executable, "-c", node], timeout=60, check=True)
+
+
+def test_a_worker_that_is_stopped_as_it_starts_frees_its_predecessor_s_buffers(
+    launch: Launch, train: Train
+) -> None:
+    local = launch()
+    local.wait_for_version(train(local, size_bytes=1_000_000).publish().number)
+    local.kill(WORKER)
+    os.mkfifo(config := local.config_path.with_name("slow.toml"))
+    command = [sys.executable, "-m", "weightrelay", "worker", f"--config={config}"]
+    with subprocess.Popen([*command, f"--name={WORKER}"]) as worker, config.open("w") as pipe:
+        worker.terminate()
+        config.unlink()
+        config.symlink_to(local.config_path)
+        pipe.write(config.read_text())
+    assert worker.returncode == 0 and not local.cluster.shm_dir(WORKER).exists()

@@ -12,6 +12,7 @@ import typer
 
 from weightrelay.errors import WeightRelayError
 from weightrelay.release import RELEASE
+from weightrelay.runtime.early_signals import put_off_signals
 
 VERBS = (
     *("up", "demo", "run", "store", "relay", "worker", "monitor", "guard"),
@@ -22,6 +23,8 @@ VERBS = (
 
 
 def main() -> None:
+    if sys.argv[1:2] == ["worker"]:
+        put_off_signals()
     # Nothing here multiplies matrices, and a BLAS pool costs each of many processes its memory.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     app = typer.Typer(

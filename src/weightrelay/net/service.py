@@ -20,6 +20,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.server import Service, serving
+from weightrelay.runtime.early_signals import raise_put_off_signals
 from weightrelay.runtime.logging import logger, start_logging
 from weightrelay.runtime.stopping import Drains, run_and_drain
 from weightrelay.runtime.unexpected import report_loop_error
@@ -77,6 +78,7 @@ def run_node(
 
         for number in (signal.SIGTERM, signal.SIGINT, PASSED_ON, *restarts):
             asyncio.get_running_loop().add_signal_handler(number, stop, number)
+        raise_put_off_signals()
         with contextlib.suppress(asyncio.CancelledError):
             await task
         if signals:
