@@ -4,7 +4,7 @@ import json
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from functools import reduce
+from functools import partial, reduce
 from itertools import islice
 from operator import xor
 
@@ -106,6 +106,16 @@ def test_every_stage_swaps_and_the_first_host_serves(launch: Launch, kind: str) 
         wait_until(lambda: FIRST in (lab.local.status(LAST)["reason"] or ""), "it to be named")
         lab.local.start(FIRST)
         lab.advance()
+
+
+def test_a_router_finds_only_the_first_host_healthy(launch: Launch) -> None:
+    lab = Lab(launch, "standin")
+    with lab.trainer.publisher:
+        lab.advance()
+    for name, path in (FIRST, "/health"), (LAST, "/readyz"):
+        wait_until(partial(lab.local.probe(name).answers, path))
+    reply = http(lab.local, LAST, "/health")
+    assert reply.status == 503 and f"first host, {FIRST}".encode() in reply.body
 
 
 def test_a_later_host_is_not_ready_while_the_first_host_s_engine_is_down(launch: Launch) -> None:

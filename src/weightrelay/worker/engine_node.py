@@ -146,7 +146,8 @@ class EngineWorker(Worker):
         return await self._gateway.engine_metrics()
 
     async def _answer_health(self, request: web.Request) -> web.Response:
-        """Routers send rollouts wherever this succeeds, so a live engine is not enough."""
+        """Routers send rollouts wherever this succeeds, so a live engine is not enough, nor is a
+        replica's later host that is ready."""
         check_probe(self._node, request)
-        await self.check_ready()
+        await self._loader.check_ready()
         return web.Response()
