@@ -17,6 +17,7 @@ from weightrelay.runtime.threads import core_count
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.swarm.cache import Cache, Cached
 
 MB = 1_000_000
 LAYOUT = Layout([Tensor("w", DTYPES["U8"], (10 * MB,))])
@@ -125,3 +126,14 @@ def test_a_vllm_whose_core_has_hung_for_30_seconds_is_not_said_to_be_ready(
         return answers
 
     assert asyncio.run(ask()) == [200, gate.STALLED, 503]
+
+
+@pytest.mark.parametrize(("limit_mb", "kept_mb"), [(200, 50), (1000, 300)])
+def test_a_burst_of_pieces_stays_within_the_limit(
+    limit: Limit, limit_mb: int, kept_mb: int
+) -> None:
+    cache, piece = Cache(Mock(), Mock(size_bytes=0), Mock(), Mock()), Cached(bytes(10 * MB), Mock())
+    for _ in range(30):
+        limit(limit_mb * MB, (100 + 10 * len(cache.untaken)) * MB)
+        cache.put(Mock(), piece)
+    assert 10 * len(cache.untaken) == kept_mb

@@ -15,6 +15,7 @@ from weightrelay.protocol.announcements import (
     ItemSet,
 )
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.host import memory_limits
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.worker.buffers import Buffers
 
@@ -22,6 +23,7 @@ from weightrelay.worker.buffers import Buffers
 _CACHE_BYTES, _CACHE_SHARE_OF_MODEL, _PREFETCH_SHARE = 48 << 20, 0.025, 0.75
 # What was already on its way when fetching ahead paused is kept all the same, up to this much.
 _OVERRUN_BYTES = 512 << 20
+_HEADROOM_BYTES = 64 << 20  # Closer to a limit on memory, fetching it again beats being killed.
 
 
 @dataclass(slots=True)
@@ -58,8 +60,11 @@ class Cache:
             self.arrivals.announce()
         while self.taken and self._taken_bytes + self._untaken_bytes > self._limit_bytes():
             self.evict([next(iter(self.taken))])
-        while self._untaken_bytes > self._limit_bytes() + _OVERRUN_BYTES:
-            self.evict([next(iter(self.untaken))])
+        if self._untaken_bytes > (most_bytes := self._limit_bytes()):
+            if all(limit - used > _HEADROOM_BYTES for limit, used in memory_limits()):
+                most_bytes += _OVERRUN_BYTES
+            while self._untaken_bytes > most_bytes:
+                self.evict([next(iter(self.untaken))])
         self._pace_prefetching()
 
     def take(self, item: Item) -> Piece | Manifest:
