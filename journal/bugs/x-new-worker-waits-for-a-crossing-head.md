@@ -14,5 +14,14 @@ It moves to the head at once if it would be over 3 behind, or is no longer kept.
 
 **Tests.** `test_a_new_worker_serves_what_its_peer_has_while_the_head_is_crossing`, and `test_a_new_worker_finishes_its_copy_while_a_long_version_crosses`, which has a real queue on the link, for a delta and for a keyframe.
 
-**Cost.** A new worker may swap, and its engine load, once more. Only a replica's first host stays behind a delta. The others build what it names, so a later host that joins still waits for a crossing delta.
-That is by reading. The first test above passed when it was run with a replica of two hosts.
+**Cost.** A new worker may swap, and its engine load, once more.
+
+## A replica's later host
+
+**Found by** reading that fix, and then shown in simulation: the host served after 101 s.
+
+**Cause.** Only a first host kept its goal. The others built what it named, which was the head.
+
+**Fix.** A later host keeps its goal, and swaps to it, while that is the version that its first host serves.
+
+**Test.** `test_so_does_a_replica_s_later_host`.

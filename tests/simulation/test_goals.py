@@ -3,10 +3,12 @@
 from dataclasses import replace
 from unittest.mock import patch
 
+import msgspec
 import pytest
 
-from tests.simulation.test_link import _ELEMENTS, _SHAPE, _USUAL, _slow_down, _started
+from tests.simulation.test_link import _ELEMENTS, _SHAPE, _USUAL, Linked, _slow_down, _started
 from tests.simulation.test_returning_relays import _apart
+from weightrelay.config import Cluster
 
 _KEYFRAME_S = 65  # on the link
 
@@ -34,13 +36,13 @@ def test_a_keyframe_is_not_given_up_for_the_next(crossed_share: float) -> None:
     assert second_s < 2 * _KEYFRAME_S + 10
 
 
-def _join_s(next_is_keyframe: bool) -> float:
+def _join_s(next_is_keyframe: bool, workers: int = 2) -> float:
     """Its NIC needs about 40 s. Half way, a version is published that needs 80 s of the link."""
     with (
         patch("weightrelay.codec.placement._LEAST_SPAN_BYTES", 2 * _ELEMENTS),
-        _started(replace(_SHAPE, workers=2)) as fleet,
+        _started(replace(_SHAPE, workers=workers)) as fleet,
     ):
-        world, active, joiner = fleet.world, fleet.ledger.active, fleet.workers[1]
+        world, active, joiner = fleet.world, fleet.ledger.active, fleet.workers[-1]
         fleet.kill(joiner)
         fleet.replace_disk(joiner, None)
         active[joiner], began_s = 0, world.now_s
@@ -63,3 +65,22 @@ def test_a_new_worker_finishes_its_copy_while_a_long_version_crosses(
 ) -> None:
     """Its NIC also carries what has crossed of a delta, so it needs 60 s. Waiting takes 100."""
     assert _apart(_join_s, next_is_keyframe) < 70
+
+
+def _join_as_a_later_host_s() -> float:
+    configure = Linked._configure
+
+    def with_a_replica(fleet: Linked, trainer: str) -> Cluster:
+        peer, *hosts = (cluster := configure(fleet, trainer)).workers
+        hosts = [
+            msgspec.structs.replace(host, replica="pair", tensors=pattern)
+            for host, pattern in zip(hosts, (".", ".+"), strict=True)
+        ]
+        return msgspec.structs.replace(cluster, workers=[peer, *hosts])
+
+    with patch.object(Linked, "_configure", with_a_replica):
+        return _join_s(next_is_keyframe=False, workers=3)
+
+
+def test_so_does_a_replica_s_later_host() -> None:
+    assert _apart(_join_as_a_later_host_s) < 70

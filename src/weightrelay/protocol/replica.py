@@ -179,7 +179,9 @@ class Agreement:
     def choose(self, held: Held, preferred: Entry) -> Entry | None:
         """The version to build now. The first host takes the one that it prefers, and names it."""
         if not self.is_first:
-            return self.to_build(held)
+            # The replica refuses until it has this one, and the target may still be crossing.
+            is_awaited = self.is_served(preferred) and preferred.version > held.newest
+            return preferred if is_awaited else self.to_build(held)
         state, named = self._state, self._target.version if self._target else 0
         is_declined = any(it.declined == preferred.version for it in self.others.values())
         # The head of a chain that has ended never moves on, so it must not be named again.
@@ -187,6 +189,10 @@ class Agreement:
             preferred = state.head if is_declined or named > preferred.version else preferred
         self._target = preferred
         return preferred
+
+    def is_served(self, entry: Entry | None) -> bool:
+        """By the first host that this one follows."""
+        return entry is not None and self.order is not None and self.order.serving == entry
 
     def was_declined(self, version: int) -> bool:
         """Then the first host must not go back to it from the head."""

@@ -63,10 +63,11 @@ class Goal:
         self._state, self._swarm.ended_chain.gathering = state, state.version
 
     def _may_stay(self, goal: LogState, due: LogState) -> bool:
-        """The other hosts of a replica build what the first one names, which may be the head."""
+        """A replica's later host has a use only for the version that its first host serves."""
         is_fresh = self._watcher.version - MAX_BEHIND <= goal.version < due.version
         is_kept = goal.epoch == due.epoch and goal.floor >= due.floor
-        return is_fresh and is_kept and self._replica.is_first
+        is_of_use = self._replica.is_first or self._replica.agreement.is_served(goal.head)
+        return is_fresh and is_kept and is_of_use
 
     def _is_next(self, later: LogState) -> bool:
         """Whether deltas lead to it from the goal. `EndedChain` decides about a keyframe."""
