@@ -48,8 +48,7 @@ A region that was split in two, or whose relays had all restarted, had two first
 A predecessor is a host that last reported itself first, or the last that the asker followed, if that fell silent without a goodbye. Relays copy those rows and keep them on disk, and a host names the last that it followed to a relay that has lost them.
 A holder whose lease has run out takes it again by the same rule.
 
-**What is left.** Hosts that all *start* in a region that is already split have never been heard of by the other side's relay, or have said goodbye to it. Each side then sees just what a replica sees that starts beside a dead relay, and that one must serve (D15, R3).
-Only a lease at the stores could tell the two apart. It was not built: each replica's renewals would cross the link, against D17. `test_hosts_that_start_in_a_split_region_form_one_replica` is expected to fail.
+**What was left.** Hosts that all *start* in a region that is already split. That has [its own page](w33-a-start-in-a-split-region.md).
 
 **Test.** `test_no_spare_leads_beside_a_first_host_that_it_has_lost_when`.
 

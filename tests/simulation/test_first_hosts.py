@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.fleet import Shape
+from tests.simulation.fleet import STORES, Shape
 from tests.simulation.replicas import Replicas
 from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule, Undo
@@ -171,19 +171,72 @@ def test_a_first_host_no_longer_waits_for_the_one_that_it_succeeded() -> None:
     _apart(_pause_the_heir_beside_a_dead_relay)
 
 
-def _start_apart() -> None:
+def _start_apart(fault: str) -> None:
     with _Doubled.running(World(1), _SHAPE) as fleet:
         schedule, (near, far) = Schedule(fleet), fleet.relays
-        _part(schedule, [near, *fleet.workers[:2]], [far, *fleet.workers[2:]])
+        heal = _part(schedule, [near, *fleet.workers[:2]], [far, *fleet.workers[2:]])
         schedule._start()
+        if fault == "a tie":  # One store is out of reach, and each relay gets to another first.
+            _part(schedule, fleet.relays, STORES[:1])
+            undos = _part(schedule, [near], STORES[1:2]), _part(schedule, [far], STORES[2:])
+            fleet.watch(10)
+            for undo in undos:
+                undo()
+        fleet.watch(40)
+        assert sum(it.replica.is_first for it in fleet._workers.values()) <= 1
+        first = fleet.watch(30)[-1]
+        assert first
+        if fault == "the winner loses the stores":
+            undo = _part(schedule, [near if first in fleet.workers[:2] else far], STORES)
+            assert fleet.watch(70)[-1] not in (first, None)
+            undo()
+            assert first not in fleet.watch(30)
+        heal()
+        assert fleet.watch(30)[-1]
+
+
+@pytest.mark.parametrize("fault", ["none", "a tie", "the winner loses the stores"])
+def test_hosts_that_start_in_a_split_region_form_one_replica(fault: str) -> None:
+    _apart(_start_apart, fault)
+
+
+def _start_beside_a_dead_relay() -> None:
+    with _Doubled.running(World(1), _SHAPE) as fleet:
+        Schedule(fleet)._start()
+        fleet.kill(fleet.relays[0])
+        first = fleet.watch(50)[-1]
+        fleet.start(fleet.relays[0])
+        assert first and set(fleet.watch(5)) == {first}
+        fleet.kill(fleet.relays[1])
+        assert set(fleet.watch(30)) == {first}
+
+
+def test_a_replica_starts_beside_a_dead_relay_and_then_outlasts_the_other() -> None:
+    _apart(_start_beside_a_dead_relay)
+
+
+def _start_beside_an_emptied_relay() -> None:
+    with _Doubled.running(World(1), _SHAPE) as fleet:
+        schedule, (near, far) = Schedule(fleet), fleet.relays
+        schedule._start()
+        hosts = {it.name for it in fleet._workers[str(fleet.watch(30)[-1])].replica.hosts}
+        others = [far, *sorted(set(fleet.workers) - hosts)]
+        _part(schedule, [near, *hosts], others)
+        undo = _part(schedule, [near], STORES)  # So the other wins the vote.
+        for name in others:
+            fleet.kill(name)
+            fleet.replace_disk(name, None)
+            fleet.start(name)
+        fleet.world.run(10)
+        undo()
         fleet.world.run(40)
         if sum(it.replica.is_first for it in fleet._workers.values()) > 1:
             raise _TwoFirstHostsError
 
 
-@pytest.mark.xfail(strict=True, raises=_TwoFirstHostsError, reason="W33: no majority of relays")
-def test_hosts_that_start_in_a_split_region_form_one_replica() -> None:
-    _apart(_start_apart)
+@pytest.mark.xfail(strict=True, raises=_TwoFirstHostsError, reason="W33: its record is lost")
+def test_hosts_that_start_beside_an_emptied_relay_in_a_split_form_no_second_replica() -> None:
+    _apart(_start_beside_an_emptied_relay)
 
 
 def _desert_the_first_host() -> None:

@@ -4,9 +4,15 @@ Two first hosts would each gather hosts and serve versions of their own. So the 
 lease, which its region's relays record. A host *claims* it at every relay, and then reads the
 claims back. Of two that do so at once, one is sure to see the other. The relays decide nothing.
 
-A rival counts only if every relay that could know of it names it, so one honest relay gets a
-first host. One relay is enough to renew the lease too. So a host that might *succeed* another,
-which has not been heard to resign, needs the word of all the relays that its lease has run out.
+Two relays have no majority, and a host can't tell a dead one from one across a split. So it takes
+the lease only from all the relays, or from the one that has the region's *casting vote*, which a
+majority of the stores lend to one relay at a time. It renews the lease in the same way, until all
+the relays have it on record as the first host.
+
+From then on any one relay is enough. So a host that might *succeed* another, which has not been
+heard to resign, needs the word of all the relays that its lease has run out.
+
+A rival counts if the relay with the vote names it, or if every relay does that could know of it.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -21,6 +27,7 @@ from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.weights.parts import MAX_PARTS, Part
 
 RENEW_EVERY_S = 1.0
+VOTE_S = 10.0  # for which a store lends its voice
 _FAILURES_IN_A_TURN = 3
 _TRIED_OF_EACH_RELAY = 2  # so that a relay that lies can't hide the true first host for long
 
@@ -35,6 +42,7 @@ class Candidacy(msgspec.Struct, frozen=True, array_like=True):
     claims: bool  # If not, it withdraws any claim that was made from its address.
     last_first: Host | None = None  # the last that it has followed
     wants_hosts: bool = True
+    wants_vote: bool = False  # Some relay did not answer its last question.
 
 
 class Roster(msgspec.Struct, frozen=True, array_like=True):
@@ -45,6 +53,14 @@ class Roster(msgspec.Struct, frozen=True, array_like=True):
     is_new: bool = False  # It has run for less than a term, so it may have forgotten a claim.
     leading: _Hosts = []  # whose last word was that they are the first host
     silent: _Hosts = []  # that have not said goodbye, and may be running out of its reach
+    vote_held_s: float | None = None  # for how long it has had the casting vote
+
+
+class Ballot(msgspec.Struct, frozen=True, array_like=True):
+    """A relay asks a store for its region's casting vote."""
+
+    region: Word
+    relay: Word
 
 
 def term_s(head_lease_s: float) -> float:
@@ -87,7 +103,21 @@ def first_part(own: Host, others: Iterable[Host], listed: Sequence[Host]) -> str
 
 def rivals(own: Host, rosters: Sequence[Roster]) -> list[Host]:
     named = _agreed(rosters, lambda roster: set(_peers(own, roster.claimants)))
+    for roster in rosters:
+        if roster.vote_held_s is not None:
+            named.update(_peers(own, roster.claimants))
     return sorted(named, key=lambda it: it.address)
+
+
+def is_quorum(rosters: Sequence[Roster], relay_count: int, least_held_s: float = 0.0) -> bool:
+    votes_s = (it.vote_held_s for it in rosters if it.vote_held_s is not None)
+    return len(rosters) >= relay_count or any(it >= least_held_s for it in votes_s)
+
+
+def settling_s(head_lease_s: float) -> float:
+    """For how long a relay must have had the vote, to give the lease by itself. Stores that have
+    restarted may have lent it twice, and the other relay's hosts then still have a term."""
+    return (VOTE_S + term_s(head_lease_s)) * DRIFT_MARGIN
 
 
 def may_claim(own: Host, rosters: Sequence[Roster], listed: Sequence[Host]) -> bool:

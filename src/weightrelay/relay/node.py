@@ -130,6 +130,9 @@ class Relay:
             forever("announce to workers", self._seeder.send_announcements),
             forever("time the versions", self._registry.follow),
             forever("copy the other relays' registries", self._copy_registries),
+            forever(
+                "get the casting vote", partial(self._registry.vote.renew, self._client, self._node)
+            ),
             forever("save the history", self._registry.history.save_changes),
             forever("assemble manifests", self._assembler.finish_one),
             self._prefetcher.run(),

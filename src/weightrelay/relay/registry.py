@@ -47,6 +47,7 @@ from weightrelay.protocol.reports import (
 )
 from weightrelay.protocol.restarts import Restart, may_restart
 from weightrelay.protocol.tracker import MAX_WORKERS
+from weightrelay.relay.casting_vote import CastingVote
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s, wall_clock_s
@@ -114,6 +115,7 @@ class WorkerRegistry:
         self._namesakes = {_key(row) for row in self._saved if row.has_namesake}
         self._missed_a_sibling_at_s = self._began_at_s
         self._claims = Claims()
+        self.vote = CastingVote()
         # Times here are on this relay's clock, since its idea of when the commit was may improve.
         # Those in the history's copies count from the commit.
         self._open = Recent[int, Spread](HISTORY_VERSIONS)
@@ -239,7 +241,10 @@ class WorkerRegistry:
         hosts, leading, silent = self._hosts_for(asked) if asked.wants_hosts else ([], [], [])
         claimants = self._claims.take(asked, now, self._watcher.state.lease_s)
         is_new = now - self._began_at_s < term_s(self._watcher.state.lease_s or math.inf)
-        return web.Response(body=messages.encode(Roster(hosts, claimants, is_new, leading, silent)))
+        if asked.wants_vote:
+            self.vote.want()
+        roster = Roster(hosts, claimants, is_new, leading, silent, self.vote.held_s)
+        return web.Response(body=messages.encode(roster))
 
     def _hosts_for(self, asked: Candidacy) -> tuple[list[Host], list[Host], list[Host]]:
         """Those that are there, that lead, and that are silent. Hosts may ask different relays."""

@@ -62,6 +62,7 @@ from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
 from weightrelay.store.stamps import SavedStamps
 from weightrelay.store.uploads import Uploads
+from weightrelay.store.votes import Votes
 from weightrelay.store.witness import Witness
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.fresh import Fresh
@@ -125,6 +126,7 @@ class Store:
             )
         durable = self._bucket or self._disk
         self._witness = witness = Witness(log, reader, self._high_water, self._bucket)
+        self._votes = Votes()
         self._head_server = HeadServer(
             node.name,
             self._boot_id,
@@ -339,7 +341,10 @@ class Store:
                 web.post("/confirm", counted(self._head_server.post_confirm)),
                 web.get(r"/room/{size_bytes:[0-9]{1,19}}", self._get_room),
             ],
-            (Role.RELAY,): [self._for_relays.route("/subscribe/relay")],
+            (Role.RELAY,): [
+                self._for_relays.route("/subscribe/relay"),
+                web.post("/vote", self._votes.post_vote),
+            ],
             (Role.STORE,): [
                 self._for_stores.route("/subscribe/store"),
                 web.get("/mark", self._head_server.get_mark),

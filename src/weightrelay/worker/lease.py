@@ -12,9 +12,11 @@ from weightrelay.protocol.election import (
     RENEW_EVERY_S,
     Candidacy,
     Roster,
+    is_quorum,
     may_succeed,
     predecessors,
     rivals,
+    settling_s,
     term_s,
 )
 from weightrelay.protocol.replica import Host
@@ -35,6 +37,8 @@ class FirstHostLease:
         self._relays, self._watcher, self._changes = relays, watcher, changes
         self._taken_at_s = self._renewed_at_s = -math.inf
         self._floor: int | None = None  # No earlier first host has served a later version.
+        self._is_on_record = False  # as the first host, at every relay
+        self._misses_a_relay = False
         self.last_first: Host | None = None  # the last that this host has followed
         self.doubt: str | None = None  # why it could not take the lease, if someone must act
 
@@ -60,8 +64,12 @@ class FirstHostLease:
             if others[0].address < self._host.address:  # Both may have given way.
                 await asyncio.sleep(2 * (RENEW_EVERY_S + _STRAGGLER_S))
             raise Unavailable(f"{others[0].name} is becoming the first host")
-        self._taken_at_s, self._renewed_at_s, self._floor = asked_at_s, asked_at_s, None
+        self._begin(asked_at_s)
         self.last_first = None
+
+    def _begin(self, asked_at_s: float) -> None:
+        self._taken_at_s = self._renewed_at_s = asked_at_s
+        self._floor, self._is_on_record = None, False
 
     async def keep(self, is_follower: Callable[[Host], bool]) -> None:
         """Until it has run out, and another host may have it. A follower's claim is one that was
@@ -80,7 +88,7 @@ class FirstHostLease:
                 except Unavailable:
                     return
             else:
-                asked_at_s, rosters = now_s(), await self._ask(claims=True)
+                asked_at_s, rosters = now_s(), await self._claim_again()
                 if self._has_run_out:
                     continue
             if not all(map(is_follower, rivals(self._host, rosters))):
@@ -89,8 +97,19 @@ class FirstHostLease:
             elif rosters:
                 self._renewed_at_s = asked_at_s
                 if had_run_out:  # Another may have led meanwhile, and gone again.
-                    self._taken_at_s, self._floor = asked_at_s, None
+                    self._begin(asked_at_s)
                     self._changes.announce()
+
+    async def _claim_again(self) -> list[Roster]:
+        """Returns nothing unless enough relays answer."""
+        # During its first term, a relay's record may be of an earlier one.
+        may_be_on_record = not self._misses_a_relay and now_s() - self._taken_at_s > self._term_s
+        rosters = await self._ask(
+            claims=True, wants_hosts=may_be_on_record and not self._is_on_record
+        )
+        count = len(self._relays.addresses)
+        self._is_on_record |= sum(self._host in it.leading for it in rosters) >= count
+        return rosters if self._is_on_record or is_quorum(rosters, count) else []
 
     async def _claim_anew(self, known: list[Roster]) -> tuple[float, list[Roster]]:
         """Returns the claims as they were read back, and when it asked for them."""
@@ -112,6 +131,10 @@ class FirstHostLease:
                     f" gone, run `weightrelay forget {name}`"
                 )
             raise Unavailable(self.doubt or why)
+        read = self._watcher.read
+        if not is_quorum(rosters, count, settling_s(read.lease_s if read else math.inf)):
+            self.doubt = "a relay is not answering: waiting until the stores let another act alone"
+            raise Unavailable(self.doubt)
 
     async def candidates(self) -> list[Host]:
         """While it holds the lease: the other running hosts of its part."""
@@ -130,12 +153,22 @@ class FirstHostLease:
 
     @property
     def _has_run_out(self) -> bool:
-        read = self._watcher.read
-        return now_s() - self._renewed_at_s >= term_s(read.lease_s if read else 0.0)
+        return now_s() - self._renewed_at_s >= self._term_s
+
+    @property
+    def _term_s(self) -> float:
+        return term_s(self._watcher.read.lease_s if self._watcher.read else 0.0)
 
     async def _ask(self, *, claims: bool, wants_hosts: bool = False) -> list[Roster]:
         body = messages.encode(
-            Candidacy(self._replica, self._host, claims, self.last_first, wants_hosts)
+            Candidacy(
+                self._replica,
+                self._host,
+                claims,
+                self.last_first,
+                wants_hosts,
+                self._misses_a_relay,
+            )
         )
         rosters, is_answered = list[Roster](), asyncio.Event()
 
@@ -154,4 +187,5 @@ class FirstHostLease:
             await gather_or_cancel(*map(ask, self._relays.addresses))
 
         await first_of(ask_all(), give_up_stragglers())
+        self._misses_a_relay = len(rosters) < len(self._relays.addresses)
         return rosters

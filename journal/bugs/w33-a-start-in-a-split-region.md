@@ -1,0 +1,28 @@
+# W33: hosts that started in a split region formed two replicas
+
+**Found by** reading [the earlier fix](w33-replica-goes-back.md), and shown in simulation.
+
+**How it showed.** With a spare for each part, each side of the split had a first host. A client that reached both could go back.
+
+**Cause.** One relay could give the lease to a host with no known predecessor. Two relays have no majority.
+
+**Fix.** The stores break the tie. A majority of them lend a region's *casting vote* to one relay at a time, for 10 s. A host takes the lease from all the relays, or from the one with the vote.
+It renews it in the same way until every relay has it on record, after which the earlier rule for a predecessor protects it.
+A relay asks for the vote only while some host misses a relay, and once for all its replicas. So a sound link carries nothing more, which had been the objection to a lease at the stores.
+Stores keep votes only in memory. So a relay gives a lease alone only once it has had the vote for 10 s and a term, by when any lease from an earlier holder has ended.
+
+| Other designs, judged on paper | Why not |
+|---|---|
+| Always need all the relays | No replica could start while one is down. |
+| The first relay decides | The same, for half of the failures. |
+| Take a refused connection for a dead relay | A firewall refuses too, and a dead machine doesn't. |
+| Only a listed first host may start alone | Unlisted replicas have none, and a spare may lead out of its sight. |
+
+**Tests.** `test_hosts_that_start_in_a_split_region_form_one_replica`, `test_a_replica_starts_beside_a_dead_relay_and_then_outlasts_the_other`.
+
+**Cost.** COSTS
+Such a start needs two stores. In a split region no replica can start on the side that lacks the vote, and a hostile relay can hold off a start. Replicas that are on record serve on.
+Meanwhile the relay sends each store a small request every 2 s.
+
+**What is left** (`test_hosts_that_start_beside_an_emptied_relay_in_a_split_form_no_second_replica`, expected to fail). A first host that is on record needs no vote, though its relay asks for it. If the far relay wins the vote all the same, *and* loses its disk during the split, hosts that then start there know of no predecessor.
+Making every renewal need the vote would close that, but then a split, or one hostile relay, would stop running replicas that have no spare at all.
