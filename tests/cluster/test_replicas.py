@@ -457,3 +457,43 @@ def test_the_first_host_follows_the_order_in_the_file(launch: Launch, train: Tra
         ]
         local.config_path.write_text(replace(local.cluster, workers=workers).to_toml())
         wait_until(lambda: ask(local, body).get("worker") == "a", "the listed order")
+
+
+def test_a_host_whose_pattern_adds_nothing_joins_too(launch: Launch, train: Train) -> None:
+    local = launch(workers=0)
+    train(local, size_bytes=1_000_000).publish()
+    with unlisted(local, "a", "--tensors=.") as whole:
+        wait_until(lambda: ask(local, whole).get("version"), "a rollout")
+        # One sorts before the first host's, and one after it.
+        with (
+            unlisted(local, "b", "--tensors=(head)") as b,
+            unlisted(local, "c", "--tensors=head") as c,
+        ):
+            wait_until(lambda: all(len(ask(local, it).get("parts", ())) == 3 for it in (b, c)))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a handover holds no request")
+def test_an_edit_that_names_another_first_host_costs_no_rollout(
+    launch: Launch, train: Train
+) -> None:
+    local, replies = launch(workers=0, settings=Settings()), list[Any]()
+    train(local, size_bytes=1_000_000).publish()
+
+    def has_noticed() -> bool:
+        replies.append(ask(local, body))
+        return replies[-1].get("worker") == "a" or "handing over" in replies[-1].get("error", "")
+
+    with (
+        unlisted(local, "a", "--tensors=lm_head") as head,
+        unlisted(local, "b", "--tensors=^model") as body,
+    ):
+        wait_until(lambda: ask(local, head).get("worker") == "b", "a rollout")
+        workers = [
+            WorkerNode(name=name, region="us", address=it.address, replica="pair", tensors=pattern)
+            for name, it, pattern in (("a", head, "lm_head"), ("b", body, "^model"))
+        ]
+        with pin(local, "b"):  # The handover waits for it.
+            local.config_path.write_text(replace(local.cluster, workers=workers).to_toml())
+            wait_until(has_noticed, "the handover")
+    if "error" in replies[-1]:
+        pytest.fail(replies[-1]["error"])
