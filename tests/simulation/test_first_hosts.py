@@ -239,6 +239,23 @@ def test_hosts_that_start_beside_an_emptied_relay_in_a_split_form_no_second_repl
     _apart(_start_beside_an_emptied_relay)
 
 
+def _wake_the_first_host() -> None:
+    with _Doubled.running(World(1), dataclasses.replace(_SHAPE, workers=2, hosts=2)) as fleet:
+        (schedule := Schedule(fleet)).settle()
+        first = fleet.watch(1)[-1]
+        assert first
+        thaw = schedule._freeze_one(first)
+        fleet.world.run(6)
+        fleet.world.current = fleet.processes[first]
+        assert fleet._workers[first].replica.lack()
+        thaw()
+        assert fleet.watch(5)[-1] == first
+
+
+def test_a_first_host_refuses_as_it_wakes_if_its_hosts_have_left_it() -> None:
+    _apart(_wake_the_first_host)
+
+
 def _desert_the_first_host() -> None:
     with _Doubled.running(World(1), _SHAPE) as fleet:
         schedule = Schedule(fleet)

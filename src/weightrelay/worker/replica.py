@@ -6,9 +6,11 @@ hosts, and bring this up to date.
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Sequence
 from functools import lru_cache
 from typing import NoReturn, TypeVar
+from weakref import WeakKeyDictionary
 
 from weightrelay.codec import packing
 from weightrelay.config import Cluster, WorkerNode
@@ -29,6 +31,7 @@ from weightrelay.protocol.replica import (
 )
 from weightrelay.protocol.reports import MAX_TEXT
 from weightrelay.protocol.restarts import Restart
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import first_of
 from weightrelay.weights.parts import MAX_PARTS
@@ -75,6 +78,7 @@ class Replica:
         self.misfit: str | None = None  # why it goes with none of the hosts that relays know
         self.handover: Wait | None = None
         self.channels: dict[Host, Channel] = {}
+        self._told_at_s = WeakKeyDictionary[Channel, float]()
         self.former = Recent[str, Host](MAX_PARTS)
         self._absent: tuple[object, Wait | None] = None, None  # with what it was worked out from
 
@@ -234,7 +238,16 @@ class Replica:
         wait = self._unconnected() or self._absent_hosts() or self.agreement.lack(self.held())
         if not wait and self.is_first and (why := self.lease.lack(self._buffers.version)):
             return Wait.on([self.host.name], why)
-        return wait or self.handover
+        return wait or self.handover or self._untold_hosts()
+
+    def _untold_hosts(self) -> Wait | None:
+        names = [host.name for host, link in self.channels.items() if self._is_given_up(link)]
+        return Wait.on(names, "not connected") if names else None
+
+    def _is_given_up(self, link: Channel) -> bool:
+        """This host was frozen for so long that the other has left it, and may follow another. It
+        can't wait to hear so, since requests and old heartbeats may be read first."""
+        return now_s() - self._told_at_s.get(link, math.inf) > SILENCE_S
 
     def _unconnected(self) -> Wait | None:
         if self.is_first or self.agreement.order:
@@ -300,10 +313,12 @@ class Replica:
         def has_changed() -> bool:
             return describe() != sent
 
-        while True:
+        while not self._is_given_up(link):
+            self._told_at_s[link] = now_s()
             sent = describe()
             await link.send([sent])
             await self._buffers.changes.until(has_changed, HEARTBEAT_S)
+        raise Unavailable(f"this host has been silent for {SILENCE_S:g} s")
 
     def holding(self) -> Holding:
         held, buffers = self.held(), self._buffers
