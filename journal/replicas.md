@@ -107,5 +107,5 @@ Listing them again makes them change over, which refused rollouts for 0.3 s. The
 - A version that adds a tensor which no part takes is swapped to, and refused. Staying on the old version would serve for three more steps,
   but would hide the mistake until then.
 - Checking that the parts cover a layout runs on the event loop, for each new layout and each host that joins. At 140,000 tensors that takes up to 0.2 s.
-- An unlisted host whose pattern adds nothing to the others' may be left out of a replica that is whole without it. It then says that no part holds some tensor.
+- An unlisted host whose pattern adds nothing to the others' may be left out of a replica that is whole without it. It then says that no part holds some tensor. That no longer happens, now that hosts follow whoever has the lease (`test_a_host_whose_pattern_adds_nothing_joins_too`).
 - A worker in the wrong hands can join any replica of its cluster, and so stop it. Preventing that needs a certificate for each replica.

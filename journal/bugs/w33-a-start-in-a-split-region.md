@@ -20,7 +20,7 @@ Stores keep votes only in memory. So a relay gives a lease alone only once it ha
 
 **Tests.** `test_hosts_that_start_in_a_split_region_form_one_replica`, `test_a_replica_starts_beside_a_dead_relay_and_then_outlasts_the_other`.
 
-**Cost.** COSTS
+**Cost.** In simulation, a replica that starts beside a dead relay served after 30, 29 and 29 s, where it took 2, 1 and 2. A first host whose lease has run out there waits as long.
 Such a start needs two stores. In a split region no replica can start on the side that lacks the vote, and a hostile relay can hold off a start. Replicas that are on record serve on.
 Meanwhile the relay sends each store a small request every 2 s.
 
