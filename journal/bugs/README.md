@@ -371,3 +371,11 @@
 - [x-a-hung-disk-s-late-exit](x-a-hung-disk-s-late-exit.md): A store or relay with a hung disk exited 2 s late
 - [x-kubernetes-restarts-a-waiting-member](x-kubernetes-restarts-a-waiting-member.md): Kubernetes would restart a member of etcd that waited for another
 - [x-only-the-bucket-has-it](x-only-the-bucket-has-it.md): A region couldn't export a version that only the bucket had
+- [w33-a-start-in-a-split-region](w33-a-start-in-a-split-region.md): W33, hosts that started in a split region formed two replicas
+- [w33-a-woken-first-host](w33-a-woken-first-host.md): W33, a first host that woke from a pause gave pins after its replica had moved on
+- [w43-a-pin-s-path](w43-a-pin-s-path.md): W43, a pin's path showed a later version to another process, or after the block
+- [x-a-burst-of-pieces](x-a-burst-of-pieces.md): A burst of pieces could take a worker past its limit on memory (K76)
+- [x-a-file-that-is-cut-short](x-a-file-that-is-cut-short.md): A buffer's file that is cut short kills its readers (open)
+- [x-a-later-host-looks-healthy](x-a-later-host-looks-healthy.md): A load balancer could not tell that a pipeline's later host takes no rollouts
+- [x-sigterm-as-a-worker-starts](x-sigterm-as-a-worker-starts.md): A worker that got SIGTERM as it started left its predecessor's buffers
+- [x-what-a-drain-cannot-give](x-what-a-drain-cannot-give.md): Two things that a drain can't give (limits)
