@@ -10,11 +10,15 @@ import weightrelay
 from tests.cluster.kit import assert_one_clear_line, cli
 from tests.machine.kit import Site, publish
 from tests.waiting import wait_until
-from weightrelay.config import load_cluster
+from weightrelay.config import Cluster, StoreNode, load_cluster
 from weightrelay.doctor.host import check_disk
 from weightrelay.local.synth import Synth
+from weightrelay.log.high_water_mark import HighWaterMark
+from weightrelay.machine.data import RUNNING, take_over_data
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import lock_folder
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.messages import seal
 from weightrelay.storage.disk_files import DiskFiles
 
 
@@ -106,6 +110,20 @@ def test_stores_keep_their_versions_from_one_kind_of_unit_to_the_other(lab: Site
         lab.settle()
     assert cli("export", "--config", config, "-o", lab.folder / "w.safetensors").returncode == 0
     assert_one_clear_line(cli("store", "--config", config, "--name=store-1", beside), "is in use")
+
+
+@pytest.mark.parametrize("revisions", [(1, 2), (2, 1)])
+def test_a_change_of_unit_takes_no_backup_for_the_data(
+    tmp_path: Path, revisions: tuple[int, int]
+) -> None:
+    store = StoreNode(name="store", address="store:1")
+    cluster = Cluster(cluster="lab", etcd=[], stores=[store], data_root=str(tmp_path))
+    for name, revision in zip("ab", revisions, strict=True):
+        for folder in (RUNNING, "store"):
+            (tmp_path / name / folder).mkdir(parents=True)
+        (tmp_path / name / "store/seen").write_bytes(seal(LogState("lab", revision=revision)))
+    take_over_data(cluster, store)
+    assert HighWaterMark("lab", tmp_path / "store").seen.revision == 2
 
 
 def test_a_store_leaves_room_for_the_member_of_etcd_beside_it(

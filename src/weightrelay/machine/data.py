@@ -2,12 +2,14 @@
 
 import os
 from collections.abc import Iterable
+from functools import reduce
 from pathlib import Path
 
 from weightrelay.config import Cluster, Node, load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.service import lock_folder
+from weightrelay.protocol.log import LogState
 from weightrelay.runtime.writing import make_folder, sync_folder
 
 RUNNING = ".running"  # the folder of `run`'s locks, in its root
@@ -48,9 +50,14 @@ def take_over_data(cluster: Cluster, node: Node) -> None:
     root = own.parent
     roots = [it.parent for it in root.glob(f"*/{RUNNING}")]
     roots += [root.parent] if (root / RUNNING).exists() else []
-    other = next((it / node.name for it in roots if _has_data(cluster, it / node.name)), None)
-    if other is None:
+    folders = (it / node.name for it in sorted(roots))
+    if not (marks := {it: mark for it in folders if (mark := _mark_in(cluster, it))}):
         return
+    latest = reduce(LogState.or_later, marks.values())  # The rest are backups.
+    if any(map(latest.is_another_log, marks.values())):
+        places = " and ".join(map(str, marks))
+        raise BadConfig(f"{places} have the data of different logs: move the right one to {own}")
+    other = next(it for it in marks if marks[it] == latest)
     try:
         with lock_folder(other):
             make_folder(root)
@@ -61,8 +68,9 @@ def take_over_data(cluster: Cluster, node: Node) -> None:
         sync_folder(parent)
 
 
-def _has_data(cluster: Cluster, folder: Path) -> bool:
+def _mark_in(cluster: Cluster, folder: Path) -> LogState | None:
     try:
-        return bool(HighWaterMark(cluster.cluster, folder).seen.revision)
+        seen = HighWaterMark(cluster.cluster, folder).seen
     except (BadConfig, NotADirectoryError):  # It is another cluster's, or no node's.
-        return False
+        return None
+    return seen if seen.revision else None
