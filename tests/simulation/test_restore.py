@@ -418,5 +418,27 @@ def _restore_beside_slow_stores(fleet: RealFleet) -> None:
         assert _restore(fleet) == str(head)
 
 
+def _bring_every_store_back_from_a_backup(fleet: RealFleet) -> None:
+    _stop_training(fleet)
+    saved = fleet.ledger.head
+    backups = {store: fleet.copy_disk(store) for store in STORES}
+    _train_until(fleet, lambda: fleet.ledger.head >= saved + 3)
+    _give_up_after(fleet, saved)
+    fleet.ledger.disk_harmed_s = fleet.world.now_s
+    fleet.lose_log({})
+    for store in STORES:
+        fleet.kill(store)
+        fleet.replace_disk(store, backups[store])
+        fleet.start(store)
+    fleet.world.run(2)
+    assert "has seen version" in _restore(fleet)
+    assert _restore(fleet, accept_loss=True) == str(saved)
+    assert _all_come_back(fleet)
+
+
+def test_a_restore_from_a_backup_reuses_no_number_that_a_relay_has_seen() -> None:
+    play(_bring_every_store_back_from_a_backup)
+
+
 def test_a_restore_waits_for_two_slow_stores_and_not_for_a_hung_third() -> None:
     play(_restore_beside_slow_stores)

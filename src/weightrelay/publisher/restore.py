@@ -23,7 +23,7 @@ import msgspec
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
-from weightrelay.config import Cluster, StoreNode, addresses_of
+from weightrelay.config import Cluster, Node, StoreNode, addresses_of
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
@@ -52,7 +52,7 @@ from weightrelay.protocol.retention import is_garbage, is_superseded
 from weightrelay.publisher.rollback import RESTORED_FROM, ROLLED_BACK_TO
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import cancel
+from weightrelay.runtime.tasks import cancel, gather_or_cancel
 from weightrelay.storage.chain import Supply, manifests_after, named_manifest
 from weightrelay.storage.remote import Remote
 from weightrelay.storage.stores import COPIES, Stores
@@ -60,6 +60,7 @@ from weightrelay.storage.stores import COPIES, Stores
 _LONGEST_LEAP = 1 << 32
 # Skipped when the stores can't tell which numbers were used: two months of the quickest commits.
 _BLIND_LEAP = 1_000_000
+_SLOW_RELAY_S = 3.0
 _SLOW_STORE_S = 20.0  # how long a store is waited for if the others are enough
 
 
@@ -67,6 +68,10 @@ class _Numbers(NamedTuple):
     version: int
     fence: int
     epoch: int
+
+
+class _RelayStatus(msgspec.Struct):
+    version: int
 
 
 class _Choice(NamedTuple):
@@ -239,7 +244,8 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         log, stores = Log(cluster, client), Stores(cluster, client)
         stack.push_async_callback(stores.close)
         survey, choice = await _plan(client, stores, [], accept_loss)
-        _, fence, epoch = _highest(survey, choice.manifest)  # If either fails, nothing has changed.
+        leap = await _leap_past_the_relays(client, _highest(survey, choice.manifest), accept_loss)
+        _, fence, epoch = _highest(survey, choice.manifest, leap)  # So far, nothing has changed.
         lease_s = max(
             cluster.settings.lease_s,
             *(max(each.lease_s, each.former_lease_s) for each in survey.seen),
@@ -255,7 +261,7 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         survey, choice = await _plan(client, stores, survey.seen, accept_loss)
         newest, keyframes = choice
         gaps = await _gaps_before(survey.supply(client), choice, survey.last)
-        version = max(state.version, _highest(survey, newest).version)
+        version = max(state.version, _highest(survey, newest, leap).version)
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
         source = _source_of(newest, survey.last)
         manifest = await _upload_again(stores, newest, source, attempt, client.keys.sign)
@@ -357,7 +363,34 @@ async def _survey(client: Client, seen: list[LogState], accept_loss: bool) -> _S
     return survey
 
 
-def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
+async def _leap_past_the_relays(client: Client, highest: _Numbers, accept_loss: bool) -> int:
+    """If every store is back from an old disk, only relays know that later numbers were used.
+
+    Returns how many to skip. A silent relay may know more, and a false one must not use them up.
+    """
+    ahead: dict[str, int] = {}
+
+    async def ask(relay: Node) -> None:
+        with contextlib.suppress(
+            WeightRelayError, msgspec.DecodeError, UnicodeError, RecursionError
+        ):
+            reply = await client.request(relay.address, "GET", "/status", timeout_s=_SLOW_RELAY_S)
+            if (seen := msgspec.json.decode(reply, type=_RelayStatus).version) > highest.version:
+                ahead[relay.name] = seen
+
+    await gather_or_cancel(*map(ask, client.cluster.relays))
+    if ahead and not accept_loss:
+        name = max(ahead, key=ahead.__getitem__)
+        raise Missing(
+            f"{name} has seen version {ahead[name]}, and the stores none after {highest.version}:"
+            " start them with their latest disks. If those are gone, say --accept-loss, which"
+            " gives up the later versions"
+        )
+    lead = max(ahead.values(), default=0) - highest.version
+    return min(lead, _LONGEST_LEAP // 4) + _BLIND_LEAP if ahead else 0
+
+
+def _highest(survey: _Survey, newest: Manifest, leap: int = 0) -> _Numbers:
     """That may have been used. Most are unsigned, and false ones could use up all numbers."""
     inventories = survey.inventories.values()
     known = [
@@ -371,7 +404,8 @@ def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
             f"the stores tell of a version, fence or epoch of {max(highest)}, which no cluster"
             " reaches: delete what bears that number, in the bucket or on a store's disk"
         )
-    return _Numbers(*(number + _BLIND_LEAP for number in highest)) if survey.is_blind else highest
+    leap += _BLIND_LEAP if survey.is_blind else 0
+    return _Numbers(*(number + leap for number in highest))
 
 
 async def _newest_whole(client: Client, survey: _Survey, but_version: int = 0) -> _Choice | None:
