@@ -6,7 +6,7 @@ Found by a review of the known issues.
 
 **K7.** `log` and `explain` left out a worker that was over 64 versions behind, since only those stayed open. All 1,000 of the history now do.
 
-**Still open.** If all of a region's relays lose their disks, nothing knows of an unlisted, silent worker (K33). A relay that loses its disk also takes its workers' times with it. Both need a copy elsewhere: the silent rows on the stores, and the times on the other relay. Neither was built.
+What a relay's lost disk took with it is mended for [silent workers](k33-silent-workers-forgotten.md) and in part for [their times](k7-a-relay-s-times.md).
 
 **Tests.** `test_a_goodbye_outlasts_the_restart_of_the_only_relay_that_heard_it`, `test_a_saved_goodbye_hides_no_worker_that_has_come_back_since`, `test_a_worker_that_fell_over_64_behind_counts_in_the_versions_that_it_missed`.
 

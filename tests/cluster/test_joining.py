@@ -111,6 +111,24 @@ def test_a_dead_worker_outlasts_its_relays_restart_until_it_is_forgotten(launch:
     assert "doomed" not in states(local)
 
 
+def test_a_silent_worker_is_shown_after_every_relay_has_lost_its_disk(launch: Launch) -> None:
+    local, relays = launch(workers=0), ("us-relay-1", "us-relay-2")
+    copies = [local.data_dir(it.name) / "registries" for it in local.cluster.stores]
+    with joined(local, "--name", "silent") as (process, _):
+        wait_until(lambda: all(it.exists() for it in copies), "the stores to be told")
+        process.kill()
+    shutil.rmtree(local.cluster.shm_dir("silent"))
+    local.wipe("store-1")
+    local.kill("store-2")
+    local.start("store-2")
+    for act in (local.wipe, local.start):
+        for relay in relays:
+            act(relay)
+    wait_until(lambda: states(local) == {"silent": "unreachable"}, "it to be shown")
+    assert cli("forget", "silent", "--config", local.config_path).stdout == "forgot silent\n"
+    wait_until(lambda: not states(local), "it to be forgotten")
+
+
 def test_a_worker_joins_and_a_later_one_takes_over_its_address(
     launch: Launch, train: Train, tmp_path: Path
 ) -> None:

@@ -137,3 +137,15 @@ def test_a_wrong_cluster_name_is_refused_with_both_names(launch: Launch, train: 
     export = ["export", "-o", local.dir / "out"]
     for command in (export, ["rollback", 1], ["restore"], ["log"], ["explain", 1]):
         assert_one_clear_line(cli(*command, "--config", config), words)
+
+
+def test_the_log_says_that_it_lacks_the_workers_of_a_relay_that_lost_its_disk(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(workers=0)
+    train(local).publish()
+    local.wipe("us-relay-1")
+    local.start("us-relay-1")
+    wait_until(lambda: local.status("us-relay-1")["version"] == 1, "it to read the head")
+    printed = cli("log", "--config", local.config_path).stdout
+    assert " 0+" in printed and "any workers of us-relay-1" in printed

@@ -330,19 +330,6 @@ def test_a_silent_worker_is_not_hidden_by_one_that_shares_its_name(relays: Relay
     assert relays.shown() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33: only relays know of workers")
-def test_a_silent_worker_is_shown_after_every_relay_has_lost_its_disk(
-    relays: Relays, tmp_path: Path
-) -> None:
-    relays.hear("w")
-    relays.let_pass(0)
-    for name in "ab":
-        (tmp_path / name / "workers").unlink()
-    relays.start("a", "b")
-    relays.let_pass(0)
-    assert [it.name for it in relays.shown()] == ["w"]
-
-
 def test_a_worker_that_fell_over_64_behind_counts_in_the_versions_that_it_missed(
     tmp_path: Path,
 ) -> None:

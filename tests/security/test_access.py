@@ -57,6 +57,7 @@ WRITES = [
 AMONG_HOSTS = ["GET /replica/follow", "POST /replica/read", "POST /replica/rollout"]
 AMONG_HOSTS += ["POST /replica/pin", "POST /replica/idle"]
 REPORTS = ["GET /report", "GET /history/1/1"]
+REGISTRY = ["GET /registry", "PUT /registry"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 CHANNELS = [*SUBSCRIBE.values(), PUT_ITEMS, GET_PIECES, "GET /replica/follow"]
 ROUTES = [
@@ -64,6 +65,7 @@ ROUTES = [
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
     *("POST /confirm", "GET /mark", "POST /forget", "GET /committed/1"),
+    *REGISTRY,
     *(*AMONG_HOSTS, "POST /replica", "POST /restart"),
 ]
 
@@ -84,6 +86,7 @@ GRANTED = {
     | grant([*REPORTS, "GET /committed/1"], "trainer", "store", "relay", "operator")
     | grant([GET_PIECES], "trainer", "operator")
     | grant([SUBSCRIBE["store"], "GET /mark"], "store")
+    | grant(REGISTRY, "relay")
     | grant([SUBSCRIBE["relay"]], "relay")
     | grant(["POST /replicate", "POST /confirm", "GET /room/1"], "trainer", "store")
     | grant([*WRITES, "PUT /history", "POST /room"], "trainer"),

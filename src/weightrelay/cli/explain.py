@@ -5,7 +5,7 @@ import typer
 from rich.table import Table
 
 from weightrelay.cli.options import AsJson, Config
-from weightrelay.cli.tables import UNKNOWN, seconds, show, show_json, size, table, warn_of
+from weightrelay.cli.tables import UNKNOWN, at_least, seconds, show, show_json, size, table, warn_of
 from weightrelay.config import load_cluster
 from weightrelay.errors import Missing
 from weightrelay.monitor.collector import history
@@ -45,7 +45,8 @@ def _outcome(record: VersionRecord) -> str:
         return f"still spreading, with {waiting} to go: `weightrelay status` says who, and why"
     if record.time_to_fleet_s is None:
         return "time-to-fleet unknown: no relay remembers a worker that was connected"
-    return f"time-to-fleet {record.time_to_fleet_s:.3f} s; the last worker was {record.last_worker}"
+    time = at_least(f"{record.time_to_fleet_s:.3f} s", record.unheard)
+    return f"time-to-fleet {time}; the last worker was {record.last_worker}"
 
 
 def _stages(record: VersionRecord) -> Table:

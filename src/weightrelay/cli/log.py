@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from weightrelay.cli.options import AsJson, Config
-from weightrelay.cli.tables import UNKNOWN, seconds, show, show_json, size, table, warn_of
+from weightrelay.cli.tables import UNKNOWN, at_least, seconds, show, show_json, size, table, warn_of
 from weightrelay.config import load_cluster
 from weightrelay.monitor.collector import history
 from weightrelay.monitor.history import VersionRecord
@@ -28,7 +28,7 @@ def run(
     for record in records:
         rows.add_row(*_row(record))
     show(rows if records else "no version is remembered")
-    warn_of(records[0].unheard if records else [])
+    warn_of([relay for record in records for relay in record.unheard])
 
 
 def _row(record: VersionRecord) -> list[str]:
@@ -41,7 +41,7 @@ def _row(record: VersionRecord) -> list[str]:
         time.strftime("%b %d %H:%M:%S", time.localtime(at)) if at else UNKNOWN,
         "keyframe" if record.keyframe else changed,
         size(record.size_bytes),
-        "spreading" if waiting else seconds(record.time_to_fleet_s),
-        f"{served} of {served + waiting}" if waiting else str(served),
+        "spreading" if waiting else at_least(seconds(record.time_to_fleet_s), record.unheard),
+        at_least(f"{served} of {served + waiting}" if waiting else served, record.unheard),
         "kept" if record.is_kept else "",
     ]

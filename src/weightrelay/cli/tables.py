@@ -36,8 +36,12 @@ def show_json(record: object, *, indent: int = 2) -> None:
 
 
 def warn_of(unheard: list[str]) -> None:
-    if unheard:
-        print(f"\nLeft out: the workers of {', '.join(unheard)}, from which there is no answer.")
+    if relays := ", ".join(dict.fromkeys(unheard)):
+        print(f"\nA + leaves out any workers of {relays}, from which there are no times.")
+
+
+def at_least(figure: object, unheard: list[str]) -> str:
+    return f"{figure}+" if unheard and figure != UNKNOWN else str(figure)
 
 
 def seconds(time_s: float | None) -> str:

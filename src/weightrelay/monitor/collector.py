@@ -61,7 +61,7 @@ class StatusCollector:
     def __init__(self, cluster: Cluster, client: Client, *, is_thorough: bool = False) -> None:
         """If it `is_thorough`, it misses no worker whose relay has only just stopped. Each relay
         then reports the others' workers too, which is twice as much for the link."""
-        self._registry_path = "/report?all" if is_thorough else "/report"
+        self._registry_path = "/report?recall&all" if is_thorough else "/report?recall"
         self._client = client
         self._stores = Stores(cluster, client)
         self._ask = Questions(client)
@@ -112,7 +112,8 @@ class StatusCollector:
         names = self._names()
         records = [tell(v, publications.get(v), accounts, names) for v in sorted(versions)[-count:]]
         for record in records:
-            record.unheard = [relay.name for relay in cluster.relays if relay not in told]
+            heard = {it.relay for it in accounts if it.covers(record.version)}
+            record.unheard = [relay.name for relay in cluster.relays if relay.name not in heard]
         return records
 
     async def mark_keeps(self, records: list[VersionRecord]) -> None:

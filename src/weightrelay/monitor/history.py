@@ -42,19 +42,24 @@ class VersionRecord(msgspec.Struct, kw_only=True):
     time_to_fleet_s: float | None = None  # None also while a connected worker lacks it
     last_worker: str | None = None
     regions: list[RegionRecord] = []
-    unheard: list[str] = []  # relays that didn't answer, whose workers are left out
+    # Relays of which there is no account. With any, the times and counts are lower bounds.
+    unheard: list[str] = []
     stages: list[Stage] = []  # on the way to the last worker: they add up to the time-to-fleet
 
 
-class Account(msgspec.Struct, frozen=True):
-    """What one relay remembers."""
+class Account:
+    """What is remembered of one relay's workers."""
 
-    relay: str
-    region: str
-    told: Spreads
+    def __init__(self, relay: str, region: str, told: Spreads) -> None:
+        self.relay, self.region, self.told = relay, region, told
+        self._spreads = {it.version: it for it in told.spreads}
 
     def spread(self, version: int) -> Spread:
-        return next((it for it in self.told.spreads if it.version == version), Spread(version))
+        return self._spreads.get(version) or Spread(version)
+
+    def covers(self, version: int) -> bool:
+        """If not, the relay was down at the time, or has lost its disk since."""
+        return version in self._spreads or version > self.told.head
 
     def waiting(self, version: int) -> int:
         told = self.told

@@ -33,6 +33,7 @@ from weightrelay.relay.lending import Lender
 from weightrelay.relay.link import Link
 from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.relay.registry import WorkerRegistry
+from weightrelay.relay.registry_backup import RegistryBackup
 from weightrelay.relay.seeder import Seeder
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -104,6 +105,9 @@ class Relay:
         )
         self._link.scheduler.is_keyframe = self._is_keyframe
         self._registry = WorkerRegistry(cluster.data_dir(node), self._watcher, self._link.traffic)
+        self._backup = RegistryBackup(
+            self._registry, node.region, client, self._link.fetcher.connection_to
+        )
         self._assembler = Assembler(self._cache.manifest_at_hand, self._keep_assembled)
         # If the pieces take longer, the manifest is little beside them, and workers would stall.
         self._assembly_s = stall_s / 2
@@ -134,6 +138,7 @@ class Relay:
                 "get the casting vote", partial(self._registry.vote.renew, self._client, self._node)
             ),
             forever("save the history", self._registry.history.save_changes),
+            forever("keep the registry on the stores", self._backup.keep_up),
             forever("assemble manifests", self._assembler.finish_one),
             self._prefetcher.run(),
         )
@@ -178,7 +183,7 @@ class Relay:
             ],
             (Role.OPERATOR,): [web.post("/forget", self._registry.post_forget)],
             STATUS_READERS: [
-                web.get("/report", self._registry.get_report),
+                web.get("/report", self._backup.get_report),
                 web.get(HISTORY_PATH, self._registry.get_history),
             ],
         }

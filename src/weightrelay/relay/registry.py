@@ -105,14 +105,15 @@ class WorkerRegistry:
         # By name and address, since either may be reused. The longest silent come first.
         self._entries: dict[tuple[str, str], _Entry] = {}
         self._path = folder / "workers"
-        self._saved = self._read_saved()
+        # In place of its silence, a saved row has the wall clock's time at which it was heard. That
+        # orders a goodbye and another relay's row of the same worker, once both have restarted.
+        self.saved = self._read_saved()
         # With when each was last heard. Any row that another relay has is newer than a saved one.
         self._copies = {
-            _key(row): (row, self._began_at_s - UNKNOWN_SILENCE_S - row.silent_s)
-            for row in self._saved
+            _key(row): (row, self._began_at_s - row.silent_s) for row in map(_aged, self.saved)
         }
         # These have run beside another of their name, so neither replaces the other.
-        self._namesakes = {_key(row) for row in self._saved if row.has_namesake}
+        self._namesakes = {_key(row) for row in self.saved if row.has_namesake}
         self._missed_a_sibling_at_s = self._began_at_s
         self._claims = Claims()
         self.vote = CastingVote()
@@ -186,6 +187,9 @@ class WorkerRegistry:
                 self._copies[key] = replace(_bare(row), is_hearsay=is_hearsay), heard_at_s
                 if row.has_namesake:
                     self._namesakes.add(key)
+
+    def take_saved(self, rows: list[Row]) -> None:
+        self.take_copies(list(map(_aged, rows)))
 
     def has_fresh_worker(self) -> bool:
         oldest = max(self._watcher.state.version - MAX_BEHIND, 1)
@@ -360,16 +364,11 @@ class WorkerRegistry:
 
     def _read_saved(self) -> list[Row]:
         with contextlib.suppress(Corrupt, OSError):
-            rows = messages.unseal(self._path.read_bytes(), list[Row], str(self._path))
-            return [replace(it, silent_s=max(int(wall_clock_s()) - it.silent_s, 0)) for it in rows]
+            return messages.unseal(self._path.read_bytes(), list[Row], str(self._path))
         return []
 
     async def _save(self) -> None:
-        """Only when workers have come or gone. A disk that fails is complained of elsewhere.
-
-        In place of its silence, a saved row has the wall clock's time at which it was heard. That
-        orders a goodbye and another relay's row of the same worker, once both have restarted.
-        """
+        """Only when workers have come or gone. A disk that fails is complained of elsewhere."""
         known, offset_s = self._newest_rows().values(), wall_clock_s() - now_s()
         kept = [
             replace(self._marked(row), silent_s=max(int(_truly(at_s) + offset_s), 0))
@@ -377,14 +376,14 @@ class WorkerRegistry:
         ]
         new, old = (
             {(_key(it), it.has_namesake, _has_left(it.condition)) for it in rows}
-            for rows in (kept, self._saved)
+            for rows in (kept, self.saved)
         )
         if new != old:
             data = messages.seal(list(map(_bare, kept)))
             with contextlib.suppress(OSError):
                 write = partial(replace_file, self._path, data, durable=False)
                 await in_thread(None, write)
-                self._saved = kept
+                self.saved = kept
 
     def _silent_copies(self, least_s: float = _VOUCHED_S) -> list[Row]:
         """Those for whom no relay may be speaking, unless this one has heard from them since."""
@@ -463,6 +462,11 @@ def _recency(known: tuple[Row, float]) -> float:
     """Rounding may have made a goodbye's copy older than the last question before it."""
     row, heard_at_s = known
     return heard_at_s + SILENT_S * _has_left(row.condition)
+
+
+def _aged(saved: Row) -> Row:
+    silent_s = max(int(wall_clock_s()) - saved.silent_s, 0)
+    return replace(saved, silent_s=UNKNOWN_SILENCE_S + silent_s)
 
 
 def _truly(heard_at_s: float) -> float:

@@ -59,6 +59,7 @@ from weightrelay.store.head_server import HeadServer
 from weightrelay.store.lending import Lender
 from weightrelay.store.machine import boot_id, file_servers
 from weightrelay.store.reader import Reader
+from weightrelay.store.registries import Registries
 from weightrelay.store.replicator import Replicator
 from weightrelay.store.stamps import SavedStamps
 from weightrelay.store.uploads import Uploads
@@ -161,6 +162,7 @@ class Store:
         self._history = VersionHistory(folder, Publication)
         self._commits = Commits(log, reader, self._history, cache, durables, client.keys.sign)
         self._stores = Stores(cluster, client)
+        self._registries = Registries(folder, client)
         self._histories_copied = {node.address}
         self._items = ItemServer(
             node.name, cache, self._check_and_keep, self._open_requests, self._lender.obtain
@@ -344,6 +346,7 @@ class Store:
             (Role.RELAY,): [
                 self._for_relays.route("/subscribe/relay"),
                 web.post("/vote", self._votes.post_vote),
+                *self._registries.routes(),
             ],
             (Role.STORE,): [
                 self._for_stores.route("/subscribe/store"),

@@ -1,0 +1,106 @@
+"""Keeps the names of a region's unlisted workers on the stores.
+
+Only relays know of those workers. If all of a region's lost their disks, one that is cut off and
+still running would vanish from `status`. The rows cross the link only when workers come or go.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from urllib.parse import urlencode
+
+from aiohttp import web
+
+from weightrelay.codec import packing
+from weightrelay.config import addresses_of
+from weightrelay.errors import Corrupt, WeightRelayError
+from weightrelay.net.client import Client
+from weightrelay.protocol import messages
+from weightrelay.protocol.reports import MAX_REPORT_BYTES, Row
+from weightrelay.relay.registry import WorkerRegistry
+from weightrelay.runtime.tasks import SingleFlight, first_of, gather_or_cancel
+from weightrelay.storage.stores import COPIES
+
+_LOOK_EVERY_S = 1.0
+_TIMEOUT_S = 10.0
+_HOLD_S = 0.8  # of the 2 for which `status` waits
+_BYTES_PER_S = 1000  # of the link, on average, however often workers come and go
+
+
+class RegistryBackup:
+    def __init__(
+        self,
+        registry: WorkerRegistry,
+        region: str,
+        client: Client,
+        connection_to: Callable[[str], object],
+    ) -> None:
+        """A store is told again on each new connection, as it may have lost its disk."""
+        self._registry, self._client, self._connection_to = registry, client, connection_to
+        self._path = f"/registry?{urlencode({'region': region})}"
+        self._newest_s = _last_heard_s(registry.saved)
+        self._recalled: set[str] = set()  # the stores whose copies it has read
+        self._recalling = SingleFlight[None, None]()
+        self._told: dict[str, tuple[object, list[Row]]] = {}
+
+    async def get_report(self, request: web.Request) -> web.Response:
+        """With `?recall`, it has the stores' rows too, unless the link is too slow for that."""
+        if "recall" in request.query and len(self._recalled) < COPIES:
+            await asyncio.wait([self._recalling.start(None, self._recall)], timeout=_HOLD_S)
+        return await self._registry.get_report(request)
+
+    async def keep_up(self) -> None:
+        """It replaces no copy until it has read two, as one store may have been away."""
+        listed, sent_bytes = {worker.name for worker in self._client.cluster.workers}, 0
+        rows = [row for row in self._registry.saved if row.condition.name not in listed]
+        if rows and len(self._recalled) < COPIES:
+            await self._recalling.join(None, self._recall)
+        elif rows or self._told:
+            stores = addresses_of(self._client.cluster.stores)
+            sent_bytes = sum(await asyncio.gather(*(self._tell(it, rows) for it in stores)))
+        await asyncio.sleep(max(_LOOK_EVERY_S, sent_bytes / _BYTES_PER_S))
+
+    async def _recall(self) -> None:
+        """Only the newest copy counts. An older one would bring back workers that have left."""
+        copies: dict[str, list[Row]] = {}
+        has_enough = asyncio.Event()
+        unread = (
+            it for it in addresses_of(self._client.cluster.stores) if it not in self._recalled
+        )
+
+        async def ask(store: str) -> None:
+            with contextlib.suppress(WeightRelayError):
+                reply = await self._client.request(store, "GET", self._path, timeout_s=_TIMEOUT_S)
+                copies[store] = _rows_in(reply)
+            if len(self._recalled) + len(copies) >= COPIES:
+                has_enough.set()
+
+        await first_of(gather_or_cancel(*map(ask, unread)), has_enough.wait())
+        self._recalled |= copies.keys()
+        newest = max(copies.values(), key=_last_heard_s, default=[])
+        if _last_heard_s(newest) > self._newest_s:
+            self._newest_s = _last_heard_s(newest)
+            self._registry.take_saved(newest)
+
+    async def _tell(self, store: str, rows: list[Row]) -> int:
+        """Returns how many bytes it sent."""
+        connection = self._connection_to(store)
+        if connection is None or self._told.get(store) == (connection, rows):
+            return 0
+        body = packing.pack(messages.encode(rows))
+        with contextlib.suppress(WeightRelayError):
+            await self._client.request(store, "PUT", self._path, body, timeout_s=_TIMEOUT_S)
+            self._told[store] = connection, rows
+        return len(body)
+
+
+def _rows_in(reply: bytearray) -> list[Row]:
+    with contextlib.suppress(Corrupt):  # It has none, or none that is of use.
+        plain = packing.unpack(memoryview(reply), MAX_REPORT_BYTES, "a registry")
+        return messages.decode(plain, list[Row])
+    return []
+
+
+def _last_heard_s(saved: list[Row]) -> int:
+    """By the wall clock: see `WorkerRegistry.saved`."""
+    return max((row.silent_s for row in saved), default=0)
