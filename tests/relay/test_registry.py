@@ -4,12 +4,13 @@ from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 from typing import Any, cast
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from weightrelay.codec.packing import unpack
+from weightrelay.config import StoreNode
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.monitor.fleet import WorkerReport
 from weightrelay.monitor.roster import Roster, is_heard
@@ -18,6 +19,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, RegistryReport, Report, Row, Spread
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.relay.registry import WorkerRegistry
+from weightrelay.relay.registry_backup import RegistryBackup
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of
@@ -344,3 +346,18 @@ def test_a_relay_s_times_outlast_its_disk(relays: Relays) -> None:
     relays.start("a")
     relays.let_pass(0)
     assert any(it.history.asked_for(EVERYTHING) for it in relays.running.values())
+
+
+_IS_A_HOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33: it is left out")
+
+
+@pytest.mark.parametrize("part", [None, pytest.param("1/2", marks=_IS_A_HOST)])
+def test_the_stores_are_told_of_an_unlisted_worker(part: str | None) -> None:
+    row = Row(replace(served("w", 3, 0).condition, part=part), "w:1", 0, None, None)
+    cluster = Mock(workers=[], stores=[StoreNode(name=it, address=f"{it}:1") for it in "ab"])
+    client = Mock(cluster=cluster, request=AsyncMock(return_value=b""))
+    backup = RegistryBackup(Mock(saved=[row]), "eu", client, connection_to=str)
+    with patch("weightrelay.relay.registry_backup._LOOK_EVERY_S", 0):
+        for _ in range(3):
+            asyncio.run(backup.keep_up())
+    assert [it.args[1] for it in client.request.call_args_list] == ["GET", "GET", "PUT", "PUT"]

@@ -52,7 +52,9 @@ class RegistryBackup:
     async def keep_up(self) -> None:
         """It replaces no copy until it has read two, as one store may have been away."""
         listed, sent_bytes = {worker.name for worker in self._client.cluster.workers}, 0
-        rows = [row for row in self._registry.saved if row.condition.name not in listed]
+        unlisted = (row for row in self._registry.saved if row.condition.name not in listed)
+        # An old row of a replica's host would have the others wait for it.
+        rows = [row for row in unlisted if not row.condition.part]
         if rows and len(self._recalled) < COPIES:
             await self._recalling.join(None, self._recall)
         elif rows or self._told:
