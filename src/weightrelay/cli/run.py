@@ -4,16 +4,19 @@ from typing import Annotated, Any
 import typer
 
 from weightrelay.cli import worker
+from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig
 from weightrelay.local.folder import locked
 from weightrelay.local.processes import Processes
+from weightrelay.machine.announcing import say_failed
 from weightrelay.machine.data import RUNNING, check_outside, in_home, load_for_machine
-from weightrelay.machine.folders import CONFIG, read_machine
+from weightrelay.machine.folders import CONFIG, Machine, read_machine
 from weightrelay.machine.roles import check_ports, servers, workers
-from weightrelay.machine.supervisor import Supervisor
+from weightrelay.machine.supervisor import Role, Supervisor
 from weightrelay.runtime.host import is_on_network
 from weightrelay.runtime.logging import logger, start_logging
 from weightrelay.runtime.writing import make_folder
+from weightrelay.worker.unlisted import find_worker
 
 PARSING = {"allow_extra_args": True, "ignore_unknown_options": True}
 
@@ -36,8 +39,7 @@ def run(
         raise BadConfig(f"give the folder first, and {folder} after it")
     machine, config = read_machine(folder), (folder / CONFIG).absolute()
     cluster = load_for_machine(config, data_root)
-    root = Path(cluster.data_root)
-    is_default = not data_root and root == in_home(cluster)
+    is_default = not data_root and Path(cluster.data_root) == in_home(cluster)
     start_logging("run")
     if machine.region:
         options = _worker_options(config, machine.region, context.args)
@@ -48,6 +50,18 @@ def run(
         )
     else:
         roles = servers(cluster, config, str(machine.host))
+    try:
+        _supervise(roles, cluster, machine, folder, is_default)
+    except BadConfig:
+        for role in roles if machine.region and not options.get("version") else ():
+            say_failed(cluster, find_worker(cluster, role.name, machine.region, options["address"]))
+        raise
+
+
+def _supervise(
+    roles: list[Role], cluster: Cluster, machine: Machine, folder: Path, is_default: bool
+) -> None:
+    root = Path(cluster.data_root)
     names = {role.name for role in roles}
     nodes = (it for it in (*cluster.stores, *cluster.relays, *cluster.workers) if it.name in names)
     own_dirs = [cluster.data_dir(node) for node in nodes if node.data_dir]

@@ -10,6 +10,7 @@ import threading
 
 from weightrelay.config import Cluster, WorkerNode
 from weightrelay.errors import WeightRelayError
+from weightrelay.local.probe import Probe
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
@@ -21,6 +22,13 @@ _TIMEOUT_S = 5.0
 def announce(cluster: Cluster, node: WorkerNode) -> None:
     """It returns at once. If the worker gets there first, its next report puts things right."""
     _tell_relays(cluster, node, RESTARTING)
+
+
+def say_failed(cluster: Cluster, node: WorkerNode) -> None:
+    """For one that `run` can't so much as start, unless the reason is that it runs already."""
+    if not Probe(node.listen or node.address).listens():
+        for telling in _tell_relays(cluster, node, RESTARTING):
+            telling.join(_TIMEOUT_S)
 
 
 def say_goodbye(cluster: Cluster, node: WorkerNode) -> None:
