@@ -379,3 +379,8 @@
 - [x-a-later-host-looks-healthy](x-a-later-host-looks-healthy.md): A load balancer could not tell that a pipeline's later host takes no rollouts
 - [x-sigterm-as-a-worker-starts](x-sigterm-as-a-worker-starts.md): A worker that got SIGTERM as it started left its predecessor's buffers
 - [x-what-a-drain-cannot-give](x-what-a-drain-cannot-give.md): Two things that a drain can't give (limits)
+- [k33-silent-workers-forgotten](k33-silent-workers-forgotten.md): `status` forgot a silent worker once every relay had lost its disk (K33)
+- [k7-a-relay-s-times](k7-a-relay-s-times.md): `log` and `explain` left out a relay's workers (K7)
+- [x-a-backup-taken-for-the-data](x-a-backup-taken-for-the-data.md): A change of unit took a backup for the store's data
+- [x-restore-after-a-backup](x-restore-after-a-backup.md): `restore` reused numbers after all servers came back from a backup
+- [x-run-exits-unannounced](x-run-exits-unannounced.md): `wait` passed a restart whose `run` exited at once
