@@ -14,7 +14,7 @@ So old values are now also guessed: from the live layers' attributes and frequen
 
 A sweep edited each fraction, activation, window and rotary base of 137 tiny architectures that were made in memory, and compared logits. Before the defaults were among the guesses, 3 edits were published wrongly and 5 were refused.
 
-**Still open.** A layer may keep only a value that it derived from a setting. A root or a reciprocal is inverted. If it is anything else, and that setting was neither its default nor in a file, nothing suggests the old value. And an independent test set the routers' `top_k` by hand. That guess is rejected, since the model keeps the old value for its auxiliary loss. Left to try: let the blank model's forward pass decide.
+Values that layers derive from several settings, and edits of the layers themselves, have [their own page](w37-layers-edited-by-hand.md).
 
 **Test.** `test_a_version_has_the_live_model_s_settings_whatever_its_files_say`, `test_a_version_s_configuration_names_no_file_of_weights`, `test_late_edits_need_no_file_with_the_old_values`, `test_a_late_edit_that_only_the_mask_heeds_is_published`.
 

@@ -13,7 +13,7 @@ from weightrelay.publisher.torch.policy import WRAPPED
 
 Settings = dict[str, Any]
 Traits = set[tuple[str, str, object]]  # a layer's path, and one of its attributes with its value
-_SET_BY_TRAINERS = re.compile(r"_.*|training|gradient_checkpointing")
+_NO_SETTING = re.compile(r"training|gradient_checkpointing|\w+_cached")
 
 
 def is_a_part(value: object) -> bool:
@@ -68,16 +68,25 @@ def traits_of(model: Any) -> Traits:
         (path, name, f"{it.sqrt().sum():.4g}") for (path, name), it in frequencies_of(model).items()
     }
     for path, layer in model.named_modules():
-        own = {
-            name: tuple(it) if isinstance(it, list) else it
-            for name, it in vars(layer).items()
-            if _is_plain(it) and not _SET_BY_TRAINERS.fullmatch(name)
-        }
+        own = attributes_of(layer)
         shapes = {n: tuple(it.shape) for n, it in layer.named_parameters(recurse=False)}
         kind = {"class": type(layer).__name__, "parts": len(list(layer.children()))}
         plain = _plain(path)
         traits.update((plain, name, value) for name, value in {**own, **shapes, **kind}.items())
     return traits
+
+
+def attributes_of(layer: Any) -> dict[str, object]:
+    return {
+        name: tuple(it) if isinstance(it, list) else it
+        for name, it in vars(layer).items()
+        if not name.startswith("_") and _is_plain(it) and not _NO_SETTING.fullmatch(name)
+    }
+
+
+def layers_of(model: Any) -> dict[str, Any]:
+    """The innermost one at each path."""
+    return {_plain(path): layer for path, layer in model.named_modules()}
 
 
 def frequencies_of(model: Any) -> dict[tuple[str, str], Any]:

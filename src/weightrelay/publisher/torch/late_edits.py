@@ -1,8 +1,10 @@
-"""Which settings a model computes with, if `model.config` was edited after it was built.
+"""Which settings a model computes with, if it or its `config` was edited after it was built.
 
 Layers read most settings once, and never see such an edit. Others are read in each forward pass.
 So the settings are first taken back to those that build the live layers. Then each edit that
-changes a forward pass is made again. See journal/bugs/w37-config-is-not-the-model-s.md.
+changes a forward pass is made again. The search may miss, so its result is checked: a blank model
+must compute the same with the live layers' attributes as with its own.
+See journal/bugs/w37-config-is-not-the-model-s.md and w37-layers-edited-by-hand.md.
 """
 
 import copy
@@ -12,6 +14,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import reduce
+from itertools import chain
 from typing import Any
 
 from transformers.activations import ACT2FN
@@ -24,9 +27,10 @@ from weightrelay.publisher.torch.blanks import (
     blank_of,
     frequencies_of,
     is_a_part,
+    layers_of,
     traits_of,
 )
-from weightrelay.publisher.torch.dry_run import operations_of
+from weightrelay.publisher.torch.dry_run import operations_of, operations_with
 from weightrelay.weights.difference import some_of
 
 Key = tuple[str, ...]  # a setting's name, after those of the parts that it is in
@@ -43,10 +47,11 @@ def heeded(
     search = _Search(model, edited)
     for key, value in _differences(edited, filed):
         search.try_filed(key, value)
-    for key, value in search.guesses():
+    for key, value in chain(search.guesses(), search.solutions(counts)):
         if all(map(counts, key)):
             search.try_guess(key, value)
     search.check_frequencies()
+    search.check_attributes()
     if search.settings == edited or model.config._attn_implementation not in _USES_MASKS:
         return search.settings
     return _with_edits_that_take_effect(model, search.settings, edited)
@@ -68,10 +73,16 @@ class _Search:
             self.settings, self._blank, self._traits = settings, blank, traits
 
     def try_guess(self, key: Key, value: object) -> None:
-        """Sharding changes layers' attributes too, so a guess must spoil nothing that was alike."""
+        """Sharding changes layers' attributes too. So a guess may spoil one that was alike only if
+        the forward pass goes by those that it mends."""
         blank, traits = _built(self._model, settings := _with(self.settings, key, value))
-        if traits & self._live > self._traits & self._live and (
-            self._blank is None or _shapes_of(blank) == _shapes_of(self._blank)
+        mended, spoiled = (traits - self._traits) & self._live, (self._traits - traits) & self._live
+        if not mended or (self._blank is not None and _shapes_of(blank) != _shapes_of(self._blank)):
+            return
+        if not spoiled or (
+            _settable(blank, spoiled) == spoiled
+            and _is_heeded(self._blank, mended)
+            and operations_with(blank, spoiled) == operations_of(blank)
         ):
             self.settings, self._blank, self._traits = settings, blank, traits
 
@@ -92,10 +103,42 @@ class _Search:
             for blanks, own in sorted(swaps, key=repr):
                 if type(blanks) is type(value) and blanks == value:
                     yield key, own
-                elif type(value) in (int, float) and type(blanks) is type(own) is float:
-                    yield from ((key, it) for it in _inverted(value, blanks, own))
                 elif isinstance(value, str) and value in ACT2FN and blanks == _class_of(value):
                     yield from ((key, it) for it in ACT2FN if _class_of(it) == own)
+
+    def solutions(self, counts: Callable[[str], bool]) -> Iterator[tuple[Key, object]]:
+        """A layer may keep only what it derived from settings, as attention's scale is. Doubling a
+        setting shows by which power it goes into that."""
+        live = _positive_floats(self._live)
+        for key, value in list(_each(self.settings)):
+            unlike = _positive_floats(self._traits - self._live)
+            is_a_number = type(value) in (int, float) and all(map(counts, key))
+            if not (is_a_number and unlike.keys() & live.keys()):
+                continue
+            blank, traits = _built(self._model, _with(self.settings, key, 2 * value))
+            if blank is not None and _shapes_of(blank) == _shapes_of(self._blank):
+                doubled = _positive_floats(traits - self._traits)
+                places = unlike.keys() & live.keys() & doubled.keys()
+                for values in sorted({(unlike[it], doubled[it], live[it]) for it in places}):
+                    yield from ((key, it) for it in _solved(value, *values))
+
+    def check_attributes(self) -> None:
+        """Sharding's are left out: a count of heads breaks the pass, and one of experts is a size
+        of the layer's weights."""
+        if self._blank is None:
+            return
+        layers, by_name = layers_of(self._blank), defaultdict[str, Traits](set)
+        for path, name, value in _settable(self._blank, self._live - self._traits):
+            if not _is_a_share(layers[path], name, value):
+                by_name[name].add((path, name, value))
+        for name, traits in sorted(by_name.items()):
+            if _is_heeded(self._blank, traits):
+                paths = sorted(f"{path}.{name}".removeprefix(".") for path, _, _ in traits)
+                raise BadWeights(
+                    f"no settings that were found give {some_of(paths)} the value that it has, so"
+                    " no engine would compute as this model does: give settings to from_pretrained,"
+                    " and don't edit them or the layers later"
+                )
 
     def check_frequencies(self) -> None:
         if names := self._other_frequencies():
@@ -161,12 +204,31 @@ def _origins_of(config: Any) -> list[Settings]:
     return [json.loads(it.to_json_string(use_diff=False)) for it in origins]
 
 
-def _inverted(setting: Any, derived: float, live: float) -> Iterator[float]:
-    """A layer may keep only a root or the reciprocal of a setting, as attention's scale is."""
-    for power in (0.5, -0.5, -1) if min(setting, live) > 0 and setting != 1 else ():
-        if math.isclose(setting**power, derived) and math.isfinite(live):
-            old = live ** (1 / power)
-            yield round(old) if isinstance(setting, int) else float(f"{old:.12g}")
+def _settable(blank: Any, traits: Traits) -> Traits:
+    layers = layers_of(blank)
+    return {it for it in traits if it[0] in layers and it[1] in vars(layers[it[0]])}
+
+
+def _is_heeded(blank: Any, traits: Traits) -> bool:
+    return operations_with(blank, _settable(blank, traits)) not in (None, operations_of(blank))
+
+
+def _is_a_share(blank_layer: Any, name: str, own: object) -> bool:
+    whole = vars(blank_layer)[name]
+    is_smaller = type(own) is int and type(whole) is int and own < whole
+    return is_smaller and any(it.dim() > 2 and len(it) == whole for it in blank_layer.parameters())
+
+
+def _positive_floats(traits: Traits) -> dict[tuple[str, str], float]:
+    return {(path, name): it for path, name, it in traits if isinstance(it, float) and it > 0}
+
+
+def _solved(setting: float, derived: float, doubled: float, live: float) -> Iterator[float]:
+    with suppress(ArithmeticError, ValueError):
+        old = setting * (live / derived) ** (1 / math.log2(doubled / derived))
+        if isinstance(setting, int):
+            yield round(old)
+        yield from (float(f"{old:.12g}"), old)
 
 
 def _class_of(activation: str) -> str:
@@ -183,7 +245,7 @@ def _plain_rotations(model: Any, edited: Settings) -> Iterator[Settings]:
             yield kept | {"rope_type": "default", "rope_theta": float(f"{base:.6g}")}
 
 
-def _each(settings: Settings) -> Iterator[tuple[Key, object]]:
+def _each(settings: Settings) -> Iterator[tuple[Key, Any]]:
     for name, value in settings.items():
         yield (name,), value
         if isinstance(value, dict) and "rope_theta" not in value:

@@ -12,7 +12,16 @@ from functools import lru_cache
 from typing import Any
 
 from weightrelay.publisher.files import without_quantization
-from weightrelay.publisher.torch.blanks import Settings, config_from, is_a_part, settings_of
+from weightrelay.publisher.torch.blanks import (
+    Settings,
+    architecture_of,
+    attributes_of,
+    blank_of,
+    config_from,
+    is_a_part,
+    layers_of,
+    settings_of,
+)
 from weightrelay.publisher.torch.quantization import is_quantised
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.difference import some_of
@@ -38,16 +47,35 @@ def corrector_for(model: Any, are_given: bool = True) -> Callable[[Files], Files
 
     def correct(files: Files) -> Files:
         if "config.json" in files:
-            files = files | {
-                "config.json": _corrected(files["config.json"], weakref.ref(model), live)
-            }
+            file, held = files["config.json"], _held_by_layers(model, live)
+            files = files | {"config.json": _corrected(file, weakref.ref(model), live, held)}
         return without_quantization(files) if drops_claim else files
 
     return correct
 
 
-@lru_cache(maxsize=2)  # Each step has the same.
-def _corrected(file: bytes, model: weakref.ref[Any], live_json: str) -> bytes:
+def _held_by_layers(model: Any, settings: str) -> tuple[object, ...]:
+    """They may be edited between two steps. A trainer's own attributes, such as counters, don't
+    count."""
+    layers = layers_of(model)
+    return tuple(
+        tuple(map(attributes_of(layers[path]).get, names))
+        for path, names in _attribute_names(architecture_of(model), settings).items()
+        if path in layers
+    )
+
+
+@lru_cache(maxsize=2)
+def _attribute_names(kind: Any, settings: str) -> dict[str, list[str]]:
+    try:
+        layers = layers_of(blank_of(kind, json.loads(settings)))
+    except Exception:  # transformers may raise anything.
+        return {}
+    return {path: list(attributes_of(layer)) for path, layer in layers.items()}
+
+
+@lru_cache(maxsize=2)  # Each step has the same, unless what the layers hold has changed.
+def _corrected(file: bytes, model: weakref.ref[Any], live_json: str, _held: object) -> bytes:
     """The same bytes, unless they describe this kind of model with other settings."""
     from weightrelay.publisher.torch.late_edits import heeded  # It imports transformers.
 
