@@ -522,7 +522,6 @@ def test_a_note_that_is_no_json_is_left_out() -> None:
     assert corrector_for(model)(files) == files
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W37: nothing has the old value")
 def test_a_late_edit_of_a_setting_that_layers_mix_with_another_is_left_out() -> None:
     model = tiny_model("minicpm3", scale_depth=2.0, q_lora_rank=16, kv_lora_rank=16)
     model.config.scale_depth = 5.0
@@ -562,7 +561,6 @@ def test_ranks_that_all_have_the_same_experts_are_refused(
     on_two_ranks(launch(regions=0), train)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: it gets only token ids")
 def test_a_wrapper_that_works_on_an_image_first_is_tried() -> None:
     class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
         def forward(self, ids: Any, image: Any) -> Any:
@@ -602,9 +600,73 @@ def test_hooks_for_statistics_and_for_dropout_are_left_alone() -> None:
         published(model)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W37: a layer has the old value")
 def test_a_setting_that_is_changed_on_the_routers_by_hand_is_published() -> None:
     model = tiny_model("qwen3_moe", **EXPERTS)
     for layer in model.model.layers:
         layer.mlp.gate.top_k = 2
     assert published_settings(model)["num_experts_per_tok"] == 2
+
+
+def test_layers_that_are_edited_between_two_steps_are_published_or_refused() -> None:
+    model = tiny_model("qwen3_moe", **EXPERTS)
+    assert published_settings(model)["num_experts_per_tok"] == 1
+    model.model.layers[0].mlp.gate.top_k = 2
+    with pytest.raises(BadWeights, match=r"mlp\.gate\.top_k"):
+        published_settings(model)
+    model.model.layers[1].mlp.gate.top_k = 2
+    assert published_settings(model)["num_experts_per_tok"] == 2
+
+
+def test_a_layer_s_value_that_no_setting_gives_is_refused() -> None:
+    model = tiny_model()
+    for layer in model.model.layers:
+        layer.self_attn.scaling *= 2
+    with pytest.raises(BadWeights, match=r"self_attn\.scaling"):
+        published_settings(model)
+
+
+def test_what_training_and_sharding_do_to_layers_changes_no_setting() -> None:
+    dense = tiny_model("opt", pad_token_id=0, dropout=0.1, ffn_dim=96)
+    experts = tiny_model("qwen3_moe", **EXPERTS)
+    before = [published_settings(it) for it in (dense, experts)]
+    dense.get_input_embeddings().padding_idx = None
+    for layer in dense.model.decoder.layers:
+        layer.dropout, layer.self_attn.num_heads = 0.0, 2
+    for layer in experts.model.layers:
+        layer.mlp.experts.num_experts = 1
+    assert [published_settings(it) for it in (dense, experts)] == before
+
+
+def from_patches(self: Any, ids: Any, image: Any) -> Any:
+    (count, _), (_, channels, _, _) = ids.shape, image.shape
+    patches = image.reshape(count, 49, channels * 32 * 32)[..., :64]
+    states = torch.cat([patches, self.net.get_input_embeddings()(ids)], 1)
+    return self.net(inputs_embeds=states).logits / self.heat
+
+
+def from_a_batch(self: Any, batch: Any) -> Any:
+    assert batch["pixels"].dim() == 4
+    states = self.net.model.embed_tokens(batch.input_ids) + batch["pixels"].flatten(2)
+    return loss_of(self.net(inputs_embeds=states).logits / self.heat, batch["labels"])
+
+
+@pytest.mark.parametrize("forward", [from_patches, from_a_batch])
+def test_a_wrapper_that_needs_an_image_is_refused_only_if_it_changes_the_logits(
+    forward: Any,
+) -> None:
+    kind = type("Wrapper", (torch.nn.ModuleDict,), {"forward": forward})
+    sound, hot = (kind({"net": tiny_model()}) for _ in range(2))
+    sound.heat, hot.heat = 1.0, 2.0
+    assert published(sound) == published(sound.net)
+    with pytest.raises(BadWeights, match="changes the logits"):
+        published(hot)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: it gets only tensors")
+def test_a_wrapper_that_reads_a_file_first_is_tried() -> None:
+    class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
+        def forward(self, path: Path) -> Any:
+            return self.net(torch.tensor([list(path.read_bytes())])).logits / 0.5
+
+    with pytest.raises(BadWeights, match="changes the logits"):
+        published(Wrapper({"net": tiny_model()}))

@@ -6,7 +6,6 @@ once, on a copy of its module, around stand-ins that give known logits. It never
 
 import copy
 import dis
-import inspect
 import re
 import weakref
 from collections import deque
@@ -22,6 +21,7 @@ import torch
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.torch.blanks import architecture_of
 from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED, Policy, is_from_transformers
+from weightrelay.publisher.torch.trial_inputs import SHAPE, Forgiving, trial_inputs
 
 PRODUCTS = {"linear", "matmul", "__matmul__", "__rmatmul__", "mm", "addmm", "bmm", "einsum"}
 # Their hooks and layers shard, move or quantise, and may enter collectives.
@@ -31,7 +31,6 @@ _LIBRARIES |= {"bitsandbytes", "compressed_tensors", "torchao", "tokenizers"}
 _TRIED = weakref.WeakKeyDictionary[Any, list[object]]()
 _IN_PLACE = re.compile(r"STORE_SUBSCR |STORE_ATTR logits|BINARY_OP .+=|LOAD_\w+ .*\b[a-z]\w*_\b.*")
 _LIKELY, _NEGLIGIBLE = -12, -40  # logprobs
-_SHAPE = 2, 3  # of the token ids that a wrapper is tried on
 _ROUNDING = 0.5  # A wrapper may cast logprobs, which reach -90 here, to BF16.
 _NORMALISERS = {"softmax", "log_softmax", "logsumexp", "cross_entropy"}
 
@@ -113,7 +112,7 @@ def _in_eval(layer: Any) -> Any:
 
 def _changes_its_logits(model: Any, head: Any, size: int) -> bool:
     """Compared with its class in transformers, which may scale or cap them as engines do too."""
-    ids, known = torch.ones(_SHAPE, dtype=torch.long), _known_logits(size)
+    ids, known = torch.ones(SHAPE, dtype=torch.long), _known_logits(size)
 
     def hooked(layer: Any, given: Any, made: Any) -> Any:
         for hook in _hooks_of(layer):
@@ -121,7 +120,7 @@ def _changes_its_logits(model: Any, head: Any, size: int) -> bool:
         return made
 
     with suppress(Exception), _apart():  # It is anyone's code.
-        states, logits = _states_of(model), known.repeat(*_SHAPE, 1)
+        states, logits = _states_of(model), known.repeat(*SHAPE, 1)
         for hook in _hooks_of(head, "_forward_pre_hooks"):
             states = (
                 states if (new := hook(_in_eval(head), (states,))) is None else _parts_of(new)[0]
@@ -134,16 +133,24 @@ def _changes_its_logits(model: Any, head: Any, size: int) -> bool:
         # A patched `forward` is bound to the model itself, so no copy would do.
         tried = model if _trainers_code(vars(model).get("forward")) else _in_eval(model)
         forward = model.forward if tried is model else partial(type(model).forward, tried)
-        with _around(tried, hooked(head, states, logits)):
-            made = hooked(model, ids, forward(**dict.fromkeys(_inputs_of(model), ids)))
-        return _are_others(_parts_of(made), _after_the_head(model, known)) is True
+        logits = hooked(head, states, logits)
+        for given in trial_inputs(model):
+            with suppress(Exception):
+                forgiving = Forgiving(until=partial(_has_called_a_part, tried))
+                with _around(tried, logits.clone()), forgiving:
+                    made = hooked(model, ids, forward(**given))
+                return _are_others(_parts_of(made), _after_the_head(model, known)) is True
     return False
+
+
+def _has_called_a_part(model: Any) -> bool:
+    return any(it.calls for it in model._modules.values())
 
 
 def _after_the_head(model: Any, logits: Any) -> Any:
     """What its class in transformers makes of one token's. That may raise anything."""
-    with _around(tried := _copy_of(model), logits.repeat(*_SHAPE, 1)):
-        ids = torch.ones(_SHAPE, dtype=torch.long)
+    with _around(tried := _copy_of(model), logits.repeat(*SHAPE, 1)):
+        ids = torch.ones(SHAPE, dtype=torch.long)
         return architecture_of(model).forward(tried, input_ids=ids).logits[0, 0]
 
 
@@ -165,13 +172,13 @@ def _stand_ins_for(model: Any, logits: Any) -> dict[str, Any]:
 
 
 def _states_of(model: Any) -> Any:
-    return torch.ones(*_SHAPE, model.config.get_text_config().hidden_size)
+    return torch.ones(*SHAPE, model.config.get_text_config().hidden_size)
 
 
 def _changes_logits(wrapper: Any, name: str, model: Any, size: int) -> bool:
     """False too if it can't be called, or neither returns scores of tokens nor normalises any."""
-    ids, own = torch.ones(_SHAPE, dtype=torch.long), _known_logits(size)
-    for given in ids, _Batch(input_ids=ids, attention_mask=ids):
+    own = _known_logits(size)
+    for given in trial_inputs(wrapper):
         with suppress(Exception):
             right, *both = _scores_in_a_call(wrapper, name, model, given, own)
             for scores in both:
@@ -230,22 +237,27 @@ def _copy_of(value: Any, depth: int = 2) -> Any:
 
 
 def _scores_in_a_call(
-    wrapper: Any, name: str, model: Any, given: object, own: Any
+    wrapper: Any, name: str, model: Any, given: dict[str, Any], own: Any
 ) -> tuple[Any, list[Any], list[Any]]:
     """The model's logits, what the wrapper returns, and what it normalises, as for a loss."""
     from transformers.modeling_outputs import CausalLMOutputWithPast
 
     config, head = model.config, model.get_output_embeddings()
+    givers: list[Any] = []  # of logits
 
     def giving(logits: Any) -> Any:
-        states = (torch.zeros(*_SHAPE, config.get_text_config().hidden_size),)
-        logits, loss = logits.repeat(*_SHAPE, 1), torch.zeros(())
+        states = (torch.zeros(*SHAPE, config.get_text_config().hidden_size),)
+        logits, loss = logits.repeat(*SHAPE, 1), torch.zeros(())
         output = CausalLMOutputWithPast(logits=logits, hidden_states=states)
         vars(output)["loss"] = loss  # It is no item, so that the logits stay the first.
-        made: object = _StandIn(output, config)
+        made: object = _StandIn(output, config, model)
         backbone, last = _StandIn(_States(*states), config), _StandIn(logits, config)
-        parts = {n: last if it is head else backbone for n, it in model.named_children()}
+        parts = {
+            n: last if it is head else _StandIn(_States(*states), config, it)
+            for n, it in model.named_children()
+        }
         vars(made).update(parts, get_decoder=lambda: backbone, get_output_embeddings=lambda: last)
+        givers.extend([made, last])
         return made
 
     def in_place_of(part: Any) -> Any:
@@ -253,7 +265,7 @@ def _scores_in_a_call(
         if part is None or _is_a_function(part):
             return part
         is_a_model = any(map(is_from_transformers, part.modules()))
-        return giving(own.flip(0)) if is_a_model else _StandIn(torch.zeros(*_SHAPE, 1), config)
+        return giving(own.flip(0)) if is_a_model else _StandIn(torch.zeros(*SHAPE, 1), config)
 
     made, normalising, whole_calls = None, _Normalising(), list[object]()
     with suppress(Exception), _apart():  # It is anyone's code.
@@ -261,8 +273,8 @@ def _scores_in_a_call(
         tried._modules = {n: in_place_of(it) for n, it in wrapper._modules.items()}
         tried._modules[name] = giving(own.clone().requires_grad_())
         whole_calls = tried._modules[name].calls
-        with normalising:
-            made = type(wrapper).forward(tried, **dict.fromkeys(_inputs_of(wrapper), given))
+        with Forgiving(until=lambda: any(it.calls for it in givers)), normalising:
+            made = type(wrapper).forward(tried, **given)
     right = own if whole_calls else _after_the_head(model, own)
     return right, [it for it in _parts_of(made) if not _is_all(it, own.flip(0))], normalising.scores
 
@@ -315,26 +327,9 @@ class _States(list[Any]):
         return None
 
 
-class _Batch(dict[str, Any]):
-    """It has token ids under any name."""
-
-    def __missing__(self, _: str) -> Any:
-        return self["input_ids"]
-
-    __getattr__ = __missing__
-
-
 def _is_a_function(layer: Any) -> bool:
     """As `torch.nn.Tanh` is."""
     return type(layer).__module__ == torch.nn.Tanh.__module__ and not list(layer.parameters())
-
-
-def _inputs_of(wrapper: Any) -> set[str]:
-    """Ones will do as token ids, as a mask and as positions."""
-    _, *taken = inspect.signature(type(wrapper).forward).parameters.values()
-    named = [it for it in taken if it.kind not in (it.VAR_POSITIONAL, it.VAR_KEYWORD)]
-    needed = {it.name for it in named if it.default is it.empty or it.name == "attention_mask"}
-    return needed | {named[0].name} if named else {"input_ids", "attention_mask"}
 
 
 def _as_logprobs(scores: Any) -> Any:
@@ -343,11 +338,22 @@ def _as_logprobs(scores: Any) -> Any:
 
 
 class _StandIn(torch.nn.Module):  # type: ignore[misc]
-    def __init__(self, output: object, config: Any) -> None:
+    def __init__(self, output: object, config: Any, real: object = None) -> None:
         super().__init__()
+        object.__setattr__(self, "real", real)  # It must be no part of this module.
         self.output, self.config, self.calls = output, config, list[object]()
         self.device, self.dtype = torch.get_default_device(), torch.float32
 
     def forward(self, *inputs: object, **_: object) -> object:
         self.calls.append(inputs)
         return self.output
+
+    def __getattr__(self, name: str) -> Any:
+        """Whatever else the real module can be asked for, such as an image's features or the
+        embeddings, gives states."""
+        with suppress(AttributeError):
+            return super().__getattr__(name)
+        if name.startswith("_") or not callable(real := getattr(self.real, name)):
+            raise AttributeError(name)
+        part = _StandIn(_states_of(self), self.config, real)
+        return (lambda: part) if name == "get_input_embeddings" else part

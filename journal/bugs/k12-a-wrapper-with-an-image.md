@@ -1,0 +1,13 @@
+# A wrapper that needs an image was not judged (K12)
+
+One that scaled the logits was published as the model inside it. Found by reading [the first fix](w44-not-the-model.md), and shown by a test.
+
+**Cause.** Its trial had only token ids, and the stand-in for the model had no embeddings or towers. So it failed before it had any logits.
+
+**Fix.** The stand-in ignores its inputs, so they need not be right. Until there are logits, a call of torch's that fails gives its first tensor back. Each argument is also tried with an image's, a sound's and a video's number of axes. The stand-in gives states for whatever else the real model can be asked. A subclass is tried in the same way.
+
+**Still open.** Code that needs more than tensors, such as a file or a PIL image. A second call with the trainer's real inputs would repeat its side effects, and refusing whatever can't be tried would refuse sound wrappers. Left to try: hooks that watch one real call.
+
+**Test.** `test_a_wrapper_that_works_on_an_image_first_is_tried`, `test_a_wrapper_that_needs_an_image_is_refused_only_if_it_changes_the_logits`.
+
+**Cost.** A wrapper that gives no verdict is called up to 8 times, and 3 more for each argument, at its first publish. Not measured.
