@@ -10,7 +10,7 @@ A trainer's own code can do the same, and no option says so. So the callback cal
 
 **Limit.** The first version goes out before the loss has ever run, so two trainers that differ only in their loss get the same one. That is exact if the checkpoint has 16 bits.
 
-**Still open.** A product inside compiled code or a fused kernel is not seen.
+A compiled loss has [its own page](w39-a-compiled-loss.md).
 
 **Test.** `test_a_head_that_turns_autocast_off_is_never_rounded`, `test_a_head_that_the_loss_takes_in_fp32_is_not_rounded_in_this_run_or_the_next`, `test_a_head_that_trl_computes_in_fp32_is_not_rounded`, `test_weights_that_change_after_the_last_step_are_published`, `test_the_last_weights_wait_for_a_rank_that_is_held_up`.
 

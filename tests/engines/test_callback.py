@@ -537,7 +537,6 @@ def test_a_head_that_the_loss_takes_in_fp32_is_not_rounded_in_this_run_or_the_ne
         assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W39: it is not watched")
 def test_a_product_in_compiled_code_is_seen() -> None:
     head = torch.nn.Linear(2, 2)
     with HeadWatcher(head) as watcher:
@@ -559,4 +558,30 @@ def test_the_loss_s_product_counts_however_it_is_written_and_whatever_follows(pr
         product(states, head.weight)
         with torch.no_grad(), torch.autocast("cpu"):
             head(states)
+    assert watcher.is_in_fp32
+
+
+def test_compiled_code_that_only_generates_in_fp32_keeps_no_head() -> None:
+    head, states = torch.nn.Linear(2, 2), torch.ones(1, 2)
+    compiled = torch.compile(head, backend="aot_eager")
+    with HeadWatcher(head) as watcher:
+        for without_gradients in torch.no_grad(), torch.inference_mode():
+            with without_gradients:
+                compiled(states)
+        with torch.autocast("cpu"):
+            loss = compiled(states).sum()
+        loss.backward()
+    assert not watcher.is_in_fp32
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W39: torch doesn't compute it")
+def test_a_product_in_a_kernel_of_one_s_own_is_seen() -> None:
+    class Kernel(torch.autograd.Function):  # type: ignore[misc]
+        @staticmethod
+        def forward(_: Any, states: Any, weight: Any) -> Any:
+            return torch.from_numpy(states.numpy() @ weight.detach().numpy().T)
+
+    head = torch.nn.Linear(2, 2)
+    with HeadWatcher(head) as watcher:
+        Kernel.apply(torch.ones(1, 2), head.weight)
     assert watcher.is_in_fp32

@@ -6,14 +6,18 @@ But RL trainers often turn autocast off for the head, and only what their code d
 
 import threading
 import weakref
+from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, Self
 
 import torch
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from weightrelay.publisher.torch.likeness import PRODUCTS
 
 _COPIES = {"to", "type", "bfloat16", "half", "contiguous", "clone"}
+# An older torch would stop compiling while it is watched.
+_SEES_COMPILED_CODE = hasattr(TorchDispatchMode, "ignore_compile_internals")
 
 
 class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -27,7 +31,19 @@ class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         self._is_in_the_loss = False
         self._has_learnt = False  # from a product with a gradient, which outweighs a metric's
         self._copies = weakref.WeakValueDictionary[int, Any]()  # of the weight, in FP32
+        self._kernels = _Kernels(self._note_kernel)
         self.is_in_fp32: bool | None = None
+
+    def __enter__(self) -> Self:
+        super().__enter__()
+        if _SEES_COMPILED_CODE:
+            self._kernels.__enter__()
+        return self
+
+    def __exit__(self, *raised: object) -> None:
+        if _SEES_COMPILED_CODE:
+            self._kernels.__exit__(*raised)
+        super().__exit__(*raised)
 
     def start(self) -> None:
         if self._thread is None:
@@ -70,6 +86,37 @@ class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             self._copies[id(made)] = made
         elif (is_learnt := made.grad_fn is not None) or not self._has_learnt:
             self.is_in_fp32, self._has_learnt = made.dtype == torch.float32, is_learnt
+
+    def _note_kernel(self, args: Any, made: Any) -> None:
+        """Compiled or fused code that learns is one function of autograd's, within which no tensor
+        has a gradient. If it rounds the head, its product is with a copy, and is not seen."""
+        if _is_in_autograd_s_function() and any(_is_of(it, self._head.weight) for it in args):
+            self.is_in_fp32, self._has_learnt = made.dtype == torch.float32, True
+
+
+class _Kernels(TorchDispatchMode):  # type: ignore[misc]
+    """It sees the products that are really computed, after autocast and compilers."""
+
+    supports_higher_order_operators = True
+
+    def __init__(self, note: Callable[[Any, Any], None]) -> None:
+        super().__init__()
+        self._note = note
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        return True
+
+    def __torch_dispatch__(self, kernel: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        made = kernel(*args, **(kwargs or {}))
+        if kernel.__name__.partition(".")[0] in PRODUCTS:
+            self._note(args, made)
+        return made
+
+
+def _is_in_autograd_s_function() -> bool:
+    """Its forward pass turns off both kinds of gradient, and `no_grad` only the usual one."""
+    return not (torch._C._is_fwd_grad_enabled() or torch.is_inference_mode_enabled())
 
 
 def _is_of(value: Any, weight: Any) -> bool:
