@@ -8,7 +8,7 @@ With `every=2`, TRL took rollouts of an older step for its own. Found by a revie
 
 Off a temperature of 1, the ratio needs the sampler's logprobs of every token, which no reply has. So `quantize`, `every` and `skip_if_busy` are refused there, unless the correction is turned off.
 
-**Still open.** `max_failures` is not refused there, since it is on-policy but for an outage, and is meant to outlast one.
+`max_failures` [catches up](x-trl-after-an-outage.md) instead.
 
 **Test.** `test_the_loss_is_corrected_for_a_step_that_was_not_published`.
 

@@ -21,6 +21,7 @@ from weightrelay.integrations.callback import PublishCallback
 from weightrelay.integrations.trl import WorkerRollouts
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.publisher.files import read_files
+from weightrelay.publisher.session import Session
 from weightrelay.segments import Rollout, Segment
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*rollout_func")
@@ -209,9 +210,25 @@ def test_rollouts_of_other_weights_are_refused_if_nothing_can_correct_for_them(
         rollouts(["a"], grpo(rollouts, [], temperature=0.7))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K22: no reply has those logprobs")
-def test_an_outage_is_corrected_for_at_any_temperature() -> None:
-    (workers := Canned()).may_be_off_policy = True
-    trainer = canned(workers, temperature=0.7, max_steps=1)
-    trainer.train()
-    assert "sampling/sampling_logp_difference/max" in trainer.state.log_history[-1]
+def test_a_step_that_an_outage_left_out_is_published_before_its_rollouts(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Off a temperature of 1, nothing could correct the loss for rollouts of the step before."""
+    finish, outages, steps = Session.finish, ["1", "1"], list[int | None]()
+
+    async def finish_or_fail(session: Session, state: Any, manifest: Any, changed: Any) -> None:
+        if manifest.labels["step"] in outages:
+            outages.pop()
+            raise weightrelay.Unavailable("the stores are out")
+        await finish(session, state, manifest, changed)
+
+    class Noting(weightrelay.Workers):
+        def generate(self, prompts: Any, **options: Any) -> list[Rollout]:
+            made = super().generate(prompts, **options)
+            steps.append(made[0].segments[0].step)
+            return made
+
+    monkeypatch.setattr(Session, "finish", finish_or_fail)
+    callback = PublishCallback(CONFIG, max_failures=2, files="model", dtype="bfloat16")
+    grpo(WorkerRollouts(Noting(CONFIG), callback), [callback], temperature=0.7, max_steps=2).train()
+    assert steps == [0, 1]

@@ -99,6 +99,14 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             raise BadConfig("nothing has been published yet: call wait once train has begun")
         return version
 
+    def catch_up(self, model: Any, step: int) -> None:
+        """Publishes this step again for as long as that fails, and `max_failures` allows it. Every
+        rank must call it at the same point."""
+        self._settle(self._max_failures)
+        while self._failures:
+            self._submit(model, step)
+            self._settle(self._max_failures)
+
     def on_train_begin(self, args: Any, state: Any, control: Any, *, model: Any, **of: Any) -> None:
         self.close()  # An earlier `train` may have raised.
         policy, files = find_policy(self._chosen(model)), self._given_files

@@ -73,6 +73,8 @@ class WorkerRollouts:
                     " trainer's. TRL can correct for that only at a temperature of 1, and VESPO"
                     " only by token: to do without, set vllm_importance_sampling_correction=False"
                 )
+            # Nor can it correct for a step that `max_failures` has left unpublished.
+            self._callback.catch_up(trainer.callback_handler.model, trainer.state.global_step)
         elif trainer not in _CORRECTED:
             _CORRECTED.add(trainer)
             trainer.compute_loss = partial(_as_under_vllm, trainer, trainer.compute_loss)
