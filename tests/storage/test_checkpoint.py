@@ -417,7 +417,6 @@ def test_a_share_is_refused_under_other_names_than_llama_s(
         read(save_share(cut, layers))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K19: its names are unknown")
 def test_a_share_of_a_model_with_unusual_names_is_refused(folder: Path) -> None:
     sizes = {"hidden_size": 8, "intermediate_size": 32, "num_hidden_layers": 1}
     (save(folder) / "config.json").write_text(json.dumps(sizes | {"model_type": "rwkv"}))
@@ -434,3 +433,28 @@ def test_a_share_of_a_model_without_attention_is_refused(folder: Path) -> None:
     save_file(half, folder / "model.safetensors")
     with pytest.raises(BadConfig):
         read(folder)
+
+
+def save_unusual(folder: Path, widths: tuple[int, ...], layers: int = 6, **sizes: int) -> Path:
+    sizes = {"hidden_size": 8, "intermediate_size": 32, "num_hidden_layers": 6} | sizes
+    (save(folder) / "config.json").write_text(json.dumps(sizes))
+    each = itertools.product(range(layers), widths)
+    tensors = {f"net.cells.{at}.of_{it}": np.ones((8, it)) for at, it in each}
+    save_file(tensors, folder / "model.safetensors")
+    return folder
+
+
+def test_under_any_names_only_a_share_is_refused(folder: Path) -> None:
+    for widths, layers, count in ((4, 16), 6, 2), ((2, 8), 6, 4), ((8, 32), 3, 2):
+        with pytest.raises(BadConfig, match=f"it has 1/{count} of"):
+            read(save_unusual(folder, widths, layers))
+    assert read(save_unusual(folder, (8, 32)))
+    assert read(save_unusual(folder, (8, 4, 16)))  # The first Qwen counts gate and up together.
+    assert read(save_unusual(folder, (4, 16), expert_size=16))
+    assert read(save_unusual(folder, (8, 32), layers=2, shared_groups=2))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K19: no width is given")
+def test_a_share_of_a_model_whose_widths_are_derived_is_refused(folder: Path) -> None:
+    with pytest.raises(BadConfig):
+        read(save_unusual(folder, (16,), intermediate_size=0, expand=4))

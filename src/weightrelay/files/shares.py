@@ -1,8 +1,8 @@
 """Whether a checkpoint's tensors are the whole of the model that its config.json describes.
 
 One rank's share has the model's names, and a name such as `ep2` may count experts' ranks or epochs.
-Only the shapes can tell. This knows the names that most language models have, and is sure of
-nothing for the others.
+Only the shapes can tell. The names that most language models have say which matrix is which.
+Under any others, only the widths that occur are compared with the configuration's.
 """
 
 import re
@@ -11,17 +11,20 @@ from pathlib import Path
 
 import msgspec
 
+from weightrelay.weights.adapter import is_adapter
 from weightrelay.weights.layout import Layout
 
 _LAYER = re.compile(
     r"(?:(?:model|language_model|transformer|decoder|gpt_neox|backbone)\.)*(?:layers|h|blocks)\.([0-9]+)\.(.+)"
 )
+_NUMBER = re.compile(r"\.([0-9]{1,9})\.")  # of a layer, under any name
 _EXPERT = re.compile(r"\.experts\.([0-9]+)\.")
 # The last matrix of each. Tensor parallelism cuts it where it isn't as wide as the model.
 _ATTENTION = re.compile(r"(self_)?att(n|ention)\.(o_proj|out_proj|c_proj|dense|wo)\.weight")
 _FEED_FORWARD = re.compile(
     r"((mlp|ffn|feed_forward)\.)?(down_proj|c_proj|fc2|fc_out|dense_4h_to_h|w2)\.weight"
 )
+_MOST_RANKS = 16  # that tensor parallelism cuts a matrix for
 _MAMBA = "mixer.out_proj.weight"
 _OTHER_NAMES = {
     **dict.fromkeys(["n_embd", "n_embed", "d_model"], "hidden_size"),
@@ -41,13 +44,47 @@ class _Sizes(msgspec.Struct):
     num_experts: int | None = None
     num_local_experts: int | None = None
     n_routed_experts: int | None = None
+    others: frozenset[int] = frozenset()  # all of its whole numbers but the hidden size
+
+    @property
+    def heads(self) -> int:
+        """The width of all of them together."""
+        return self.num_attention_heads * self.head_dim if self.head_dim else self.hidden_size
 
 
 def count_shares(folder: Path, layout: Layout) -> int | None:
     """How many such checkpoints make the model, so 1 if this is all of it. None if unsure."""
     if (sizes := _sizes_in(folder)) is None:
         return None
-    heads = sizes.num_attention_heads * sizes.head_dim if sizes.head_dim else sizes.hidden_size
+    return _count_by_names(sizes, layout) or _count_by_widths(sizes, layout)
+
+
+def _count_by_widths(sizes: _Sizes, layout: Layout) -> int | None:
+    """It is never sure of a whole model. A size that the configuration has, under whatever name,
+    may be a true one."""
+    widths, layers = set[int](), set[int]()
+    for tensor in layout.tensors:
+        if (found := _NUMBER.search(tensor.name)) and not is_adapter(tensor.name):
+            layers.add(int(found[1]))
+            if len(tensor.shape) > 1 and not tensor.dtype.exponent_bits:
+                return None  # Integers may be packed.
+            if len(tensor.shape) > 1 and sizes.hidden_size in tensor.shape[-2:]:
+                widths.add(sum(tensor.shape[-2:]) - sizes.hidden_size)
+    if not (inner := sizes.intermediate_size):
+        return None
+    if inner in widths:
+        is_a_stage = 1 < len(layers) < sizes.num_hidden_layers and len(layers) not in sizes.others
+        return max(round(sizes.num_hidden_layers / len(layers)), 2) if is_a_stage else None
+    for cut in range(2, _MOST_RANKS + 1):
+        if (width := inner / cut) in widths - sizes.others:
+            rest = {it for it in widths if it != width}
+            is_attention_cut = sizes.heads / cut in rest and sizes.heads not in rest
+            if is_attention_cut or not (rest or width == sizes.heads):
+                return cut
+    return None
+
+
+def _count_by_names(sizes: _Sizes, layout: Layout) -> int | None:
     inner_width = sizes.intermediate_size or 4 * sizes.hidden_size
     expert_width = sizes.moe_intermediate_size or inner_width
     layers, experts = set[str](), set[str]()
@@ -62,7 +99,7 @@ def count_shares(folder: Path, layout: Layout) -> int | None:
         # Integers may be packed.
         width = sum(tensor.shape) - sizes.hidden_size if tensor.dtype.exponent_bits else 0
         if width and _ATTENTION.fullmatch(found[2]):
-            attention.add(heads / width)
+            attention.add(sizes.heads / width)
         elif width and _FEED_FORWARD.fullmatch(found[2]):
             feed_forward.add(inner_width / width)
         elif (
@@ -92,5 +129,8 @@ def _sizes_in(folder: Path) -> _Sizes | None:
             config = msgspec.json.decode(path.read_text("utf-8-sig"), type=dict[str, object])
             text = msgspec.convert(config.get("text_config") or config, dict[str, object])
             renamed = {_OTHER_NAMES[key]: it for key, it in text.items() if key in _OTHER_NAMES}
-            return msgspec.convert(renamed | text, _Sizes)
+            sizes = msgspec.convert(renamed | text | {"others": ()}, _Sizes)
+            numbers = frozenset(it for it in text.values() if isinstance(it, int))
+            sizes.others = numbers - {sizes.hidden_size}
+            return sizes
     return None
