@@ -1,19 +1,24 @@
 """The snippets of docs/slurm.md and the files that they submit, with stand-ins for Slurm."""
 
 import os
+import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import weightrelay
+from tests.cluster.kit import served_by
 from tests.conftest import Launch
 from tests.deploy.documents import ROOT, snippets
 from tests.ports import reserved_port
 from tests.waiting import wait_until
-from weightrelay.errors import WeightRelayError
+from weightrelay.config import Settings
+from weightrelay.errors import PinRevoked, WeightRelayError
 
 # It runs the job at once, and only one of an array.
 SBATCH = """#!/bin/bash
@@ -79,3 +84,32 @@ def test_a_job_of_workers_serves_what_a_job_of_ranks_publishes(
         finally:
             job.terminate()
     assert job.returncode == 0 and not local.cluster.shm_dir("gpu08").exists()
+
+
+def test_jobs_whose_ports_coincide_each_find_their_own_ranks(launch: Launch) -> None:
+    config, (port, spare) = launch(regions=0).config_path, (reserved_port(), reserved_port())
+
+    def open_one(job: str, rank: int) -> weightrelay.Publisher:
+        ranks = weightrelay.Ranks(rank, 2, f"127.0.0.1:{port}", 30, spare_ports=(spare,), job=job)
+        return stack.enter_context(weightrelay.Publisher(config, ranks=ranks))
+
+    with ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        for number, job in enumerate(["2.0.0", "9002.0.0"], 1):
+            publishers = list(pool.map(open_one, [job] * 2, range(2)))
+            versions = pool.map(lambda it: it.publish({"w": np.ones(2)}, step=0), publishers)
+            assert [it.number for it in versions] == [number] * 2
+
+
+def test_a_preempted_worker_says_goodbye_before_it_is_killed(
+    launch: Launch, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "scontrol").write_text("#!/bin/sh\necho 'KillWait                = 2 sec'\n")
+    (tmp_path / "scontrol").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    local = launch(settings=Settings(stop_timeout_s=600))
+    with weightrelay.Publisher(local.config_path) as publisher:
+        served_by(local, "us-worker-1", publisher.publish({"w": np.ones(2)}).number)
+    with suppress(PinRevoked), weightrelay.attach(local.config_path, "us-worker-1").pin():
+        os.kill(local.pid("us-worker-1"), signal.SIGTERM)
+        wait_until(lambda: not local.cluster.shm_dir("us-worker-1").exists(), "the drain to end")

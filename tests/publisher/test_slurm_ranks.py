@@ -1,6 +1,7 @@
 """The variables are those that Slurm 22.05 set, for a job of five tasks on three nodes."""
 
 import os
+import subprocess
 import sys
 from unittest.mock import Mock, patch
 
@@ -78,11 +79,15 @@ def test_ranks_that_another_launcher_started_do_not_each_publish_alone() -> None
         found(BATCH)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K79: there are only 9,000 ports")
-def test_jobs_that_are_far_apart_have_ports_of_their_own() -> None:
-    assert found(SRUN).leader != found(SRUN, "SLURM_JOB_ID=9002").leader
+def test_jobs_whose_ports_coincide_can_be_told_apart_and_have_others() -> None:
+    one, other = found(SRUN), found(SRUN, "SLURM_JOB_ID=9002")
+    assert one.leader == other.leader and one.job != other.job
+    assert len(set(one.spare_ports)) == 7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J35: it has the step's variables")
-def test_a_job_of_the_same_size_that_a_task_submits_is_one_process() -> None:
-    assert found(SRUN, BATCH, "SLURM_JOB_ID=3") == ALONE
+@pytest.mark.parametrize(("step", "count"), [("3.batch", 1), ("3.0", 5)])
+def test_a_job_of_the_same_size_that_a_task_submits_is_one_process(step: str, count: int) -> None:
+    given = dict(pair.split("=") for pair in f"{SRUN} {BATCH} SLURM_JOB_ID=3".split())
+    code = "import weightrelay; print(weightrelay.Ranks.from_env().count)"
+    daemon = [f"slurmstepd: [{step}]", "-c", '("$0" -c "$1"; exit); exit', sys.executable, code]
+    assert int(subprocess.check_output(daemon, executable="/bin/bash", env=given)) == count

@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 
 from weightrelay.config import Cluster, Node, join_address, split_address
-from weightrelay.errors import BadConfig, Corrupt, Unavailable
+from weightrelay.errors import BadConfig, Corrupt, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.server import Service, serving
@@ -30,6 +30,7 @@ class Hello(msgspec.Struct, frozen=True, array_like=True):
     count: int
     address: Address
     nonce: str  # tells a request made again from another process's
+    job: str = ""
 
 
 class Roster(msgspec.Struct, frozen=True, array_like=True):
@@ -48,12 +49,10 @@ class Meeting:
     @contextlib.asynccontextmanager
     async def joined(self, service: Service) -> AsyncIterator[None]:
         """Enters once every rank has come. Until it is left, this rank listens for the others."""
-        rank, (host, port) = self._ranks.rank, split_address(self._ranks.leader)
-        if rank != LEADER:
-            host, port = _own_host(host, port), 0
-        node = Node(name=f"rank-{rank}", address=join_address(_interface(host), port))
-        async with serving(self._cluster, node, self._client.keys, service) as port:
-            own = Hello(rank, self._ranks.count, join_address(host, port), secrets.token_hex(8))
+        ranks, rank = self._ranks, self._ranks.rank
+        async with contextlib.AsyncExitStack() as stack:
+            address = await self._listen(service, stack)
+            own = Hello(rank, ranks.count, address, secrets.token_hex(8), ranks.job)
             roster = await (self._await_others(own) if rank == LEADER else self._say_hello(own))
             for address in roster.addresses:
                 self._client.introduce(address, Role.TRAINER)
@@ -61,8 +60,26 @@ class Meeting:
             self._changes.announce()
             yield
 
+    async def _listen(self, service: Service, stack: contextlib.AsyncExitStack) -> str:
+        async def at(host: str, port: int) -> str:
+            address = join_address(_interface(host), port)
+            node = Node(name=f"rank-{self._ranks.rank}", address=address)
+            server = serving(self._cluster, node, self._client.keys, service)
+            return join_address(host, await stack.enter_async_context(server))
+
+        host, first = split_address(self._ranks.leader)
+        if self._ranks.rank != LEADER:
+            return await at(_own_host(host, first), 0)
+        ports = [first, *self._ranks.spare_ports]
+        for port in ports[:-1]:
+            with contextlib.suppress(BadConfig):
+                return await at(host, port)
+        return await at(host, ports[-1])
+
     async def answer_hello(self, request: web.Request) -> web.Response:
         hello = messages.decode(await request.read(), Hello)
+        if hello.job != self._ranks.job:
+            raise Unavailable("it is another job's rank 0")
         if self.roster is None:
             if hello.count != self._ranks.count or hello.rank not in self._followers:
                 raise Corrupt(f"rank 0 counts {self._ranks.count} ranks: give all the same count")
@@ -86,18 +103,29 @@ class Meeting:
         return Roster(own.nonce, [own.address, *(self._hellos[r].address for r in self._followers)])
 
     async def _say_hello(self, own: Hello) -> Roster:
-        leader, body = self._ranks.leader, messages.encode(own)
-        self._client.introduce(leader, Role.TRAINER)
         try:
-            reply = await retry(
-                lambda: self._client.request(leader, "POST", "/join", body, timeout_s=ANSWER_S),
-                self._ranks.join_timeout_s,
-            )
+            return await retry(lambda: self._ask_each_port(own), self._ranks.join_timeout_s)
         except Unavailable as error:
             raise Unavailable(f"can't join rank 0: open a publisher on each ({error})") from None
         except Corrupt as error:
             raise BadConfig(str(error)) from None
-        return messages.decode(reply, Roster)
+
+    async def _ask_each_port(self, own: Hello) -> Roster:
+        async def ask(leader: str) -> Roster:
+            self._client.introduce(leader, Role.TRAINER)
+            reply = await self._client.request(leader, "POST", "/join", body, timeout_s=ANSWER_S)
+            return messages.decode(reply, Roster)
+
+        ranks, body = self._ranks, messages.encode(own)
+        try:
+            return await ask(ranks.leader)
+        except WeightRelayError as error:
+            if not ranks.spare_ports:
+                raise
+            for port in ranks.spare_ports:  # Whoever else has one may give any answer.
+                with contextlib.suppress(WeightRelayError):
+                    return await ask(join_address(split_address(ranks.leader)[0], port))
+            raise Unavailable(str(error)) from None
 
 
 def _own_host(leader_host: str, port: int) -> str:

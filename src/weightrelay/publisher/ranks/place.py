@@ -4,7 +4,7 @@ import os
 import re
 import socket
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from types import ModuleType
 from typing import Self
 
@@ -13,9 +13,11 @@ import msgspec
 from weightrelay.config import join_address
 from weightrelay.errors import BadConfig
 from weightrelay.protocol.address import Address
+from weightrelay.runtime.slurm import is_a_batch_script
 
 LEADER = 0
 _SLURM_PORTS = range(20_000, 29_000)  # below torch's 29500, and those that the kernel hands out
+_PORTS_TO_TRY = 8
 _HELD_PORTS: list[socket.socket] = []  # for good, since the next publisher uses the same one
 
 
@@ -28,6 +30,9 @@ class Ranks:
     leader: str  # HOST:PORT, where rank 0 listens and the others find it
     join_timeout_s: float = 300.0  # how long the first to open waits for the last
     local_count: int = 1  # of the ranks that share this machine's cores
+    # For ranks that could only guess a port: those to try if another job has it, and their own job.
+    spare_ports: tuple[int, ...] = field(default=(), compare=False)
+    job: str = field(default="", compare=False)
 
     def __post_init__(self) -> None:
         if not 0 <= self.rank < self.count:
@@ -64,7 +69,7 @@ class Ranks:
         """By the step's variables. A batch script has the job's too, and is only one process."""
         env = os.environ
         try:
-            count = int(env.get("SLURM_STEP_NUM_TASKS", "1"))
+            count = 1 if is_a_batch_script() else int(env.get("SLURM_STEP_NUM_TASKS", "1"))
             if (distributed := _distributed()) and distributed.get_world_size() != count:
                 raise BadConfig(
                     f"torch.distributed has {distributed.get_world_size()} ranks, and Slurm started"
@@ -78,9 +83,11 @@ class Ranks:
                     " submitted: use a plain srun, or unset SLURM_STEP_NUM_TASKS to publish alone"
                 )
             host = env.get("MASTER_ADDR") or _first_host(env["SLURM_STEP_NODELIST"])
-            leader = join_address(host, port or _agreed_port() or _port_of_step())
+            port, *spares = [given] if (given := port or _agreed_port()) else _ports_of_step()
+            leader, job = join_address(host, port), ".".join(map(str, _step() if spares else ()))
             local_count = _counts(env["SLURM_STEP_TASKS_PER_NODE"])[int(env["SLURM_NODEID"])]
-            return cls(int(env["SLURM_PROCID"]), count, leader, local_count=local_count)
+            own = cls(int(env["SLURM_PROCID"]), count, leader, local_count=local_count)
+            return replace(own, spare_ports=tuple(spares), job=job)
         except (LookupError, ValueError) as error:
             raise BadConfig(f"can't find the ranks from Slurm's variables: {error}") from None
 
@@ -99,14 +106,19 @@ def _counts(tasks_per_node: str) -> list[int]:
     return [int(tasks) for tasks, nodes in runs for _ in range(int(nodes or 1))]
 
 
-def _port_of_step() -> int:
+def _step() -> tuple[int, int, int]:
     """Jobs and steps share nodes, and a requeued job may have left ranks behind on a lost node."""
     env = os.environ
-    if "MASTER_PORT" in env:
-        return int(env["MASTER_PORT"]) + 1
-    job, step = int(env["SLURM_JOB_ID"]), int(env["SLURM_STEP_ID"])
     restarts = int(env.get("SLURM_RESTART_COUNT", "0"))
-    return _SLURM_PORTS[(101 * job + 11 * restarts + step) % len(_SLURM_PORTS)]
+    return int(env["SLURM_JOB_ID"]), restarts, int(env["SLURM_STEP_ID"])
+
+
+def _ports_of_step() -> list[int]:
+    if "MASTER_PORT" in os.environ:
+        return [int(os.environ["MASTER_PORT"]) + 1]
+    job, restarts, step = _step()
+    first = 101 * job + 11 * restarts + step
+    return [_SLURM_PORTS[(first + 1009 * it) % len(_SLURM_PORTS)] for it in range(_PORTS_TO_TRY)]
 
 
 def _distributed() -> ModuleType | None:
