@@ -17,7 +17,7 @@ One rank's file under an ordinary name (K19), an index without one of its shards
 | A merge into BF16 delivered 8% of a small update (K21) | A merge goes out in FP32, unless `dtype` or `quantize` is given. That doubles the version, and makes a delta [39 MB where it was 143 kB](../lora.md). Dithering would keep the update only on average, under noise that is larger than it. |
 | A merge differed on Jamba and LongCat-Flash | They read a layer's weight and never call it, so its LoRA does nothing. A blank model's forward pass shows such layers, and they are not merged. That pass ends at LongCat's first experts, so what it shows of one block goes for the others. |
 
-**Still open.** Code that the trial can't call, as it needs an image, is not judged. One rank's file passes if its layers have none of those names.
+[A wrapper that needs an image](k12-a-wrapper-with-an-image.md) and [a file with unusual names](k19-unusual-names.md) have their own pages.
 
 ## What no fix can tell
 
@@ -33,6 +33,18 @@ Each row has two runs that give us the very same input, and need different answe
 | K21 | verl rounded the sum to BF16. | A fully trained model has those values. | We get the same tensors, and no adapter's configuration. The rest of the sum never reaches us. |
 
 `--hash` gives the missing evidence for the first four.
+
+A review proposed fixes for three of them. Each refuses the sound run of its row, and also misses a bad one:
+
+| Row | Proposal | It misses |
+|---|---|---|
+| K8 | Refuse if some shards equal a kept version's. | An older checkpoint that was never published. |
+| K9 | Refuse a file that was written again in place, as every `cp` over one does. | A writer that dies in a new file whose size it has set. |
+| K18 | Compare the ranks' counts of optimizer steps. | Arrays, and optimizers that are not torch's. |
+
+We made K8's two folders with `cp`. They had the same bytes, and the same order of births, inodes, ctimes and mtimes.
+
+K18 needs ranks that train apart. A rank stays in its call until all have come, so one that shares a collective with it can't finish another step meanwhile.
 
 **Test.** The last tests of `tests/storage/test_checkpoint.py` and of `tests/engines/test_policy.py` and `test_lora.py`.
 
