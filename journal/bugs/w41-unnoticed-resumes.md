@@ -10,7 +10,7 @@ A publisher's first call with a torch module now begins a run whatever its step.
 
 An independent test killed a trainer without steps among its repeats. Its next try had the head's hash, which ended the search for an older version. The search now goes on past those.
 
-**Still open.** With arrays or a state dict, a checkpoint that was never published, with no step or a later one, looks like the next version if `resume` is not called. It was first tried to begin a run whenever `resume` is given other weights than the head's. But then a trainer that resumes and goes on past the head takes 4 versions, where the tests of checkpoints, the fault campaign and the audit all hold it to the next number.
+Arrays and state dicts have [their own page](w41-a-new-process.md).
 
 **Test.** `tests/cluster/test_resumes.py`.
 

@@ -125,7 +125,8 @@ def trainer(record, config, host, seed, size, rank="0", count="1"):
                 how=order["do"],
                 **order["options"] | form,
             )
-            given, options = arrays, order["options"] | form
+            # Each trainer goes on from the last one's model, and each call makes one version.
+            given, options = arrays, order["options"] | form | {"begins_run": False}
             if options.pop("infinite", False):  # in the last rank's rows
                 mine[next(iter(model.unquantized))].view(np.uint16)[-1] = 0x7F80
             if options.pop("masters", False):

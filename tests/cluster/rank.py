@@ -80,7 +80,7 @@ def _serve(config: str) -> None:
         for command in map(json.loads, sys.stdin):
             shard = shard_of(command["step"], ranks.rank, ranks.count) | command.get("add", {})
             shard.pop(command.get("drop"), None)
-            future = publisher.submit(shard, step=command["step"])
+            future = publisher.submit(shard, step=command["step"], begins_run=False)
             for value in shard.values():  # as the next step of training would
                 np.asarray(getattr(value, "array", value))[...] = 0
             if command.get("say_when_free"):

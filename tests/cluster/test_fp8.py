@@ -120,7 +120,7 @@ def test_a_folder_gets_its_configuration_and_a_refusal_fences_nobody(
         assert_one_clear_line(cli(*command), "a NaN or an infinity")
         assert_one_clear_line(cli(*command, "--unquantized", "o_proj"), "fits no tensor")
         how = {"*o_proj*": None, "*": "fp8_block"}
-        assert publisher.submit(model(2), quantize=how).result().number == 2
+        assert publisher.submit(model(2), quantize=how, begins_run=False).result().number == 2
     assert (
         cli("export", "--folder", "-o", tmp_path / "fp8", "--config", local.config_path).returncode
         == 0

@@ -1,5 +1,8 @@
 """A trainer that goes back is noticed, however it counts its steps."""
 
+import subprocess
+import sys
+from functools import partial
 from typing import Any
 from unittest.mock import AsyncMock
 
@@ -136,7 +139,26 @@ def test_a_model_that_has_trained_on_from_before_the_head_begins_a_run(
         assert publisher.publish(model, step=4).number == number
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K11: it looks like the next step")
+NEW_TRAINER = """
+import sys, numpy, weightrelay
+with weightrelay.Publisher(sys.argv[1]) as publisher:
+    print(publisher.submit({{"w": numpy.full(4, 0)}}, {}).result().number)
+"""
+
+
+@pytest.mark.parametrize(
+    ("options", "number"), [("", REPEATED), ("step=50", REPEATED), ("begins_run=False", 4)]
+)
+def test_a_new_process_with_arrays_begins_a_run(launch: Launch, options: str, number: int) -> None:
+    config = launch(regions=0, settings=QUICK).config_path
+    with weightrelay.Publisher(config) as publisher:
+        for step in 1, 2, 3:
+            publisher.publish(weights_of(step), step=step)
+    command = [sys.executable, "-c", NEW_TRAINER.format(options), str(config)]
+    assert int(subprocess.check_output(command)) == number
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K11: it is the same process")
 def test_a_resume_without_a_step_from_weights_that_were_never_published_is_noticed(
     launch: Launch,
 ) -> None:
@@ -169,3 +191,23 @@ def test_weights_are_not_confirmed_in_an_outage_that_began_in_a_later_commit(
         assert isinstance(publisher.submit(weights_of(2)).exception(), weightrelay.Uncertain)
         with pytest.raises(weightrelay.Unavailable):
             publisher.submit(weights_of(1), if_changed=True).result()
+
+
+@pytest.mark.parametrize("failing", [None, 5])
+def test_if_changed_leaves_out_no_repeat(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch, failing: int | None
+) -> None:
+    finish = Session.finish
+
+    async def fail_once(session: Session, state: Any, manifest: Any, changed: Any) -> None:
+        if manifest.version == failing:
+            monkeypatch.setattr(Session, "finish", finish)
+            raise weightrelay.Unavailable("the stores are out")
+        await finish(session, state, manifest, changed)
+
+    with after_three_steps(launch) as publisher:
+        monkeypatch.setattr(Session, "finish", fail_once)
+        resume = partial(publisher.submit, weights_of(1), step=1, if_changed=True)
+        if failing:
+            assert isinstance(resume().exception(), weightrelay.Uncertain)
+        assert [resume().result().number for _ in range(2)] == [REPEATED] * 2

@@ -93,7 +93,7 @@ def test_an_old_cluster_is_read_repaired_continued_and_compacted(
 
     with weightrelay.Publisher(local.config_path) as publisher:
         for number in range(HEAD + 1, COMPACTED + KEYFRAME_EVERY + 2):
-            version = publisher.publish(weights(number), step=number)
+            version = publisher.publish(weights(number), step=number, begins_run=False)
             assert (version.number, version.keyframe) == (number, False)
             assert_serves(local, number)
     wait_until(lambda: files_of(local, "store-1", COMPACTED + KEYFRAME_EVERY, "k*"))
@@ -122,7 +122,8 @@ def test_an_old_cluster_has_its_keeps_its_hold_and_its_versions_in_fp8(
     with pytest.raises(weightrelay.Fenced, match=f"after_rollback={HOLD}"):
         weightrelay.Publisher(local.config_path)
     with weightrelay.Publisher(local.config_path, after_rollback=HOLD) as publisher:
-        assert not publisher.publish(matrices(HOLD + 1), quantize="fp8_block").keyframe
+        version = publisher.publish(matrices(HOLD + 1), quantize="fp8_block", begins_run=False)
+        assert not version.keyframe
     assert cli("rollback", KEEPS[0], "--config", local.config_path).returncode == 0
     assert_exports(local, [HOLD + 1, HOLD + 2], published)
 

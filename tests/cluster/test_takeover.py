@@ -35,7 +35,7 @@ def test_sharded_trainers_and_those_that_follow_them(
         outcomes(ranks, step=1)
         with Publisher(config) as second:
             assert re.search(f"taken over .* from {named(ranks[0].process.pid, 1)}", caplog.text)
-            second.publish(model(2))
+            second.publish(model(2), begins_run=False)
             for outcome in outcomes(ranks, step=2):
                 assert re.match(f"Fenced: .* by {named(os.getpid(), 2)}", outcome)
 

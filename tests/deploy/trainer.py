@@ -26,13 +26,12 @@ def _say(**event: object) -> None:
 
 def _train(config: str) -> None:
     with weightrelay.Publisher(config) as publisher:
-        # A step that went back would count as a resume, and be published several times.
+        # A new run, or a step that went back, would be published several times.
         for step in itertools.count(time.monotonic_ns() // 1_000_000):
             _say(step=step)
             try:
-                _say(
-                    step=step, version=publisher.publish({"w": weights_at(step)}, step=step).number
-                )
+                version = publisher.publish({"w": weights_at(step)}, step=step, begins_run=False)
+                _say(step=step, version=version.number)
             except WeightRelayError as error:
                 _say(step=step, error=f"{type(error).__name__}: {error}")
                 if isinstance(error, Fenced):

@@ -25,13 +25,15 @@ class Alternating:
         self.resume = partial(publisher.resume, quantize=_FORMS)
 
     def publish(self, weights: Mapping[str, Any], update: int | None = None) -> weightrelay.Version:
-        """Ranks must name each update. It is no `step`, since every new trainer counts anew."""
+        """Ranks must name each update. It is no `step`, since every new trainer counts anew.
+        The history has one version for each call, so no trainer begins a run."""
         labels = None if update is None else {"update": str(update)}
+        options: dict[str, Any] = {"labels": labels, "quantize": _FORMS, "begins_run": False}
         self._submits = not self._submits
         if not self._submits:
-            return self._publisher.publish(weights, labels=labels, quantize=_FORMS)
+            return self._publisher.publish(weights, **options)
         lent = copy.deepcopy(weights)
-        future = self._publisher.submit(lent, labels=labels, quantize=_FORMS)
+        future = self._publisher.submit(lent, **options)
         for value in lent.values():
             np.asarray(value.array if isinstance(value, weightrelay.Rows) else value)[...] = 0
         return future.result()

@@ -30,6 +30,7 @@ from weightrelay.config import Settings
 from weightrelay.errors import BadConfig
 from weightrelay.integrations.verl import RelayCheckpointEngine
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher import Publisher
 
 
@@ -141,7 +142,7 @@ def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
         metrics = manager.update_weights(global_steps=step)
         manager.wait_for_weight_update()
         assert rollouts.held() == [bits_of(weights_of(update))]
-        assert metrics["weightrelay/version"] == update + 1
+        assert metrics["weightrelay/version"] == update + 1 + MAX_BEHIND  # It began a run.
     assert metrics["weightrelay/bytes"] < 20_000
 
     local.stop("us-worker-1")

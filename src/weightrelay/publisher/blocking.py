@@ -26,9 +26,10 @@ from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
 from weightrelay.publisher.keeping import Keeper
 from weightrelay.publisher.leader import Leader
+from weightrelay.publisher.lineage import lineage_of
 from weightrelay.publisher.loop import PublisherLoop
 from weightrelay.publisher.metrics import measured
-from weightrelay.publisher.previous import Files, Lineage, Options
+from weightrelay.publisher.previous import Files, Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors, Timed
@@ -43,7 +44,6 @@ T = TypeVar("T")
 V = TypeVar("V", bound=Version | None)
 _OPENING = 0  # the number of the ranks' first call
 _LOCK_WAIT_S = 1.0  # for the lock of a future that the caller has
-_LINEAGES = weakref.WeakKeyDictionary[Any, Lineage]()
 
 
 class Module(Protocol):
@@ -131,7 +131,7 @@ class Publisher:
     ) -> None:
         """After a rollback it raises Fenced, unless `after_rollback` is the number that the
         rollback printed. Say that only once the trainer has loaded a good checkpoint."""
-        self._cluster = load_cluster(config)
+        self._cluster, self._config = load_cluster(config), Path(config).resolve()
         self._resources = contextlib.AsyncExitStack()
         self._one_at_a_time, self._keeping = asyncio.Lock(), asyncio.Lock()
         self._calls = itertools.count(1, 3)  # Each has three parts, and is counted in one step.
@@ -202,7 +202,7 @@ class Publisher:
         keep_files: bool = False,
         merge_lora: bool = False,
         quantize: Quantize = None,
-        begins_run: bool = False,
+        begins_run: bool | None = None,
     ) -> Version:
         """Returns once the version is safe on two machines and committed.
 
@@ -230,6 +230,7 @@ class Publisher:
         Workers serve up to 3 versions behind. If one of those has other weights of this step or a
         later one, as after a resume, the weights are published up to 3 more times, so that after
         the call no worker serves it. With `begins_run`, that is done whatever the steps say.
+        So it is in a process's first call, unless that has arrays and says `begins_run=False`.
         """
         options = Options(_recorded(labels), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run)
@@ -249,6 +250,7 @@ class Publisher:
         keep_files: bool = False,
         merge_lora: bool = False,
         quantize: Quantize = None,
+        begins_run: bool | None = None,
         if_changed: bool = False,
     ) -> Future[Version]:
         """`publish`, but it returns as soon as the tensors may be changed again.
@@ -259,7 +261,7 @@ class Publisher:
         With `if_changed`, weights that this publisher has just published make no new version.
         """
         options = Options(_recorded(labels), keyframe, None, new_layout, keep_files)
-        options = replace(options, if_changed=if_changed)
+        options = replace(options, begins_run=begins_run, if_changed=if_changed)
         # It must not agree to be cancelled, since the commit may be on its way.
         outcome, is_done = Future[Version](), threading.Event()
         outcome.set_running_or_notify_cancel()
@@ -320,7 +322,7 @@ class Publisher:
                 labels=options.labels | _step_label(step),
                 scheme=scheme_of(quantize),
                 is_from_memory=not isinstance(weights, TensorFiles),
-                lineage=_lineage_of(weights),
+                lineage=lineage_of(weights, self._config),
             )
             if self._group.rank == LEADER:
                 if files is not None and options.keep_files:
@@ -575,11 +577,6 @@ def _plan_tensors(
             return exchange
     tensors = Arrays(weights, dtype)
     return lambda: tensors
-
-
-def _lineage_of(weights: Any) -> Lineage | None:
-    is_a_module = "torch" in sys.modules and isinstance(weights, sys.modules["torch"].nn.Module)
-    return _LINEAGES.setdefault(weights, Lineage()) if is_a_module else None
 
 
 def _corrector(weights: Any, are_given: bool) -> Callable[[Files], Files] | None:

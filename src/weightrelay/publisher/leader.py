@@ -96,7 +96,8 @@ class Leader:
         weights, tags = await self._offer(options.moment, weights, options.scheme)
         self._session.ranks_tags = tags
         await self._ranks.compare_replicas(weights)
-        if options.files not in (None, self._given_files):
+        owes_repeats = self._version and self._version.number < self._resuming.safe_from
+        if owes_repeats or options.begins_run or options.files not in (None, self._given_files):
             options = replace(options, if_changed=False)
         try:
             state = await self._session.begin()
@@ -120,6 +121,7 @@ class Leader:
             return self._version
         if version.number < self._resuming.safe_from:
             logger.info("repeating version %d, until no worker serves an older run", version.number)
+        options = replace(options, if_changed=False)
         try:
             while version.number < self._resuming.safe_from:  # It is coded from the ranks' bases.
                 self._session.restart_clock()
@@ -181,11 +183,13 @@ class Leader:
             await self._resuming.note(state, manifest, begins_run)
         version = Version.of(manifest, changed)
         self._manifest = None  # If the commit is uncertain, so is what the fleet has.
+        if options.lineage and state.head is None:  # If it is uncertain, it abandons nothing.
+            options.lineage.hash = manifest.hash
         await self._session.finish(state, manifest, version.changed)
         self._previous.remember(manifest, tensors.contents)
         self._last, self._version = (options.moment, manifest.entry), version
         self._manifest, self._given_files = manifest, options.files
-        if options.lineage:
+        if options.lineage and version.number >= self._resuming.safe_from:
             options.lineage.hash = manifest.hash
         if begins_run or version.number <= self._resuming.safe_from:
             return version  # The weights may well be the head's, or far from them.
@@ -203,7 +207,8 @@ class Leader:
         if self._resuming.is_the_checkpoint(new):
             return True
         is_first = self._last is None and not (state.head and state.head.attempt.fence in self.runs)
-        if is_first and options.lineage and state.head and options.lineage.hash != state.head.hash:
+        lineage, head = options.lineage, state.head
+        if is_first and lineage and head and lineage.may_have_left(head.hash, options.begins_run):
             return not await self._resuming.goes_on_from_the_head(state)
         has_no_step = step_in(new.labels) is None
         return is_first and has_no_step and await self._resuming.is_an_older_version(state, new)

@@ -15,6 +15,7 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.files import without_quantization
 from weightrelay.publisher.fp8.quantized import Quantized
 from weightrelay.publisher.fp8.scheme import Scheme, check_patterns, has_scales, with_quantization
+from weightrelay.publisher.lineage import Lineage
 from weightrelay.publisher.ranks.ownership import layout_of
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.runtime.logging import logger
@@ -37,13 +38,6 @@ _WHY_NO_ADAPTER = (
 )
 
 
-@dataclass(slots=True)
-class Lineage:
-    """What this process knows of a live model, whichever of its publishers was given that."""
-
-    hash: str | None = None  # of the last version that it was published as
-
-
 @dataclass(frozen=True, slots=True)
 class Options:
     """What a call of `publish` says besides its tensors. See `Publisher.publish`."""
@@ -64,10 +58,9 @@ class Options:
     # it does, as after a change of dtype alone. See journal/mistakes.md.
     keep_files: bool = False
     # Keeps rollouts from coming from an abandoned run that the steps don't give away, as when there
-    # are none. It is off since it may take 3 more versions and one `lease_s`, even where nothing
-    # was abandoned. Turn it on for a trainer's first call, as `PublishCallback` does. See
-    # journal/policy.md.
-    begins_run: bool = False
+    # are none. That may take 3 more versions and one `lease_s`, even where nothing was abandoned.
+    # So None does it only in a trainer's first call. See journal/policy.md.
+    begins_run: bool | None = None
     # Halves the weights, and makes a delta about a ninth as large. It is off since rollouts then
     # come from other numbers than the trainer's. Turn it on if the engines are to serve FP8. See
     # journal/fp8-quantizing.md.
@@ -75,7 +68,7 @@ class Options:
     # Makes the files say what the live model does, whether they are given or carried over.
     correct_files: Callable[[Files], Files] | None = None
     is_from_memory: bool = False  # so the caller is a trainer, which may have resumed
-    lineage: Lineage | None = None  # if the weights are a torch module
+    lineage: Lineage | None = None
     if_changed: bool = False  # See `Publisher.submit`.
 
     @property
