@@ -384,3 +384,13 @@
 - [x-a-backup-taken-for-the-data](x-a-backup-taken-for-the-data.md): A change of unit took a backup for the store's data
 - [x-restore-after-a-backup](x-restore-after-a-backup.md): `restore` reused numbers after all servers came back from a backup
 - [x-run-exits-unannounced](x-run-exits-unannounced.md): `wait` passed a restart whose `run` exited at once
+- [j35-a-job-that-a-task-submits](j35-a-job-that-a-task-submits.md): A Slurm job that a task submitted took itself for a rank (J35)
+- [k12-a-wrapper-with-an-image](k12-a-wrapper-with-an-image.md): A wrapper that needs an image was not judged (K12)
+- [k19-unusual-names](k19-unusual-names.md): One rank's file passed for the model if its layers had unusual names (K19)
+- [k78-killed-before-its-goodbye](k78-killed-before-its-goodbye.md): Slurm killed a preempted worker before its goodbye (K78)
+- [k79-two-jobs-one-port](k79-two-jobs-one-port.md): Two Slurm jobs on a node got the same port (K79)
+- [w37-layers-edited-by-hand](w37-layers-edited-by-hand.md): Layers held other settings than the version's config.json (W37)
+- [w39-a-compiled-loss](w39-a-compiled-loss.md): The callback rounded a head that a compiled loss computes in FP32 (W39)
+- [w41-a-new-process](w41-a-new-process.md): A restarted trainer with arrays got rollouts of the run that it abandoned (K11)
+- [x-if-changed-ends-the-repeats](x-if-changed-ends-the-repeats.md): `if_changed` ended a resume's repeats
+- [x-trl-after-an-outage](x-trl-after-an-outage.md): TRL took an older step's rollouts for its own after an outage (K22)
