@@ -1263,9 +1263,10 @@ class Checker(History):
                 sum(len(part["tokens"]) for part in e["parts"]),
             )
             exact = all(map(self.is_exact_segment, e["parts"]))
+            rise = tags == sorted(tags) and all(tag >= e.get("least", 0) for tag in tags)
             self.expect(
                 "segments",
-                exact and tags == sorted(tags) and count == e["asked"] and e["finish"] == "length",
+                exact and rise and count == e["asked"] and e["finish"] == "length",
                 e["t0"],
                 "segments",
                 f"gave {count} {'exact' if exact else 'wrong'} tokens of versions {tags}, and {e.get('finish') or e.get('why')}",

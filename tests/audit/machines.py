@@ -2,15 +2,17 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 
 import weightrelay
 from tests.audit import weights
-from tests.audit.clients import seen_hash
+from tests.audit.clients import failure, seen_hash
 from tests.audit.lab import EVALS
 from tests.audit.rig import ETCD, STORES, Fault, heal, now, sleep, thread, together
 from tests.audit.scenarios import scenario
+from tests.audit.uses import as_recorded
 
 LAB = {"lab": True, "regions": 1, "megabytes": 14, "speed": 8, "long_rollouts": False}
 
@@ -299,3 +301,63 @@ async def run_rejoins(r):
     await start()
     await wait(r)
     await r.versions(1)
+
+
+async def batch(r):
+    """What a trainer asks of `Workers` after a publish. Some outlast a drain."""
+    prompts, t0, least = [r.new_prompt() for _ in range(6)], now(), r.head
+    options = {"max_tokens": 30, "token_interval_s": r.rng.choice([0.02, 0.2, 0.5])}
+    try:
+        workers = weightrelay.Workers(r.config, patience_s=120)
+        answers = map(as_recorded, await workers.agenerate(prompts, min_version=least, **options))
+    except weightrelay.WeightRelayError as error:
+        answers = [failure(error) | {"parts": []}] * len(prompts)
+    for prompt, answer in zip(prompts, answers, strict=True):
+        r.log("segments", t0=t0, prompt=prompt, asked=30, least=least, **answer)
+
+
+@scenario(220, **LAB, workers=3, engine=True, settings={"keyframe_every": 3})
+async def run_batches(r):
+    """A trainer uses `Workers` while machines reboot and freeze, and the whole log is lost and restored.
+
+    A kept version outlasts that, and a `prune` on each side of it.
+    """
+
+    async def ask():
+        while not is_over:
+            batches.append(r.spawn(batch(r)))
+            await r.rest(3, 5)
+
+    async def trouble(machines):
+        rebooted, asleep = r.rng.sample(machines, 2)
+        await r.rest(2, 6)
+        await restart(r, rebooted, disk=r.rng.choice(["own", "empty"]))
+        await r.rest(8, 12)
+        async with frozen(r, asleep):
+            await r.rest(17, 20)
+        await r.rest(4, 6)
+        await restart(r, rebooted, "SIGTERM")
+
+    await r.versions(2)
+    kept, batches, is_over = r.head, [], False
+    await r.cli("keep", kept, version=kept)
+    asking = r.spawn(ask())
+    async with r.training():
+        await together(trouble(r.workers()), trouble(r.relays()))
+        await r.cli("prune", "--keep", 1)
+    await wait(r)
+    starts = await together(*(end(r, server) for server in STORES))
+    bad_log = r.note_fault("log")
+    for server in STORES:
+        shutil.rmtree(*r.c.data_dir(server).glob("weightrelay/*/etcd-*"))
+    await together(*(start() for start in starts))
+    await r.cli("restore")
+    await bad_log.heal()
+    await r.new_trainer()
+    await r.versions(4)
+    await r.cli("prune", "--keep", 1)
+    await r.export(kept, "kept")
+    await r.cli("rollback", kept, version=kept)
+    is_over = True
+    await asking
+    await together(*batches)

@@ -3,7 +3,7 @@
 import signal
 
 from tests.audit.rig import STORES, Fault, heal, now, sleep
-from tests.audit.scenarios import scenario
+from tests.audit.scenarios import rotate, scenario
 from tests.audit.uses import run
 
 PATTERNS = [r"experts\.[01]$", r"experts\.[23]$", r"^(?!.*experts)"]
@@ -122,4 +122,34 @@ async def two_replicas(r):
         await block.heal()
         await hosts.recover()
         await fault.heal()
+    await hosts.stop()
+
+
+@scenario(130, regions=1, workers=1, megabytes=14, speed=8, long_rollouts=False)
+async def replica_rotation(r):
+    """Every key is replaced under a replica's load. One host sleeps through a stage, and one restarts after the last."""
+    hosts = Hosts(r)
+    for n in (1, 2, 3):
+        await hosts.add(f"stage-{n}", *r.workers(), "--part", f"{n}/3")
+    await hosts.recover()
+    sleeper, restarted = r.rng.sample([*hosts.places], 2)
+    async with r.training():
+        await rotate(r, "trust")
+        fault = Fault(r, now(), None, "replica", host=sleeper, how="SIGSTOP")
+        hosts.children[sleeper].send_signal(signal.SIGSTOP)
+        await rotate(r, "switch")
+        hosts.children[sleeper].send_signal(signal.SIGCONT)
+        await hosts.recover()
+        await fault.heal()
+    await r.publish(keyframe=True)
+    await r.cli("prune")
+    await hosts.recover()
+    async with r.training():
+        await rotate(r, "retire")
+    fault = Fault(r, now(), None, "replica", host=restarted, how="SIGKILL")
+    hosts.children[restarted].kill()
+    await hosts.children[restarted].wait()
+    await hosts.start(restarted)
+    await hosts.recover()
+    await fault.heal()
     await hosts.stop()

@@ -591,17 +591,18 @@ async def trainers(r):
     await r.versions(2)
 
 
+async def rotate(r, stage):
+    await r.cli("rotate", stage)
+    await sleep(3)  # "Finish copying before the next."
+    r.read_keys()
+    for member in ETCD * (stage != "switch"):
+        await heal(await r.kill(member))
+        await sleep(4)
+
+
 @scenario(150, regions=1, workers=3, megabytes=28, speed=8)
 async def rotation(r):
     """Every key is replaced under load, as docs/security.md has it. The old ones are then tried."""
-
-    async def stage(name):
-        await r.cli("rotate", name)
-        await sleep(3)  # "Finish copying before the next."
-        r.read_keys()
-        for member in ETCD * (name != "switch"):
-            await heal(await r.kill(member))
-            await sleep(4)
 
     async def try_keys(who, keys, key, may):
         await r.knock(who, r.workers()[0], "/rollout", body={"prompt": "hi"}, key=key, may=may)
@@ -615,14 +616,14 @@ async def rotation(r):
     old, old_key = shutil.copytree(r.c.dir / "keys", r.tmp / "old-keys"), r.key
     await try_keys("the keys in use", old, old_key, True)
     async with r.training():
-        await stage("trust")
-        await stage("switch")
+        await rotate(r, "trust")
+        await rotate(r, "switch")
     await r.publish(keyframe=True)
     await r.export(r.head - 1)
     await r.cli("prune")
     await r.settle()
     async with r.training():
-        await stage("retire")
+        await rotate(r, "retire")
         await try_keys("retired keys", old, old_key, False)
         await try_keys("the keys in use", r.c.dir / "keys", r.key, True)
         await heal(await r.kill(r.workers()[-1], "empty"))

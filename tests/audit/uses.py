@@ -179,6 +179,11 @@ async def patch_files(r):
     await patch("cut short", old, bad)
 
 
+def as_recorded(rollout):
+    parts = [{"tag": s.version, "hash": s.hash, "tokens": s.token_ids} for s in rollout.segments]
+    return {"parts": parts, "finish": rollout.finish_reason}
+
+
 @scenario(130, regions=1, workers=3, megabytes=14, speed=2, engine=True, long_rollouts=False)
 async def long_rollouts(r):
     """`segments` behind a balancer, which picks the workers in turn. One of those is parted from its relays, and lags."""
@@ -201,10 +206,7 @@ async def long_rollouts(r):
                 made = await segments.chat(client, messages=messages, **options)
             else:
                 made = await segments.complete(client, prompt=prompt, **options)
-            parts = [
-                {"tag": s.version, "hash": s.hash, "tokens": s.token_ids} for s in made.segments
-            ]
-            answer = {"parts": parts, "finish": made.finish_reason}
+            answer = as_recorded(made)
         except openai.OpenAIError as error:
             answer = failure(error)
         r.log("segments", t0=t0, prompt=prompt, asked=80, **answer)
