@@ -39,9 +39,13 @@ The same case then took 31.7 s on overloaded cores, and 20.8 s in a second run. 
 In the one that has logs, the relay had taken itself to have recovered, probably since TCP acknowledges many bytes at once after a loss. It now also needs to have no backlog.
 Eight more runs took 24.0, 25.7, 23.3, 24.1, 24.6, **30.4**, 25.2 and 27.6 s.
 
-**Still open.** In that late run, the slow NIC held up the relay's own downloads to a piece in 6 s. It was never found slow, since such pieces don't count, and its claims cost a stall.
-So the script still fails now and then, and CI doesn't run it. `test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly` has a like case, which is certain.
-Next to try: count the time for which a relay has had a backlog, whatever has crossed.
+**A relay whose downloads crawl too.** In that late run, the slow NIC held up the relay's own downloads to a piece in 6 s. It was never found slow, since such pieces don't count, and its claims cost a stall.
+So a relay is now also slow if it has had a backlog for 3 s, and has sent at under half of the link's rate, whatever has crossed. Sixteen runs of the script then took 23.6 to 28.7 s.
+`test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly` was expected to fail, and passes with the same limit.
 
-**Also open.** A relay that *receives* at a crawl is not found slow, since it has nothing to send. Its connections back off, it takes its sibling for dead, and each store that it tries sends a burst that its NIC drops.
+A first try went by the best recent rate of the link. After the link had slowed, that found a sound relay slow. The kept rule takes the lesser of that and the last measure, which can still be stale for a relay that has not downloaded since.
+
+The simulated NIC of 0.8 had passed only by its seed: 7 of 9 seeds took 32 to 35 s. Ten seeds now take 21.8 to 25.7 s. But in the one that we traced, it was such a stale measure that made the rule apply. A link that was never quicker has not been tried at 0.8.
+
+**Still open.** A relay that *receives* at a crawl is not found slow, since it has nothing to send. Its connections back off, it takes its sibling for dead, and each store that it tries sends a burst that its NIC drops.
 On real processes that broke B13 in one run of two, with 1.2 and 1.3 copies. `test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link` makes the backoff certain, and replaces that script. No fix was tried.

@@ -16,5 +16,15 @@
 
 **Test.** `test_or_until_its_sibling_starves_it`, of the rule alone. On virtual time the old code was not late, so the rest has no expected failure.
 
-**Still open.** The last measure is probably too low when the slow NIC had held up the downloads too. Next to try: the rate from just before it was found slow.
+**More tries,** with `relays_that_swap_their_speeds_make_a_delta_late.py`, eight runs of five deltas side by side:
+
+| | Runs with a delta of over 30 s | Worst | |
+|---|---|---|---|
+| As above | 2 | 31.5 s | |
+| Hunger goes by the rate from just before it was found slow | 2 | 35.2 s | The dripping liar's test fails. |
+| A lasting backlog counts as slow, by the best recent rate | 0, and two of 30.0 | 30.0 s | It finds sound relays slow. |
+| **Kept:** [that, by the lesser rate](t42-a-slow-relay-s-pieces.md) | 1 | 34.1 s | |
+
+**Still open.** A trace of the third showed where the time goes. The crawling relay's heartbeats are late, so each relay takes the other for dead, parted and up in turn, and the two divide the link anew each time.
+That is T14's cause. `test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link` has it as an expected failure.
 We kept T42's fix, since that bug needed only one slow relay, and this one needs two in turn.

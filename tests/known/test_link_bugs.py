@@ -13,15 +13,13 @@ from tests.simulation.test_link import (
     _SHAPE,
     _USUAL,
     _relays_are_parted,
-    _slow_down_relay,
     _started,
 )
 from tests.simulation.test_returning_relays import _apart
+from tests.simulation.test_slow_relay import _HEADERS
 from tests.simulation.wire import Socket
 from weightrelay.protocol.announcements import Announcement, Stalled
 from weightrelay.relay.node import Relay
-
-_HEADERS = 1.06  # what real packets add to the simulated link's bytes
 
 
 def _wasted_s_beside_a_crawling_relay() -> float:
@@ -107,19 +105,4 @@ def test_a_version_is_in_time_during_a_cold_start_of_unlisted_workers() -> None:
         ideal_s, lag_s = _apart(_ideal_and_real_lag_s)
     assert ideal_s <= 30, "it would be excused"
     if lag_s > 30:
-        raise BugShows(f"it took {lag_s:.1f} s")
-
-
-def _lag_s_beside_a_relay_whose_acknowledgements_queue() -> float:
-    with _started(_SHAPE, range_tensors=4) as fleet:
-        _slow_down_relay(fleet, 0.2)
-        fleet.weight_of = lambda end: 0.1 if end.other.name == fleet.relays[0] else 1
-        fleet.publish(0.29)
-        fleet.bytes_per_s = 1.1 * fleet.published[fleet.ledger.head][1] / 29.9 / _HEADERS
-        return fleet.outcome().worst_lag_s
-
-
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="T42: it is found slow too late")
-def test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly() -> None:
-    if (lag_s := _apart(_lag_s_beside_a_relay_whose_acknowledgements_queue)) > 30:
         raise BugShows(f"it took {lag_s:.1f} s")

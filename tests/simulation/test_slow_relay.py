@@ -16,6 +16,7 @@ from tests.simulation.test_returning_relays import _apart
 from weightrelay.relay.link import _WIRE_BITS_PER_BYTE, Link
 
 _CHANGED = 0.22
+_HEADERS = 1.06  # what real packets add to the simulated link's bytes
 _DUE_S = 28  # of the 30, as the simulated link charges nothing for headers
 
 
@@ -52,3 +53,16 @@ def test_the_first_dense_delta_is_in_time_however_slow_the_relay_has_turned(shar
 def test_a_slow_relay_leaves_its_part_of_a_limit_to_its_sibling(share: float) -> None:
     print(outcome := _apart(_beside_a_slow_relay, share, True))
     assert 19 < outcome.worst_lag_s < _DUE_S
+
+
+def _lag_s_beside_a_relay_whose_acknowledgements_queue() -> float:
+    with _started(_SHAPE, range_tensors=4) as fleet:
+        _slow_down_relay(fleet, 0.2)
+        fleet.weight_of = lambda end: 0.1 if end.other.name == fleet.relays[0] else 1
+        fleet.publish(0.29)
+        fleet.bytes_per_s = 1.1 * fleet.published[fleet.ledger.head][1] / 29.9 / _HEADERS
+        return fleet.outcome().worst_lag_s
+
+
+def test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly() -> None:
+    assert _apart(_lag_s_beside_a_relay_whose_acknowledgements_queue) <= 30

@@ -28,6 +28,7 @@ _KEPT_S = TIMING.stall_s - TIMING.deadline_s
 _RATES_KEPT = 4  # A slow NIC holds up requests, and so soon slows the downloads too.
 _PAUSES_IN_A_ROW = 2
 _SECOND_TICKS, _WINDOW_TICKS = round(1 / TIMING.tick_s), round(TIMING.stall_s / TIMING.tick_s)
+_BACKLOG_TICKS = 3 * _SECOND_TICKS
 
 
 class Yielding:
@@ -42,6 +43,7 @@ class Yielding:
         self._quick_at_s = -math.inf  # when it last sent enough, which clears what had crossed
         self._crossed = deque[tuple[float, Item, int]]()  # in the last `_KEPT_S`
         self._was_busy = deque([False], maxlen=round(_KEPT_S / TIMING.tick_s))  # at those ticks
+        self._backlog_ticks = 0  # in a row
         self._was_hungry = deque[bool](maxlen=_WINDOW_TICKS)
         self._received_bytes = deque[int](maxlen=_WINDOW_TICKS + 1)
         self._sent_bytes = deque([0], maxlen=_WINDOW_TICKS + 1)  # in all, by each of its ticks
@@ -114,6 +116,11 @@ class Yielding:
         )
         last_second_bytes = sent_bytes - sent[max(0, len(sent) - 1 - _SECOND_TICKS)]
         enough_bytes = _ENOUGH_SHARE * max(self._link_bytes_per_s)
+        is_held_up = has_backlog and self._judged_from_s < now_s and self._quick_at_s < now_s - 1
+        self._backlog_ticks = self._backlog_ticks + 1 if is_held_up else 0
+        if self._backlog_ticks >= _BACKLOG_TICKS:  # Its requests queue too, so little has crossed.
+            bytes_per_s = min(link_bytes_per_s, max(self._link_bytes_per_s))
+            owed_bytes = max(owed_bytes, int(_STARVED_SHARE * bytes_per_s * TIMING.stall_s))
         if self.is_slow:
             # After a loss, TCP acknowledges many seconds' bytes at once.
             if last_second_bytes >= self._failed_bytes and not has_backlog:

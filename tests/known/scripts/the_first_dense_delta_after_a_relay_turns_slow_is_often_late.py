@@ -1,6 +1,6 @@
 """B8: one relay's NIC falls to a fifth of the link's rate, and the next delta, of 18%, is late.
 
-About one run in eight shows it, so it is run by hand, and test_link_bugs.py has a certain case.
+It takes many runs to show, so it is run by hand. test_slow_relay.py has a certain case.
 It needs root. With --control the fault is left out.
 """
 
