@@ -43,6 +43,7 @@ class Paced(Crowd):
     changed = 0.02
     orders = 1
     times_without_room = 0
+    stops_without_room = False
     piece_s = link_free_s = 0.0
     crossed: list[int]  # the version of each piece
 
@@ -78,6 +79,7 @@ class Paced(Crowd):
             except NoSpace:
                 self.ledger.refused(draw)
                 self.times_without_room += 1
+                self.orders = 0 if self.stops_without_room else self.orders
                 continue
             bits = stepped
             self.ledger.returned(draw, version.number, version.hash)

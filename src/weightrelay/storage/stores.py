@@ -365,6 +365,10 @@ class Stores:
         async def ask(at: str) -> Answerer:
             return Answerer.named_in(await self._client.transfer(at, "POST", "/room/compaction"))
 
+        async def give_up(at: str) -> None:
+            with contextlib.suppress(WeightRelayError):
+                await self._client.transfer(at, "DELETE", "/room/compaction")
+
         asks = {it.address: asyncio.ensure_future(ask(it.address)) for it in stores}
         try:
             await self._on_two(lambda at: asyncio.shield(asks[at]))
@@ -372,7 +376,8 @@ class Stores:
             await asyncio.wait(asks.values())
             others = [it for it in stores if not isinstance(asks[it.address].exception(), NoSpace)]
             if count_machines(dict.fromkeys(others, "")) < COPIES:
-                await self._tell_two("DELETE", "/room/compaction")
+                heard = (at for at in asks if not self._client.is_suspect(at))
+                await gather_or_cancel(*map(give_up, heard))
         finally:
             for task in asks.values():
                 self._let_straggle(task, _STRAGGLER_MIN_BYTES)

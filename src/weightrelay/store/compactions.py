@@ -133,7 +133,12 @@ class Compactions:
                 raise NoSpace(f"version {entry.version} can't be compacted: {error}") from None
 
     async def give_up(self) -> None:
-        await self._log.change(supersede_compaction)
+        """Only if that frees room here, or a rollback is to have what room there is. Otherwise it
+        stays first in line: the next delta would take any new room, and the chain only grows."""
+        state = await self._reader.read()
+        has_room = state.compacting and state.compacting.attempt in self._blobs.reservations
+        if has_room or state.is_rolling_back or state.is_older_chain_pinned:
+            await self._log.change(supersede_compaction)
 
     def shortfall_bytes(self, state: LogState) -> int:
         """What this disk lacks for the next compaction, even if the older chain is released."""
