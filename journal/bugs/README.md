@@ -394,3 +394,4 @@
 - [w41-a-new-process](w41-a-new-process.md): A restarted trainer with arrays got rollouts of the run that it abandoned (K11)
 - [x-if-changed-ends-the-repeats](x-if-changed-ends-the-repeats.md): `if_changed` ended a resume's repeats
 - [x-trl-after-an-outage](x-trl-after-an-outage.md): TRL took an older step's rollouts for its own after an outage (K22)
+- [h33-new-room-went-to-deltas](h33-new-room-went-to-deltas.md): The room that an operator made went to deltas, and never to the keyframe (H33, K60, J31)
