@@ -8,6 +8,6 @@
 
 **Test.** `test_options_that_bar_every_token_give_none`.
 
-**Cost.** One look-up for each token of such a request.
+**Cost.** A few look-ups for each token of such a request, and its bad words are tokenized twice.
 
-**Left.** If token 0 is itself allowed, and only bad words of several tokens bar it and all the others, it passes.
+**A second fix.** At first token 0 passed if it was itself allowed, and only a bad word of several tokens barred it. So it did if a grammar had barred the others. Each choice's tokens are now followed (`vllm/barred.py`).

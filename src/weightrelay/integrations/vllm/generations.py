@@ -2,7 +2,7 @@
 
 - vLLM picks a token even from logits that are NaN or +inf, and says nothing. That token's logprob
   is NaN, so every generation gets logprobs, and fails at such a one.
-- It picks one too if the options bar every token, so each must be among the allowed ones.
+- It picks one too if the options bar every token, which `barred` finds.
 - vLLM sends its ranks no image or sound that the prefix cache covers. A load or a lack of memory
   drops that cache, and a rank that must then read the prompt again dies. So a generation with media
   doesn't read that cache.
@@ -14,12 +14,15 @@ import math
 from collections.abc import AsyncGenerator
 from typing import Any
 
+from weightrelay.integrations.vllm.barred import Barred
 from weightrelay.integrations.vllm.features import restore_masks
 from weightrelay.integrations.vllm.settings import longest_refused
 from weightrelay.integrations.vllm.spans import reply_across_versions
 
 IS_PROBE = "weightrelay_probe"  # in `vllm_xargs` of the self-check's request
-_NONE_ALLOWED = "bad_words or min_tokens leave none of allowed_token_ids to pick: allow more"
+_NONE_ALLOWED = (
+    "bad_words or min_tokens leave none of allowed_token_ids, or of a grammar's tokens: allow more"
+)
 _TURNS_FOR_A_REPLY = 10  # of the event loop: to make it and send it, and to notice a hang-up
 NO_NUMBERS = "its logits are not numbers: roll this version back"
 # The API server leaves out an image that it believes the core to have, and a load makes the two
@@ -52,26 +55,26 @@ class Generations:
     def generate(self, prompt: Any, sampling: Any, request_id: str, **options: Any) -> Any:
         if self._longest_refused and IS_PROBE not in (sampling.extra_args or ()):
             _check_is_longer(prompt, self._longest_refused)
-        if sampling.allowed_token_ids:
-            self._check_allows_a_first_token(sampling)
+        barred = self._barred_by(sampling)
+        if barred and barred.leaves_none_after([]):
+            raise _refusal(_NONE_ALLOWED)
         reply, sampling = reply_across_versions(), copy.copy(sampling)
         if _has_media(prompt):
             restore_masks(prompt)
             sampling.skip_reading_prefix_cache = True
-        outputs = self._checked(prompt, sampling, request_id, bool(reply), options)
+        outputs = self._checked(prompt, sampling, request_id, bool(reply), barred, options)
         return reply.follow(outputs, sampling.n) if reply else outputs
 
-    def _check_allows_a_first_token(self, sampling: Any) -> None:
+    def _barred_by(self, sampling: Any) -> Barred | None:
+        if not (sampling.allowed_token_ids or sampling.bad_words):
+            return None
         whole, inputs = copy.deepcopy(sampling), self._engine.input_processor
         whole.update_from_generation_config(
             inputs.generation_config_fields, self._engine.renderer.get_eos_token_id()
         )
         if inputs.tokenizer is not None:
             whole.update_from_tokenizer(inputs.tokenizer)
-        barred = {it[0] for it in whole.bad_words_token_ids or () if len(it) == 1}
-        barred |= whole.all_stop_token_ids if whole.min_tokens else set()
-        if barred.issuperset(whole.allowed_token_ids):
-            raise _refusal(_NONE_ALLOWED)
+        return Barred(whole)
 
     async def _wait_for_turn(self) -> None:
         """vLLM makes a reply without a break, which can take seconds. Those of a whole cut in one
@@ -83,14 +86,20 @@ class Generations:
                 await asyncio.sleep(0)
 
     async def _checked(
-        self, prompt: Any, sampling: Any, request_id: str, goes_on: bool, options: dict[str, Any]
+        self,
+        prompt: Any,
+        sampling: Any,
+        request_id: str,
+        goes_on: bool,
+        barred: Barred | None,
+        options: dict[str, Any],
     ) -> AsyncGenerator[Any, None]:
         from vllm.exceptions import GenerationError  # The worker imports this module too.
 
         if is_unasked := sampling.logprobs is None:
             # Flat ones are cheaper, but would change the form of a prompt's too.
             sampling.logprobs, sampling.flat_logprobs = 0, sampling.prompt_logprobs is None
-        may_be_lost, allowed = _has_media(prompt), set(sampling.allowed_token_ids or ())
+        may_be_lost, are_new = _has_media(prompt), sampling.output_kind.name == "DELTA"
         outputs = self._engine.generate(prompt, sampling, request_id, **options)
         running = [] if goes_on else self._of_one_version
         running.append(request_id)
@@ -98,7 +107,9 @@ class Generations:
             async for output in outputs:
                 if _has_nan(output):
                     raise GenerationError(NO_NUMBERS)
-                if allowed and not all(allowed.issuperset(it.token_ids) for it in output.outputs):
+                if barred and not all(
+                    barred.admits(it.index, it.token_ids, are_new) for it in output.outputs
+                ):
                     raise _refusal(_NONE_ALLOWED)
                 if may_be_lost and all(map(_failed_at_once, output.outputs)):
                     raise GenerationError(MEDIA_LOST)
