@@ -32,7 +32,7 @@ def measure(root: Path, name: str, rounds: int) -> None:
     from safetensors.torch import load_file
 
     from tests.engines import models, vllm_reloads
-    from weightrelay.integrations.vllm import rank
+    from weightrelay.integrations.vllm import packing, rank
 
     kind, sizes, more = _MODELS[name]
     shape: dict[str, Any] = _DENSE | dict(zip(_SIZES, sizes, strict=True)) | more
@@ -52,7 +52,7 @@ def measure(root: Path, name: str, rounds: int) -> None:
             load(at)
 
     def reload(at: int) -> None:
-        engine.apply_model(rank._forget_expert_kernels)  # or on a CPU it would not pack them
+        engine.apply_model(packing.forget_expert_kernels)  # or on a CPU it would not pack them
         engine.collective_rpc("reload_weights", args=(iter(in_memory[at].items()),))
 
     ways = {"ours": load, "ours, mapping anew": load_through_new_mapping, "vLLM's": reload}

@@ -32,7 +32,7 @@ shapes waits for two processes that import transformers.
 **Wrong guesses.** A configuration's `from_dict` can't read what its own `to_json_string` writes for infinity, so six Mamba-2 families were "unknown" until the
 file was read as a file. And the old check for rounding watched only tensors wider than the model's dtype, which missed BF16 going into a parameter of 8 bits.
 
-**Not seen.** A tensor that a loader first copies whole and then cuts, in a model that transformers lacks. A kernel that narrows a parameter after its load, as a stock server would too.
+**Not seen.** A tensor that a loader first copies whole and then cuts, in a model that transformers lacks. A kernel that narrows a parameter after its load, as a stock server would too. [Both are seen now](bugs/j10-cut-copies-and-narrowed-parameters.md).
 
 ## What an independent try found
 

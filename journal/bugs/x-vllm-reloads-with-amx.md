@@ -7,7 +7,7 @@
 **Cause.** With AMX, latent attention frees `kv_b_proj`'s weight once it has packed it, so a reload had nowhere to put the new one.
 And the kernel for small matrices needs its bias in FP32. The bias that we add to Phi's head had never been packed, so it stayed BF16.
 
-**Fix.** Each load first gives that weight memory again, and the head is packed once it has its bias (`vllm/rank.py`).
+**Fix.** Each load first gives that weight memory again, and the head is packed once it has its bias (`vllm/packing.py`).
 
 **Test.** `test_odd_layers_are_reloaded_like_a_fresh_models_or_refused`, which fails for each only on a processor with AMX. It also passes with AMX hidden from torch and oneDNN.
 

@@ -1,6 +1,8 @@
 """What our code changes inside vLLM, on vLLM's own classes and with no server."""
 
 import asyncio
+import importlib
+import itertools
 import json
 import random
 from types import SimpleNamespace
@@ -14,11 +16,16 @@ import transformers
 from vllm import SamplingParams
 from vllm.entrypoints.openai.chat_completion import serving
 from vllm.logprobs import Logprob
+from vllm.model_executor.kernels.linear import CPUFp8BlockScaledMMKernel
+from vllm.model_executor.models.utils import AutoWeightsLoader, WeightsMapper
 from vllm.v1.engine import detokenizer
+from vllm.v1.engine.core_client import DPLBAsyncMPClient
 from vllm.v1.outputs import LogprobsTensors
 
 from weightrelay.integrations.vllm.byte_fallback import keep_invalid_bytes
 from weightrelay.integrations.vllm.chat_logprobs import ChatLogprobs, take_over_logprobs
+from weightrelay.integrations.vllm.checksums import checksum
+from weightrelay.integrations.vllm.door import Door
 from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.grammars import unmask_logprobs
 
@@ -128,3 +135,42 @@ def test_the_replies_of_a_cut_are_made_in_turns_of_their_own() -> None:
         assert len(await replies) == len(made) == 10
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("shape", [(6,), (2, 3), (2, 2, 2)])
+def test_no_two_flips_cancel_in_a_checksum(shape: tuple[int, ...]) -> None:
+    sound = torch.ones(shape, dtype=torch.bfloat16)
+    for pair in itertools.combinations(range(sound.numel()), 2):
+        (rotten := sound.clone()).view(-1)[list(pair)] *= -1
+        assert checksum(rotten) != checksum(sound)
+
+
+def test_every_engine_of_a_data_parallel_server_gives_its_checksums() -> None:
+    async def answer(*_: object, engine: int) -> list[dict[str, int]]:
+        return [{"weight": engine}]
+
+    client = object.__new__(DPLBAsyncMPClient)
+    vars(client).update(core_engines=[7, 8], _call_utility_async=answer)
+    server = Mock(engine_core=client, collective_rpc=client.collective_rpc_async)
+    found = asyncio.run(Door(Mock())._checksums(server, b""))
+    assert found == {"weight on rank 0": 7, "weight on rank 1": 8}
+
+
+def test_mistral_3_s_loader_finds_the_scales_of_fp8_blocks() -> None:
+    """Its own module needs torchvision, so this repeats its renaming."""
+    importlib.import_module("weightrelay.integrations.vllm.rank")
+    renaming = WeightsMapper(orig_to_new_suffix={".weight_scale_inv": ".weight_scale"})
+    for own in "weight_scale_inv", "weight_scale":
+        layer = torch.nn.Module()
+        layer.register_parameter(own, scales := torch.nn.Parameter(torch.zeros(2, 2), False))
+        loader = AutoWeightsLoader(torch.nn.ModuleDict({"o_proj": layer}))
+        loader.load_weights([("o_proj.weight_scale_inv", torch.ones(2, 2))], mapper=renaming)
+        assert scales.all()
+
+
+def test_the_fp8_kernel_for_amx_gets_its_bias_in_fp32() -> None:
+    importlib.import_module("weightrelay.integrations.vllm.rank")
+    given = torch.ones(1, 2, dtype=torch.bfloat16)
+    with patch.object(torch.ops._C, "fp8_scaled_mm_cpu", create=True) as multiply:
+        CPUFp8BlockScaledMMKernel.apply_weights(MagicMock(), Mock(), given, given[0])
+    assert multiply.call_args.args[4].dtype == torch.float32

@@ -22,16 +22,24 @@ BIAS = "model.layers.1.mlp.gate.e_score_correction_bias"
 
 
 class _Own(Qwen2ForCausalLM):  # type: ignore[misc]
-    """transformers has no such model. Its loader moves a tensor into a parameter of 8 bits."""
+    """transformers has no such model. Its loader moves a tensor into a parameter of 8 bits, cuts a
+    copy of another, and narrows a third once it is loaded."""
 
     def __init__(self, *, vllm_config: Any, prefix: str = "") -> None:
         super().__init__(vllm_config=vllm_config, prefix=prefix)
         self.register_buffer("table", torch.zeros(2, 2, dtype=torch.float8_e4m3fn))
+        self.register_buffer("rows", torch.zeros(2))
+        self.register_buffer("wide", torch.zeros(2, dtype=torch.float32))
 
     def load_weights(self, weights: Any) -> Any:
-        return super().load_weights(
-            (n, it.t().contiguous() if n == "table" else it) for n, it in weights
-        )
+        def changed(name: str, it: Any) -> Any:
+            if name == "table":
+                return it.t().contiguous()
+            return it.float()[:2] if name == "rows" else it
+
+        loaded = super().load_weights((name, changed(name, it)) for name, it in weights)
+        self.for_kernel = self.wide.bfloat16()
+        return loaded
 
 
 class Stale(Qwen2ForCausalLM):  # type: ignore[misc]
@@ -103,6 +111,10 @@ def _findings(root: Path) -> dict[str, str]:
     give("too fine", {"table": table["table"] + 2**-6})
     give("integers", table | {"model.norm.weight": torch.full([256], 1001)})
     give("more rows", table | {f"{ATTENTION}.k_proj.weight": torch.cat([keys, keys])})
+    for case, count in ("a copy", 2), ("a copy with more rows", 3):
+        give(case, table | {"rows": torch.ones(count, dtype=torch.bfloat16)})
+    for case, value in ("narrowed", 0.5), ("narrowed and rounded", 0.3):
+        give(case, table | {"wide": torch.full([2], value)})
     give("a value head", table | {"v_head.weight": torch.ones(1, 256)})
     give("another layer", table | {"model.layers.2.input_layernorm.weight": torch.ones(256)})
     give("whole again", table | {f"{ATTENTION}.rotary_emb.inv_freq": torch.rand(32)})

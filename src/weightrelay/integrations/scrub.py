@@ -16,6 +16,7 @@ _LEAST_REST_S = 30.0
 _REST_PER_PASS = 100  # The engine makes no token during a pass.
 
 Checksums = Mapping[str, object]  # by the name of a parameter
+OF_ONE_LOAD = " (of this load)"  # in the names of those that every load replaces, as an adapter's
 
 
 class Scrub:
@@ -38,6 +39,7 @@ class Scrub:
     def begin(self, read: Callable[[], Awaitable[Checksums]]) -> None:
         """After a load."""
         self._changed = set()
+        self._first = {n: it for n, it in self._first.items() if OF_ONE_LOAD not in n}
         self._task = asyncio.create_task(self._watch(read))
 
     def forget(self) -> None:
@@ -53,7 +55,7 @@ class Scrub:
             began_s = now_s()
             with contextlib.suppress(WeightRelayError):  # `holds` tells of an engine that fails.
                 now, pass_count = await read(), pass_count + 1
-                self._first = self._first or now
+                self._first = {**now, **self._first}
                 changed = {name for name, it in self._first.items() if now.get(name) != it}
                 if pass_count == 2:
                     self._restless |= changed & self._changed_at_once

@@ -161,7 +161,7 @@ class Door:
         return await reference_in(sys.executable, {}, msgspec.json.decode(body, type=Question))
 
     async def _checksums(self, engine: Any, _: bytes) -> dict[str, int]:
-        ranks = enumerate(await engine.collective_rpc("weightrelay_checksums"))
+        ranks = enumerate(await _ask_every_rank(engine, "weightrelay_checksums"))
         return {f"{name} on rank {rank}": it for rank, own in ranks for name, it in own.items()}
 
     async def _unmoved(self, engine: Any, _: bytes) -> list[str]:
@@ -187,6 +187,14 @@ _CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
     UNTESTED: Door._untested,
     CHECKED: Door._note_checked,
 }
+
+
+async def _ask_every_rank(engine: Any, method: str) -> list[Any]:
+    """With data parallelism, vLLM's usual call drops the answers of all but its first engine."""
+    client = getattr(engine, "engine_core", None)
+    if (ask_all := getattr(client, "call_utility_all_async", None)) is None:  # in older releases
+        return list(await engine.collective_rpc(method))
+    return [it for own in await ask_all("collective_rpc", method, None, (), None) for it in own]
 
 
 def _correct(state: Any) -> None:

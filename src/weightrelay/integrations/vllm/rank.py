@@ -8,6 +8,7 @@ watches what is read (`reads`).
 import contextlib
 import math
 import os
+import secrets
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,13 +17,10 @@ from typing import Any
 import msgspec
 import torch
 import vllm
-from torch.overrides import TorchFunctionMode
 from vllm.config import LoadConfig, set_current_vllm_config
 from vllm.distributed import get_pp_group, get_world_group
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
-from vllm.model_executor.layers.fused_moe import UnquantizedFusedMoEMethod
 from vllm.model_executor.layers.vocab_parallel_embedding import (
-    ParallelLMHead,
     VocabParallelEmbedding,
 )
 from vllm.model_executor.model_loader import register_model_loader
@@ -36,7 +34,7 @@ from vllm.model_executor.model_loader.reload.meta import (
 )
 from vllm.model_executor.model_loader.reload.utils import get_tensor_load_numel
 from vllm.platforms import current_platform
-from vllm.utils.torch_utils import set_default_torch_dtype
+from vllm.utils.torch_utils import set_default_torch_dtype, set_random_seed
 
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, fit_of
@@ -49,12 +47,22 @@ from weightrelay.integrations.vllm.adapter_rank import (
     with_adapter,
     without_lora,
 )
+from weightrelay.integrations.vllm.checksums import checksums_of
 from weightrelay.integrations.vllm.conditions import Conditions
+from weightrelay.integrations.vllm.corrections import correct_models
 from weightrelay.integrations.vllm.defaults import Defaults
 from weightrelay.integrations.vllm.foreign import described, foreign_setting
 from weightrelay.integrations.vllm.grammars import unmask_logprobs
 from weightrelay.integrations.vllm.leftovers import Leftovers, Unmoved
 from weightrelay.integrations.vllm.mapped import mapped, tensors_in
+from weightrelay.integrations.vllm.packing import (
+    KernelScales,
+    add_head_bias,
+    forget_expert_kernels,
+    renew_convolutions,
+    repack,
+    restore_freed_projections,
+)
 from weightrelay.integrations.vllm.reads import Reads, Watch
 from weightrelay.integrations.vllm.server import AS_STARTED, HALVED, OWN_FOLDER, START_ON
 from weightrelay.integrations.vllm.share import SHARE, Share
@@ -73,6 +81,7 @@ _TESTED_MODELS = frozenset(
 # The CPU build uses AMX without first asking Linux for it, and dies of an illegal instruction.
 if torch.cpu._is_amx_tile_supported():
     torch.cpu._init_amx()
+correct_models()
 
 
 class Rank:
@@ -100,15 +109,9 @@ class Rank:
             return str(error)
 
     def weightrelay_checksums(self: Any) -> dict[str, int]:
-        """A sum of each parameter's bits, which needs no memory on its device."""
-        found: dict[str, int] = {}
         if self.parallel_config.enable_eplb:  # Its experts move from rank to rank.
-            return found
-        for name, parameter in self.get_model().named_parameters():
-            with contextlib.suppress(Exception):  # A kernel's own kind of tensor may refuse this.
-                bits = getattr(torch, f"int{8 * parameter.itemsize}")
-                found[name] = int(parameter.data.view(bits).sum(dtype=bits))
-        return found
+            return {}
+        return checksums_of(self.get_model())
 
     def weightrelay_unmoved(self: Any) -> list[str]:
         with without_lora(model := self.get_model()):
@@ -118,6 +121,8 @@ class Rank:
         """Names its model, unless a reload is known to renew all that its start has derived."""
         kind, quantization = type(self.get_model()), self.model_config.quantization
         is_listed = f"{kind.__module__}.{kind.__name__}" in _TESTED_MODELS
+        sources = {type(it).__module__.partition(".")[0] for it in self.get_model().modules()}
+        is_listed &= sources <= {"vllm", "torch"}  # A plugin may have replaced a layer.
         if is_listed and not quantization and vllm.__version__.startswith(_TESTED_RELEASE):
             return ""
         return f"{quantization or ''} {kind.__name__} in vLLM {vllm.__version__}".lstrip()
@@ -152,6 +157,7 @@ class Rank:
         apart = adapter["folder"] if adapter and adapter["is_apart"] else None
         added = adapter["folder"] if adapter and not apart else None
         faults, unplaced = ["another rank has failed"], set[str]()
+        _reseed(self.parallel_config)
         try:
             share = Share.read()
             with set_current_vllm_config(self.vllm_config):
@@ -199,6 +205,12 @@ class Rank:
                     tensors = with_adapter(tensors, added, described(self.model_config))
             folder = None if own_path == OWN_FOLDER else Path(own_path).parent
             return reloader.load(tensors, folder, path.endswith(HALVED), share)
+
+
+def _reseed(parallel: Any) -> None:
+    """Every vLLM starts on the same seed, so all of a fleet's would draw the same samples. Ranks
+    that share a batch must, and data-parallel ones must not."""
+    set_random_seed(_of_all_ranks(secrets.randbits(32))[0], parallel.data_parallel_index)
 
 
 def _zero_caches(runner: Any) -> None:
@@ -295,9 +307,9 @@ class _Reloader:
             self._layout, self._reads, self._withheld, self.conditions = layout, None, set(), None
         if self._fit.misshapen:  # vLLM would cut off what is too much, or fail halfway.
             return Fit(misshapen=self._fit.misshapen).faults()
-        _add_head_bias(self._model, tensors)
+        add_head_bias(self._model, tensors)
         ties, self._refused, self._halves = _ties(self._model), None, halves
-        self._scales = _KernelScales()
+        self._scales = KernelScales()
         with (
             torch.no_grad(),
             set_default_torch_dtype(self._config.dtype),  # as at a start: some kernels take it
@@ -340,9 +352,9 @@ class _Reloader:
         """Each rank reads only its share, so they tell each other."""
         own = None
         try:
-            with Watch(tensors) as watch:
+            with Watch(tensors, bool(self._config.quantization)) as watch:
                 yield
-            own = None if self._refused else watch.reads
+            own = None if self._refused else watch.reads()
         finally:
             every = _of_all_ranks(own)
         self._reads = None if None in every else Reads.together(every)
@@ -377,8 +389,8 @@ class _Reloader:
     ) -> list[str]:
         """Returns the parameters that it couldn't."""
         model = self._model
-        _forget_expert_kernels(model)
-        _restore_freed_projections(model)
+        forget_expert_kernels(model)
+        restore_freed_projections(model)
         layerwise.initialize_layerwise_reload(model)
         for name in self._direct:
             materialize_layer(layer := _layer_of(model, name), layerwise.get_layerwise_info(layer))
@@ -404,8 +416,8 @@ class _Reloader:
         self._defaults.forget_scales()
         layerwise.finalize_layerwise_reload(model, self._config)
         for name in ties:
-            _repack(_layer_of(model, name))
-        _renew_convolutions(model)
+            repack(_layer_of(model, name))
+        renew_convolutions(model)
         return [name for name in unfilled if name not in written]
 
 
@@ -430,20 +442,6 @@ def _of_all_ranks(own: object) -> list[Any]:
     return every
 
 
-class _KernelScales(TorchFunctionMode):  # type: ignore[misc]
-    """Keeps alive the scales that oneDNN's INT8 kernels point at. vLLM's reload makes each kernel
-    from a temporary tensor, and then frees that."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._kept: list[Any] = []
-
-    def __torch_function__(self, op: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if getattr(op, "__name__", "").startswith("create_onednn_scaled_mm_handler"):
-            self._kept.append(args[1])
-        return op(*args, **(kwargs or {}))
-
-
 def _ties(model: Any) -> dict[str, str]:
     """For each parameter with more than one name, from the later names to the first."""
     firsts = {id(parameter): name for name, parameter in model.named_parameters()}
@@ -465,50 +463,6 @@ def _had_no_loader(model: Any, name: str) -> bool:
     parts = layerwise.get_layerwise_info(_layer_of(model, name)).loaded_weights
     was_given = any(part == name.rpartition(".")[2] for part, _ in parts)
     return not was_given and bool(model.get_parameter(name).is_floating_point())
-
-
-def _add_head_bias(model: Any, tensors: dict[str, Any]) -> None:
-    """A model that vLLM takes from transformers gets one only as it is loaded, and a reload would
-    take it away again."""
-    head = getattr(model, "lm_head", None)
-    if isinstance(head, ParallelLMHead) and head.bias is None and "lm_head.bias" in tensors:
-        with head.weight.device:
-            head._register_bias()
-        if hasattr(head, "cpu_linear"):  # With AMX, packing gives the bias the dtype that it needs.
-            _repack(head)
-
-
-def _renew_convolutions(model: Any) -> None:
-    """Mamba-2 computes from a view of its convolution. On a CPU, packing has parted the two."""
-    for layer in model.modules():
-        unpacked = getattr(getattr(layer, "conv1d", None), "_cpu_unpacked_conv_weight", None)
-        if unpacked is not None and hasattr(layer, "conv_weights"):
-            layer.conv_weights.copy_(unpacked)
-
-
-def _forget_expert_kernels(model: Any) -> None:
-    """On a CPU, vLLM packs the experts only as it makes their kernel, and reads them as packed."""
-    for layer in model.modules():
-        method = getattr(layer, "quant_method", None)
-        if current_platform.is_cpu() and isinstance(method, UnquantizedFusedMoEMethod):
-            method.moe_kernel = None
-
-
-def _restore_freed_projections(model: Any) -> None:
-    """With AMX, latent attention packs a projection's weight and frees it. A reload would put the
-    new one into no memory, and then try to pack that."""
-    for layer in model.modules():
-        if getattr(layer, "is_amx_bmm_enabled", False):
-            as_built, _ = layerwise.get_layerwise_info(layer.kv_b_proj).restore_metadata
-            if (like := as_built.get("weight")) is not None:
-                room = torch.zeros(like.shape, dtype=like.dtype, device="cpu")
-                layer.kv_b_proj.weight = torch.nn.Parameter(room, requires_grad=False)
-
-
-def _repack(layer: Any) -> None:
-    """On a CPU a tied head computes from a packed copy, which vLLM renews only if it is loaded."""
-    if isinstance(layer, VocabParallelEmbedding):
-        layer.quant_method.process_weights_after_loading(layer)
 
 
 def _unfilled(model: Any, loaded: set[str] | None) -> Iterator[str]:

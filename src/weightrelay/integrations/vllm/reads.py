@@ -11,8 +11,8 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from math import prod
-from typing import Any, Self
+from fractions import Fraction
+from typing import Any, NamedTuple, Self
 
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
@@ -24,17 +24,27 @@ from weightrelay.integrations.vllm.conditions import Conditions
 
 _aten = torch.ops.aten
 _CASTS = (_aten.copy_, _aten._to_copy)
-_MOVES = (_aten._to_copy, _aten.clone, _aten.cat, _aten.stack, _aten.index, _aten.index_select)
+_CLONES = (_aten._to_copy, _aten.clone)
+_MOVES = (*_CLONES, _aten.cat, _aten.stack, _aten.index, _aten.index_select)
 _HEAD, _EMBEDDING = re.compile(r"(lm_head|output|embed_out)\.weight$"), re.compile("embed|wte")
 
 View = tuple[int, tuple[int, ...], tuple[int, ...], int]  # offset, shape, strides, itemsize
+# A view of one of the version's tensors, then perhaps a view of a clone of that, and so on.
+Path = tuple[View, ...]
+
+
+class _Part(NamedTuple):
+    name: str  # of the tensor
+    path: Path
+    share: Fraction
 
 
 @dataclass
 class Reads:
     """By the tensor's name."""
 
-    views: dict[str, set[View]] = field(default_factory=lambda: defaultdict(set))
+    # The parts that are used, each with its share of the tensor.
+    parts: dict[str, dict[Path, Fraction]] = field(default_factory=lambda: defaultdict(dict))
     # From one dtype to another, or to the same.
     casts: dict[str, set[tuple[Any, Any]]] = field(default_factory=lambda: defaultdict(set))
     writes: bool = False  # whether the load changes any of the tensors that it is given
@@ -44,8 +54,8 @@ class Reads:
         whole = cls()
         for rank in ranks:
             whole.writes |= rank.writes
-            for name, views in rank.views.items():
-                whole.views[name] |= views
+            for name, parts in rank.parts.items():
+                whole.parts[name] |= parts
             for name, casts in rank.casts.items():
                 whole.casts[name] |= casts
         return whole
@@ -60,10 +70,10 @@ class Reads:
         ]
         unneeded = {*fit.spare, *fit.towers}
         for name, tensor in tensors.items():
-            read_bytes = sum(prod(shape) * size for _, shape, _, size in self.views[name])
-            if read_bytes >= tensor.nbytes or name in unneeded:
+            share = sum(self.parts[name].values())
+            if share >= 1 or not tensor.nbytes or name in unneeded:
                 continue
-            if read_bytes:
+            if share:
                 found.append(f"it uses only a part of {name}, of shape {list(tensor.shape)}")
             elif _HEAD.search(name) or name in fit.copies:
                 if not self._embedding_like(tensor, tensors):
@@ -75,7 +85,7 @@ class Reads:
     def conditions(self, tensors: dict[str, Any], fit: Fit, dtype: Any) -> Conditions:
         """On which a later version has no `faults`, if this one has none."""
         unneeded = {*fit.spare, *fit.towers}
-        unread = [it for it in tensors if not self.views[it] and it not in unneeded]
+        unread = [it for it in tensors if not self.parts[it] and it not in unneeded]
         zeros = [it for it in unread if it.endswith(".bias") and it not in fit.copies]
         copies = {it: self._embedding_like(tensors[it], tensors) for it in unread}
         return Conditions(
@@ -86,45 +96,81 @@ class Reads:
 
     def _embedding_like(self, head: Any, tensors: dict[str, Any]) -> str | None:
         for name, it in tensors.items():
-            is_used = self.views[name] and _EMBEDDING.search(name)
+            is_used = self.parts[name] and _EMBEDDING.search(name)
             if is_used and it.dtype == head.dtype and _has_same_bits(it, head):
                 return name
         return None
 
 
 class Watch(TorchDispatchMode):  # type: ignore[misc]
-    def __init__(self, tensors: dict[str, Any]) -> None:
+    def __init__(self, tensors: dict[str, Any], is_quantized: bool) -> None:
         super().__init__()
-        self.reads = Reads()
+        self._reads = Reads()
         self._spans = sorted(
             (it.data_ptr(), it.nbytes, n) for n, it in tensors.items() if it.nbytes
         )
-        self._copies = WeakIdKeyDictionary()  # by storage: whose values a loader has moved there
+        # A quantized model's kernels take its scales in dtypes of their own.
+        self._follows_parameters = not is_quantized
+        # These are by storage, and forget one that is freed.
+        self._copies = WeakIdKeyDictionary()  # whose values a loader has moved there
+        self._parameters = WeakIdKeyDictionary()  # whose values it has put there to stay
+        self._clones = WeakIdKeyDictionary()  # the `_Part` that it is a clone of
+        self._cloned: set[_Part] = set()
+        self._read_through: set[tuple[str, Path]] = set()  # those whose clone has been read
+
+    def reads(self) -> Reads:
+        """After the load. Of a clone that is gone, only what was read from it has been used."""
+        kept = set(self._clones.values())
+        for part in self._cloned:
+            if part in kept or (part.name, part.path) not in self._read_through:
+                self._reads.parts[part.name][part.path] = part.share
+        return self._reads
 
     def __torch_dispatch__(self, op: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = op(*args, **(kwargs or {}))
-        self.reads.writes |= any(map(self._span_of, _written(op, args, kwargs or {})))
+        self._reads.writes |= any(map(self._span_of, _written(op, args, kwargs or {})))
         # A reload first tries each loader on a parameter without memory.
         if op.is_view or getattr(result, "is_meta", False):
             return result
         kind = op.overloadpacket
-        for source in tree_leaves(args[1:] if kind is _aten.copy_ else args):
-            names = self._note(source) if _has_memory(source) else set()
-            if names and kind in _MOVES:
-                self._copies.setdefault(result.untyped_storage(), set()).update(names)
-            if names and kind in _CASTS:
-                for name in names:
-                    self.reads.casts[name].add((source.dtype, result.dtype))
+        for source in filter(_has_memory, tree_leaves(args[1:] if kind is _aten.copy_ else args)):
+            self._note_part(kind, source, result)
+            self._note_dtypes(kind, source, result)
         return result
 
-    def _note(self, source: Any) -> set[str]:
-        """Returns the tensors whose values it holds."""
+    def _note_part(self, kind: Any, source: Any, result: Any) -> None:
         if span := self._span_of(source):
-            start, _, name = span
-            view = source.data_ptr() - start, tuple(source.shape), source.stride(), source.itemsize
-            self.reads.views[name].add(view)
-            return {name}
-        return set(self._copies.get(source.untyped_storage(), ()))
+            start, size_bytes, name = span
+            whole = _Part(name, (), Fraction(1))
+        elif whole := self._clones.get(memory := source.untyped_storage()):
+            start, size_bytes = memory.data_ptr(), memory.nbytes()
+            self._read_through.add((whole.name, whole.path))
+        else:
+            return
+        view = source.data_ptr() - start, tuple(source.shape), source.stride(), source.itemsize
+        share = whole.share * Fraction(source.nbytes, size_bytes or 1)
+        part = _Part(whole.name, (*whole.path, view), share)
+        if kind in _CLONES and _has_memory(result):
+            self._clones[result.untyped_storage()] = part
+            self._cloned.add(part)
+        else:
+            self._reads.parts[part.name][part.path] = share
+
+    def _note_dtypes(self, kind: Any, source: Any, result: Any) -> None:
+        if kind not in (*_MOVES, *_CASTS):
+            return
+        span, memory = self._span_of(source), source.untyped_storage()
+        given = {span[2]} if span else set(self._copies.get(memory, ()))
+        loaded = set(self._parameters.get(memory, ()))
+        if given and kind in _MOVES:
+            self._copies.setdefault(result.untyped_storage(), set()).update(given)
+        staying = loaded | (given if kind is _aten.copy_ else set())
+        if staying and self._follows_parameters and _has_memory(result):
+            self._parameters.setdefault(result.untyped_storage(), set()).update(staying)
+        if kind in _CASTS:
+            is_narrowed = result.is_floating_point() and result.itemsize < source.itemsize
+            for name in given | (loaded if is_narrowed else set()):
+                self._reads.casts[name].add((source.dtype, result.dtype))
 
     def _span_of(self, tensor: Any) -> tuple[int, int, str] | None:
         """Of the version's tensor that it is a view of."""
