@@ -13,5 +13,15 @@ A parameter that changes at once after two loads in a row is taken for one that 
 
 **Not taken.** Ignoring any parameter that has changed twice: a weak cell flips again and again.
 
-**Still open.** Answers before a pass are wrong. Nothing sees an adapter's slot, what a kernel has packed outside the parameters (on a CPU, vLLM's matrices), vLLM's later engines under data parallelism or any under `--enable-eplb`, or the copies that the transformers engine makes of converted weights.
-An independent test also found that two flipped sign bits in one parameter cancel in vLLM's sum, which has the parameter's own width. A wider one may need a copy on the device. On loaded cores it once waited 45 s in vain, perhaps since a pass's time includes its wait for the engine.
+**Later fixes.**
+
+| What was missed | Now | Test |
+|---|---|---|
+| Two flipped sign bits cancelled in vLLM's sum, as an independent test found | The sums of rows and of columns are hashed. On one core, 134 MB took 37, 37 and 38 ms, against 14 each time before. Passes are that much rarer once they take over 0.3 s. | `test_no_two_flips_cancel_in_a_checksum` |
+| vLLM's slots for an adapter | They are summed too, anew after each load. | "rot" in `test_odd_layers_are_reloaded_like_a_fresh_models_or_refused` |
+| vLLM's packed matrices on a CPU | Each kernel multiplies a fixed input. That misses damage which the product's rounding hides. | The same |
+| Later engines under data parallelism | All are asked. No such server was run. | `test_every_engine_of_a_data_parallel_server_gives_its_checksums` |
+| The transformers engine's copies | They are hashed, and rot has the model built again. | `test_rot_in_a_converted_copy_is_found_and_loaded_over` |
+
+**Still open.** Answers before a pass are wrong. Nothing sees SGLang's slots for an adapter, vLLM's buffers, what other kernels keep outside the parameters, or any of vLLM under `--enable-eplb`.
+On loaded cores an independent test once waited 45 s in vain, perhaps since a pass's time includes its wait for the engine.

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import numpy as np
 import openai
@@ -25,7 +26,7 @@ from safetensors.torch import load_file
 import weightrelay
 from tests.cluster.kit import openai_options
 from tests.conftest import Launch
-from tests.engines.adapters import error_of
+from tests.engines.adapters import base_model, error_of, train, version_of, with_lora
 from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids, prompt_ids
 from tests.engines.models import (
     EOS,
@@ -40,6 +41,7 @@ from tests.engines.models import (
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
+from weightrelay.integrations import scrub
 from weightrelay.integrations.transformers.choices import Reply, Token, Vocabulary
 from weightrelay.integrations.transformers.engine import TransformersEngine
 from weightrelay.integrations.transformers.options import Completion
@@ -765,3 +767,21 @@ def test_a_cap_on_attention_scores_is_applied(start: Start, tmp_path: Path) -> N
     model.set_attn_implementation("eager")
     driver = start()
     assert error_of(driver, driver.load(save(model, tmp_path / "capped")), model) < 1e-3
+
+
+def test_rot_in_a_converted_copy_is_found_and_loaded_over(start: Start, tmp_path: Path) -> None:
+    """Under an adapter, the next load would otherwise keep the joined experts."""
+    trained = with_lora(base_model("qwen3_moe"), target_modules=["q_proj"])
+    driver, version = start(), version_of(trained, tmp_path / "version")
+
+    async def rot_until_found(load: Load) -> None:
+        for _ in range(1000):
+            model_in(driver).model.layers[0].mlp.experts.down_proj.data += 1
+            await driver.collect(driver.request(load, prompt=[1], max_tokens=1))
+
+    with patch.multiple(scrub, _LEAST_REST_S=0, _REST_PER_PASS=0):
+        with pytest.raises(Unavailable, match=r"experts\.down_proj was damaged"):
+            driver.run(rot_until_found(driver.load(version)))
+        assert error_of(driver, driver.load(version), trained) < 1e-4
+        later = version_of(train(trained, 0.01), tmp_path / "later")
+        assert error_of(driver, driver.load(later), trained) < 1e-4

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING
 
 from weightrelay.errors import BadConfig, Rejected, Unavailable, WeightRelayError
+from weightrelay.integrations.scrub import Checksums, Scrub
 from weightrelay.integrations.transformers.choices import Choice, Prompt, Reply, Step
 from weightrelay.integrations.transformers.options import Chat, EngineOptions, parse
 from weightrelay.runtime.logging import logger
@@ -47,6 +48,7 @@ class TransformersEngine:
         self._waiting: deque[deque[Prompt]] = deque()  # for each request, which take turns
         self._inboxes: dict[Reply, asyncio.Queue[_Mail]] = {}
         self._runner: asyncio.Task[None] | None = None
+        self._scrub = Scrub()
         self.policy: Policy | None = None
         self.maps_buffer = True
 
@@ -56,8 +58,10 @@ class TransformersEngine:
     async def load(self, load: Load) -> None:
         if load.follows is None or load.follows != self._followed:
             await self._halt()
+        await self._scrub.end()
         await in_thread(self._thread, self._bind, load)
         self._token = load.token
+        self._scrub.begin(self._checksums)
         self._wake()
 
     async def pause(self) -> None:
@@ -66,10 +70,12 @@ class TransformersEngine:
             await asyncio.wait([self._runner])
 
     async def holds(self, token: str) -> bool:
+        self._scrub.check()
         return token == self._token
 
     async def close(self) -> None:
         await self._halt()
+        await self._scrub.end()
         await in_thread(None, self._thread.shutdown)
         self.policy = None
 
@@ -86,10 +92,12 @@ class TransformersEngine:
             while reply.running_count and (mail := await inbox.get()):
                 if isinstance(mail, Unavailable):
                     raise mail
+                self._scrub.check()
                 reply.note(*mail)
                 if request.is_streamed:
                     yield reply.chunk(mail[0])
             has_ended, reply.is_wanted = not reply.running_count, False
+            self._scrub.check()
             for choice in reply.cut():
                 if request.is_streamed:
                     yield reply.chunk(choice)
@@ -110,6 +118,9 @@ class TransformersEngine:
             some = map(speller.add, ids[at : at + _DECODED_AT_ONCE])
             await in_thread(self._thread, texts.extend, some)
         return request.text_field("".join(texts) + speller.pending)
+
+    async def _checksums(self) -> Checksums:
+        return await in_thread(self._thread, self.policy.checksums) if self.policy else {}
 
     async def _tokenize(self, request: Request) -> Reply:
         asked, policy = parse(request), self._policy_for(request)
@@ -192,7 +203,10 @@ class TransformersEngine:
     def _bind(self, load: Load) -> None:
         policy, self.policy = self.policy, None  # After a failure nothing points into a buffer.
         self.maps_buffer = True
-        self.policy = policy if policy and policy.move_to(load) else self._build(load)
+        is_kept = policy and not self._scrub.found_rot and policy.move_to(load)
+        if not (is_kept and policy and policy.has_copies):
+            self._scrub.forget()
+        self.policy = policy if is_kept else self._build(load)
 
     def _build(self, load: Load) -> "Policy":
         try:

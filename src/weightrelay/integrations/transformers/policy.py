@@ -18,6 +18,7 @@ from transformers.cache_utils import DynamicLayer, DynamicSlidingWindowLayer
 from weightrelay.errors import BadConfig, BadWeights, Rejected
 from weightrelay.integrations.fit import fit_of, refusal
 from weightrelay.integrations.precision import beyond, dtype_for
+from weightrelay.integrations.scrub import OF_ONE_LOAD
 from weightrelay.integrations.tokenizer import check_has_tokenizer
 from weightrelay.integrations.transformers.adapter import dtype_under, fill, inject
 from weightrelay.integrations.transformers.batch import Batch, can_pad
@@ -28,6 +29,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import core_count
 from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data, is_adapter
 from weightrelay.weights.difference import some_of
+from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.torch_views import TorchViews
 from weightrelay.worker.engine import Load
 
@@ -60,16 +62,16 @@ class Policy:
             if faults:
                 raise refusal(faults) from error
             raise
-        self._dtype = self.model.dtype
-        self._places, self._has_copies = _find_places(self.model, base)
+        self._dtype, self._mapped = self.model.dtype, _addresses(tensors)
+        self._places, self.has_copies = _find_places(self.model, base)
         self._adapter_places = inject(adapter, self.model) if adapter else {}
         fill(self._adapter_places, tensors, self._dtype)
         self._pads = can_pad(self.model)
         # Of the base that those are copies of, if the next version is likely to have it too.
         self._copied: str | None = None
-        if self._has_copies and adapter:
+        if self.has_copies and adapter:
             self._copied = base_hash_of_data(load.layout, load.data)
-        elif self._has_copies:
+        elif self.has_copies:
             logger.warning("transformers converts these weights, so each load may make a copy")
         text = self.model.config.get_text_config()
         self._size: int = text.vocab_size
@@ -90,17 +92,29 @@ class Policy:
         """Afterwards nothing points into the buffer, until the next `move_to`."""
         for tensor in [*self.model.parameters(), *self.model.buffers()]:
             tensor.data = tensor.data.clone()
+        self._mapped = set()
 
     def move_to(self, load: Load) -> bool:
         """False if the model has to be built again."""
-        if not self.fits(load) or (self._has_copies and not self._has_base_of(load)):
+        if not self.fits(load) or (self.has_copies and not self._has_base_of(load)):
             return False
         tensors = _view_tensors(load)
+        self._mapped = _addresses(tensors)
         for place in self._places:
             dtype, *where = place.view
             place.tensor.data = tensors[place.name].view(dtype).as_strided(*where)
         fill(self._adapter_places, tensors, self._dtype)
         return True
+
+    def checksums(self) -> dict[str, bytes]:
+        """Of the tensors that are not in the buffer, where the worker's scrub would see them."""
+        state, found = self.model.state_dict(keep_vars=True), {}
+        moving = {*self._adapter_places.values(), *(it.tensor for it in self._places)}
+        for name, it in state.items():
+            if it.numel() and it.untyped_storage().data_ptr() not in self._mapped:
+                data = it.detach().contiguous().view(-1).view(torch.uint8).numpy().data
+                found[name + OF_ONE_LOAD * (it in moving)] = hash_chunk(data)
+        return found
 
     def new_batch(self) -> Batch:
         return Batch(self.model, pads=self._pads)
@@ -171,6 +185,10 @@ def _view_tensors(load: Load) -> dict[str, torch.Tensor]:
         if tensor.dtype.array_name is None:
             raise BadWeights(f"torch has no {tensor.dtype.name}: convert tensor {tensor.name!r}")
     return dict(TorchViews(load.layout, load.data))
+
+
+def _addresses(tensors: dict[str, torch.Tensor]) -> set[int]:
+    return {it.untyped_storage().data_ptr() for it in tensors.values()}
 
 
 def _fitted(
