@@ -4,7 +4,10 @@ import asyncio
 import contextlib
 import copy
 import json
+import os
 import shutil
+import subprocess
+import sys
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
@@ -723,6 +726,23 @@ class TestSglang(Contract):
             server.post("/update_weight_version", {"new_version": label})
         driver.assert_serves(driver.load(old), old)
 
+    def test_its_draws_follow_from_its_load_and_not_from_its_start(self, driver: Driver) -> None:
+        def sample(load: Load) -> list[int]:
+            driver.run(driver.engine.load(load))
+            return ids(driver.ask(load, temperature=1))
+
+        one, other = (
+            replace(driver.offer(driver.subject.versions[0]), token=it * 32) for it in "ab"
+        )
+        sample(other)  # A first load makes draws of its own.
+        assert sample(one) == sample(one) != sample(other)
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ignores a request's seed")
+    def test_a_seed_repeats_a_rollout(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[0])
+        one, other = (ids(driver.ask(load, temperature=1, seed=7, max_tokens=24)) for _ in range(2))
+        assert one == other
+
 
 def test_a_decoding_has_the_chats_reasoning_or_is_refused(tmp_path: Path) -> None:
     path = (folder := save(tiny_model(1).float(), tmp_path / "model")) / "tokenizer.json"
@@ -796,6 +816,14 @@ def test_rotary_settings_that_sglang_would_mistake_are_the_trainers(
     )
     with driving(folder, *arguments) as driver:
         assert_has_logprobs_of(model, driver, driver.load(folder))
+
+
+def test_parts_that_no_server_here_runs_are_corrected() -> None:
+    environment = os.environ | {"PYTHONPATH": f"{sys.prefix}/sglang"}
+    command = [sys.executable, "-m", "tests.engines.sglang_layers"]
+    found = json.loads(subprocess.check_output(command, env=environment).splitlines()[-1])
+    right = {"gemma3": 0, "apertus": 0, "ministral3": 8, "window": 7, "seed None": 3, "seed 7": 3}
+    assert found == pytest.approx(right, abs=1e-4)
 
 
 class TestRelease:

@@ -25,14 +25,51 @@ def _olmo3_config(init: Callable[..., None], config: Any, *given: Any, **named: 
 def _olmo3_attention(
     init: Callable[..., None], layer: Any, config: Any, layer_id: int = 0, *more: Any, **named: Any
 ) -> None:
-    from sglang.srt.layers.rotary_embedding import get_rope
-
     init(layer, config, layer_id, *more, **named)
     if by_type := getattr(config, "rotary_by_layer_type", None):
-        own, size = by_type[config.layer_types[layer_id]], layer.head_dim
-        layer.rotary_emb = get_rope(
-            size, size, config.max_position_embeddings, own["rope_theta"], rope_scaling=own
-        )
+        _rotate_by(by_type[config.layer_types[layer_id]], layer, config)
+
+
+def _gemma3_attention(
+    init: Callable[..., None], layer: Any, layer_id: int, config: Any, *more: Any, **named: Any
+) -> None:
+    """Its path for AMX rotates by a table of the layer's own, which it makes with no scaling."""
+    from sglang.srt.models import gemma3_causal
+
+    init(layer, layer_id, config, *more, **named)
+    if gemma3_causal._is_cpu and gemma3_causal._is_cpu_amx_available:
+        _rotate_by(config.rope_parameters[config.layer_types[layer_id]], layer, config)
+
+
+def _ministral3_attention(
+    init: Callable[..., None], layer: Any, config: Any, *more: Any, **named: Any
+) -> None:
+    """It scales its queries beyond this length, which it looks for outside the rotary settings."""
+    init(layer, config, *more, **named)
+    if length := config.rope_parameters.get("original_max_position_embeddings"):
+        layer.max_position_embeddings = length
+
+
+def _generic_attentions(create: Callable[[Any], Any], model: Any) -> Any:
+    """For a model that it takes from transformers, whose window counts the token itself."""
+    layers = create(model)
+    for layer in layers.values():
+        layer.sliding_window_size -= layer.sliding_window_size > 0
+    return layers
+
+
+def _rotate_by(settings: dict[str, Any], layer: Any, config: Any) -> None:
+    from sglang.srt.layers.rotary_embedding import get_rope
+
+    size, length = layer.head_dim, config.max_position_embeddings
+    layer.rotary_emb = get_rope(size, size, length, settings["rope_theta"], rope_scaling=settings)
+
+
+def _in_the_models_dtype(init: Callable[..., None], *given: Any, **named: Any) -> None:
+    """Apertus's activation would keep its parameters in BF16, and compute with them so."""
+    import torch
+
+    init(*given, **{"dtype": torch.get_default_dtype()} | named)
 
 
 def _load_llama(load: Callable[..., Any], model: Any, *given: Any, **named: Any) -> Any:
@@ -54,5 +91,9 @@ HOOKS: dict[str, Callable[..., Any]] = {
     f"{_DYNAMIC}._compute_cos_sin_cache": _unscaled_rotary_table,
     "configs.olmo3.Olmo3Config.__init__": _olmo3_config,
     "models.olmo2.Olmo2Attention.__init__": _olmo3_attention,
+    "models.gemma3_causal.Gemma3Attention.__init__": _gemma3_attention,
+    "models.ministral3.Ministral3Attention.__init__": _ministral3_attention,
+    "models.transformers.TransformersBase._create_attention_instances": _generic_attentions,
+    "layers.activation.XIELU.__init__": _in_the_models_dtype,
     "models.llama.LlamaForCausalLM.load_weights": _load_llama,
 }

@@ -15,7 +15,7 @@ from sglang.srt.plugins import load_plugins
 from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 from sglang.utils import TypeBasedDispatcher
 
-from weightrelay.integrations.sglang import corrections, door, sampling
+from weightrelay.integrations.sglang import corrections, door, sampling, seeds
 from weightrelay.integrations.sglang.settings import PROTOCOL, PROTOCOL_KEY
 
 
@@ -42,6 +42,7 @@ _HOOKS: dict[str, Callable[..., Any]] = {
     **corrections.HOOKS,
     **door.HOOKS,
     **sampling.HOOKS,
+    **seeds.HOOKS,
 }
 
 
