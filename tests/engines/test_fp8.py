@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 import torch
 import transformers
-from safetensors.torch import load_file
+from safetensors.torch import load_file, save_file
 from vllm.utils.deep_gemm import per_block_cast_to_fp8
 
 import weightrelay
@@ -64,6 +64,23 @@ def test_the_bits_are_those_of_vllm_s_quantiser(kind: str, config: Any, tmp_path
     (model := models.tiny_model(1, kind, **config)).save_pretrained(tmp_path)
     quantize_as_vllm(expected := load_file(tmp_path / "model.safetensors"))
     assert published(model, quantize=ANY_WIDTH) == bits_of(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K24: it reads 192 rows as twice 96")
+def test_transformers_alone_reads_an_export_rightly(tmp_path: Path) -> None:
+    folder = models.save(model := models.tiny_model(1, "llama", **RAGGED), tmp_path)
+    tensors = {
+        name: torch.frombuffer(bytearray(data), dtype=getattr(torch, kind)).reshape(shape)
+        for name, (kind, shape, data) in published(model, quantize="fp8_block").items()
+    }
+    save_file(tensors, folder / "model.safetensors", {"format": "pt"})
+    with TensorFiles(folder) as weights:
+        files = with_quantization(read_files(folder), weights.layout)
+    (folder / "config.json").write_bytes(files["config.json"])
+    read = transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
+    for name, weight in read.state_dict().items():
+        if (scales := tensors.get(f"{name}_scale_inv")) is not None:
+            assert weight.equal(plain_fp8.dequantized(tensors[name], scales)), name
 
 
 @pytest.fixture

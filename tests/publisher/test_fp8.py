@@ -200,7 +200,7 @@ def test_experts_that_are_kept_are_listed_as_engines_name_them(
 @pytest.mark.parametrize(
     ("module", "names"),
     [
-        ("visual.blocks.0.attn", ["qkv", "q_proj", "k_proj", "v_proj"]),  # Qwen2.5-VL
+        ("visual.blocks.0.attn", ["qkv", "q_proj", "k_proj", "v_proj", "qkv_proj"]),  # Qwen2.5-VL
         ("vision_tower.layers.0.self_attn", ["out_proj", "proj"]),  # Gemma 3
         ("model.layers.1.self_attn", ["qkv_proj", "q_proj", "k_proj", "v_proj"]),
         ("model.layers.1.mlp", ["gate_up_proj", "gate_proj", "up_proj"]),
@@ -213,6 +213,29 @@ def test_a_matrix_that_is_kept_is_listed_as_sglang_looks_it_up(
     files = with_quantization({"config.json": b"{}"}, layout_from(shapes, how={DOWN: "fp8_block"}))
     listed = json.loads(files["config.json"])["quantization_config"]["ignored_layers"]
     assert set(listed) == {"lm_head", *(f"{module}.{it}" for it in names)}
+
+
+@pytest.mark.parametrize(
+    ("own", "vllms"),
+    [
+        (
+            "vision_tower.encoder.layers.0.self_attn.q_proj",
+            "vision_tower.vision_model.encoder.layers.0.self_attn.qkv_proj",
+        ),
+        ("model.visual.merger.gate_proj", "model.visual.merger.gate_up_proj"),
+        ("thinker.visual.blocks.0.attn.q", "thinker.visual.blocks.0.attn.qkv"),
+        ("language_model.model.model.layers.1.o_proj", "language_model.model.layers.1.o_proj"),
+        ("model.layers.1.mamba.in_proj", "model.layers.1.mixer.in_proj"),
+        pytest.param(
+            *("model.layers.1.self_attn.o_proj", "model.layers.1.o_proj"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K23: Falcon-H1's"),
+        ),
+    ],
+)
+def test_it_is_also_listed_as_vllm_looks_it_up(own: str, vllms: str) -> None:
+    shapes: Any = {DOWN: (128, 128), f"{own}.weight": (128, 128)}
+    files = with_quantization({"config.json": b"{}"}, layout_from(shapes, how={DOWN: "fp8_block"}))
+    assert vllms in json.loads(files["config.json"])["quantization_config"]["ignored_layers"]
 
 
 def test_integers_that_are_no_weights_do_not_pass_for_quantised_ones() -> None:

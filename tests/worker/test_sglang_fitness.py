@@ -70,7 +70,8 @@ def fitness_of(given: Json, fit: Fit, own: Json | None = None, **files: Json) ->
 def check(folder: Path, model: Any, given: Json, fit: Fit | None = None, **files: Json) -> Findings:
     fitness, findings = fitness_of(given, fit or Fit(), None, **files), Findings()
     fitness.check_names()
-    asyncio.run(Probe(model, str, folder).extend(findings, fitness.probed))
+    probe = Probe(model, str, folder, bool(fitness.folder.quantized_by))
+    asyncio.run(probe.extend(findings, fitness.probed))
     fitness.check_against(findings)
     assert not list(folder.iterdir())
     return findings
@@ -82,6 +83,14 @@ def test_experts_that_the_model_would_skip_are_refused(tmp_path: Path) -> None:
         check(tmp_path, Model(PLAIN), PLAIN | {fused: ONES}, Fit(fused=[fused]))
     with pytest.raises(BadWeights, match="publish the model, and not its state"):
         fitness_of(PLAIN | {fused: ONES}, Fit(fused=[fused]), PLAIN).check_names()
+
+
+def test_a_layer_that_sglang_wrongly_takes_for_fp8_is_refused(tmp_path: Path) -> None:
+    fp8, config = ONES.astype(float8_e4m3fn), {"quantization_config": {"quant_method": "fp8"}}
+    given = PLAIN | {"down.weight": fp8, "tower.out.weight": ONES}
+    check(tmp_path, Model(given), given, config=config)
+    with pytest.raises(BadWeights, match=r"takes tower\.out\.weight for quantized"):
+        check(tmp_path, Model(given | {"tower.out.weight": fp8}), given, config=config)
 
 
 def test_weights_that_every_load_repacks_do_not_hide_a_skipped_tensor(tmp_path: Path) -> None:

@@ -280,7 +280,10 @@ class SglangEngine:
                 return last.label, last.base_hash
         self._scrub.forget()
         probed = await in_thread(None, lambda: plan.fitness.probed)
-        await Probe(self._server, plan.label, plan.scratch_dir).extend(plan.findings, probed)
+        probe = Probe(
+            self._server, plan.label, plan.scratch_dir, bool(plan.fitness.folder.quantized_by)
+        )
+        await probe.extend(plan.findings, probed)
         await in_thread(None, plan.fitness.check_against, plan.findings)
         label = plan.label(load.token)
         handed = await in_thread(None, lambda: plan.fitness.handed)

@@ -108,6 +108,11 @@ class Fitness:
         return [it.name for it in self.probed if findings.writes.get(kind_of(it.name)) == set()]
 
     def _check_unrounded(self, findings: Findings, kinds: dict[str, str]) -> None:
+        if narrowed := [name for name, kind in kinds.items() if kind in findings.narrow]:
+            raise BadWeights(
+                f"SGLang takes {some_of(narrowed)} for quantized, and would round it with no scale:"
+                " list that layer in config.json's quantization_config as SGLang names it"
+            )
         beyond_fp32 = set(beyond("float32", self.load))
         for tensor in beyond(self.dtype, self.load):
             kind = kinds.get(tensor.name)

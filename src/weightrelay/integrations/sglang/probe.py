@@ -30,6 +30,7 @@ from weightrelay.weights.layout import Layout, Tensor
 
 _NUMBER = re.compile(r"(?<=\.)\d+(?=\.)")
 _MARK, _FINER_MARK = 1.0, 1.0 + 2.0**-14  # No dtype of 16 bits tells them apart.
+_NEAR_MARK = 1.0 + 2.0**-6  # Every dtype of 16 bits tells it from the mark, and none of 8.
 _MOST_WIDE_ELEMENTS = 1 << 23  # Only small tensors are ever kept in FP32, such as a router's.
 
 _Checksums = dict[tuple[int, str], str]  # by rank and parameter
@@ -46,6 +47,7 @@ class Findings:
     parameters: set[str] = field(default_factory=set)  # of SGLang's model, and its buffers
     writes: dict[str, set[str]] = field(default_factory=dict)  # which of those a tensor changes
     wide: set[str] = field(default_factory=set)  # tensors that it keeps in FP32
+    narrow: set[str] = field(default_factory=set)  # those that it keeps in under 16 bits
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +55,7 @@ class Probe:
     server: Server
     labelled: Callable[[str], str]  # makes the server's label for a token
     scratch_dir: Path
+    is_quantized: bool = False  # Only then may a parameter have under 16 bits.
 
     async def extend(self, findings: Findings, tensors: Iterable[Tensor]) -> None:
         """By the kinds among these that it lacks."""
@@ -78,9 +81,14 @@ class Probe:
         small = {it.name for it in block if math.prod(it.shape) <= _MOST_WIDE_ELEMENTS}
         widened = [replace(it, dtype=DTYPES["F32"]) if it.name in small else it for it in block]
         finely = _moved(last, await self._load(widened, marks | dict.fromkeys(small, _FINER_MARK)))
+        nearly = set(last)
+        if self.is_quantized:
+            nearly = _moved(last, await self._load(block, dict.fromkeys(marks, _NEAR_MARK)))
         findings.parameters |= {kind_of(name) for _, name in last}
         for name, parameters in moved.items():
             findings.writes[kind_of(name)] = {kind_of(it) for _, it in parameters}
+            if parameters and not parameters & nearly:
+                findings.narrow.add(kind_of(name))
             if name in small and parameters and parameters <= finely:
                 findings.wide.add(kind_of(name))
 
