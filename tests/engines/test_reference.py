@@ -1,6 +1,5 @@
 """What transformers computes for the self-check, a layer or a host at a time."""
 
-import json
 from pathlib import Path
 from typing import Any
 
@@ -9,16 +8,9 @@ import torch
 
 from tests.engines import models, test_fp8
 from tests.engines.adapters import base_model
-from weightrelay.integrations.reference import Question, Reference
-from weightrelay.integrations.reference_model import reference_of
+from tests.engines.references import TOKENS, in_integers, reference
+from weightrelay.integrations.reference import Reference
 from weightrelay.weights.layout import layer_of
-
-TOKENS = list(range(5, 25))
-
-
-def reference(folder: Path, more: Any = (), **asked: Any) -> Reference:
-    config = json.loads((folder / "config.json").read_text()) | dict(more)
-    return reference_of(Question(config, str(folder / "model.safetensors"), TOKENS, **asked))
 
 
 @pytest.mark.parametrize("kind", ["qwen2", "qwen3_moe", "gpt_oss"])
@@ -67,9 +59,22 @@ def test_each_host_goes_on_from_the_one_before(tmp_path: Path) -> None:
     assert found.exact and found == reference(whole)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W45: only FP8 is dequantized")
+@pytest.mark.parametrize("bits", [8, 4])
+def test_compressed_tensors_are_those_of_the_rounded_weights(tmp_path: Path, bits: int) -> None:
+    def round_rows(tensors: dict[str, Any]) -> None:
+        for name in [it for it in tensors if it.endswith("_proj.weight")]:
+            scale = tensors[name].float().abs().amax(1, True) / (2 ** (bits - 1) - 1)
+            tensors[name] = ((tensors[name] / scale).round() * scale).bfloat16()
+
+    found = reference(in_integers(1, tmp_path, bits))
+    rounded = models.edited(tmp_path / "plain-1", tmp_path / "rounded", round_rows)
+    assert found.exact == reference(rounded).exact
+    assert found.departure(reference(rounded, {"rms_norm_eps": 0.01}).exact)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W45: GPTQ is not dequantized")
 def test_other_quantized_weights_are_compared_too(tmp_path: Path) -> None:
-    scheme = {"quant_method": "compressed-tensors", "ignore": ["re:.*"]}
+    scheme = {"quant_method": "gptq", "bits": 4, "dynamic": {"-:.*": {}}}
     assert reference(
         models.save(models.tiny_model(1), tmp_path), {"quantization_config": scheme}
     ).exact

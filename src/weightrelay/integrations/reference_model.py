@@ -1,7 +1,7 @@
 """Computes a `reference`, with transformers on the CPU. It runs in a process of its own.
 
 The model is laid over the version's file. What needs a copy is made for one layer at a time: FP32
-weights, stacked experts, and dequantized FP8.
+weights, stacked experts, and dequantized ones.
 """
 
 import base64
@@ -21,15 +21,9 @@ from transformers.modeling_utils import LoadStateDictConfig
 
 from weightrelay.integrations.fit import blank_model
 from weightrelay.integrations.reference import Question, Reference
+from weightrelay.integrations.reference_formats import Unknown, format_of
 from weightrelay.weights.adapter import PREFIX, is_adapter
 from weightrelay.weights.layout import layer_of
-
-_SCALES = "_scale_inv"
-_FP8_MOST = 448
-
-
-class _Unknown(Exception):
-    """transformers can't compute this model, whatever its weights are."""
 
 
 class _StageEnded(Exception):
@@ -41,7 +35,7 @@ def reference_of(asked: Question) -> Reference:
         model = _Model(asked)
         given = load(base64.b64decode(asked.states)) if asked.states else {}
         found = {it: model.run(it == "exact", given.get(it)) for it in ("rounded", "exact")}
-    except _Unknown as error:
+    except Unknown as error:
         return Reference(unknown=str(error))
     if not asked.is_last:
         return Reference(states=base64.b64encode(save(found)).decode())
@@ -52,9 +46,7 @@ class _Model:
     def __init__(self, asked: Question) -> None:
         self._asked, config = asked, dict(asked.config)
         scheme = config.pop("quantization_config", None) or config.get("compression_config") or {}
-        self._block: Any = scheme.get("quant_method") == "fp8" and scheme.get("weight_block_size")
-        if scheme and not self._block:
-            raise _Unknown("it is quantized otherwise than in blocks of FP8")
+        self._format = format_of(scheme)
         tensors = {name: it for name, it in load_file(asked.path).items() if not is_adapter(name)}
         self._model = model = _without_weights(config, _dtype_of(tensors))
         self._numbers = {
@@ -66,7 +58,7 @@ class _Model:
         # By their layer. Those under None are loaded for good.
         self._tensors = defaultdict[int | None, dict[str, Any]](dict)
         for name, tensor in tensors.items():
-            is_copied = "experts." in name or name.removesuffix(_SCALES) + _SCALES in tensors
+            is_copied = "experts." in name or self._format.is_quantized(name, tensors)
             self._tensors[layer_of(name) if is_copied and self._numbers else None][name] = tensor
         self._load(self._tensors.pop(None, {}))
         for one, other in model.all_tied_weights_keys.items():
@@ -103,7 +95,7 @@ class _Model:
             layer.register_forward_pre_hook(self._enter)
             layer.register_forward_hook(self._leave)
             for part in layer.modules():
-                if self._block and isinstance(part, torch.nn.Linear):
+                if self._format.input_dtype and isinstance(part, torch.nn.Linear):
                     part.register_forward_pre_hook(self._round_input)
         if asked.states and (embedding := model.get_input_embeddings()).weight.is_meta:
             # NaN, so that a model which uses more of it than its shape gives no answer.
@@ -121,10 +113,7 @@ class _Model:
                 model.get_submodule(path).register_forward_hook(partial(_add_lora, a, b))
 
     def _load(self, tensors: dict[str, Any]) -> None:
-        model, plain = self._model, dict(tensors)
-        for name in tensors:
-            if name + _SCALES in tensors:
-                plain[name] = _dequantized(tensors[name], plain.pop(name + _SCALES), self._block)
+        model, plain = self._model, self._format.dequantized(tensors)
         how = LoadStateDictConfig(
             dtype=(dtype := model.config.dtype),
             dtype_plan=model._get_dtype_plan(dtype),
@@ -153,18 +142,17 @@ class _Model:
         return states
 
     def _round_input(self, _: object, given: tuple[Any, ...]) -> Any:
-        """As an engine does before it multiplies by FP8, so that this counts as rounding."""
-        if self._is_wide:
-            return None
-        scales = given[0].abs().amax(-1, keepdim=True).float().clamp(min=1e-10) / _FP8_MOST
-        return ((given[0] / scales).to(torch.float8_e4m3fn).float() * scales).to(given[0].dtype)
+        """As an engine does for quantized weights, so that this counts as rounding."""
+        return None if self._is_wide else self._format.rounded(given[0])
 
 
 def _dtype_of(tensors: dict[str, Any]) -> Any:
     """As an engine picks its own."""
     counts = Counter[Any]()
     for tensor in tensors.values():
-        counts[tensor.dtype] += tensor.numel() * (tensor.itemsize > 1)
+        counts[tensor.dtype] += tensor.numel() * (
+            tensor.itemsize > 1 and tensor.is_floating_point()
+        )
     return counts.most_common(1)[0][0]
 
 
@@ -177,7 +165,7 @@ def _without_weights(config: dict[str, Any], dtype: Any) -> Any:
     try:
         blank = blank_model(config)
     except Exception as error:  # transformers may raise anything.
-        raise _Unknown(f"it has no such model: {error!r}"[:300]) from None
+        raise Unknown(f"it has no such model: {error!r}"[:300]) from None
     with torch.nn.modules.module.register_module_parameter_registration_hook(to_meta):
         # The default attention leaves out a cap on the scores.
         model = type(blank)._from_config(blank.config, dtype=dtype, attn_implementation="eager")
@@ -188,12 +176,7 @@ def _without_weights(config: dict[str, Any], dtype: Any) -> Any:
 def _check_is_loaded(module: Any, with_parts: bool) -> None:
     for name, parameter in module.named_parameters(recurse=with_parts):
         if parameter.is_meta:
-            raise _Unknown(f"its {type(module).__name__} also has {name}")
-
-
-def _dequantized(weight: Any, scales: Any, block: list[int]) -> Any:
-    each = scales.float().repeat_interleave(block[0], -2).repeat_interleave(block[1], -1)
-    return (weight.float() * each[..., : weight.shape[-2], : weight.shape[-1]]).bfloat16()
+            raise Unknown(f"its {type(module).__name__} also has {name}")
 
 
 def _add_lora(a: Any, b: Any, layer: Any, given: tuple[Any, ...], output: Any) -> Any:

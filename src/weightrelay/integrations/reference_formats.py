@@ -1,0 +1,107 @@
+"""Reads quantized weights for `reference_model`."""
+
+from typing import Any
+
+import torch
+
+Tensors = dict[str, Any]
+
+_COMPRESSED = ("int-quantized", "float-quantized", "naive-quantized", "pack-quantized")
+
+
+class Unknown(Exception):
+    """transformers can't compute this model, whatever its weights are."""
+
+
+class Plain:
+    """The format of weights that are not quantized, and the base of the others."""
+
+    input_dtype: Any = None  # to which an engine may round a layer's input
+
+    def is_quantized(self, name: str, tensors: Tensors) -> bool:
+        return False
+
+    def dequantized(self, tensors: Tensors) -> Tensors:
+        return dict(tensors)
+
+    def rounded(self, given: Any) -> Any:
+        """A layer's input, with a scale for each token."""
+        dtype = self.input_dtype
+        most = (torch.finfo if dtype.is_floating_point else torch.iinfo)(dtype).max
+        scales = given.abs().amax(-1, keepdim=True).float().clamp(min=1e-10) / most
+        scaled = given / scales if dtype.is_floating_point else (given / scales).round()
+        return (scaled.to(dtype).float() * scales).to(given.dtype)
+
+
+class _Fp8Blocks(Plain):
+    input_dtype = torch.float8_e4m3fn
+    _END = "_scale_inv"
+
+    def __init__(self, block: list[int]) -> None:
+        self._block = block
+
+    def is_quantized(self, name: str, tensors: Tensors) -> bool:
+        return name.removesuffix(self._END) + self._END in tensors
+
+    def dequantized(self, tensors: Tensors) -> Tensors:
+        plain, (rows, columns) = dict(tensors), self._block
+        for name, weight in tensors.items():
+            if (scales := plain.pop(name + self._END, None)) is not None:
+                each = scales.float().repeat_interleave(rows, -2).repeat_interleave(columns, -1)
+                each = each[..., : weight.shape[-2], : weight.shape[-1]]
+                plain[name] = (weight.float() * each).bfloat16()
+        return plain
+
+
+class _Compressed(Plain):
+    """That of the package compressed-tensors, which both engines install."""
+
+    _END = ".weight_scale"
+
+    def __init__(self, group: dict[str, Any], form: str) -> None:
+        from compressed_tensors.compressors import BaseCompressor  # type: ignore[import-not-found]
+        from compressed_tensors.quantization import QuantizationScheme  # type: ignore[import-not-found]
+
+        self._scheme = QuantizationScheme.model_validate(group)
+        self._compressor = BaseCompressor.get_value_from_registry(form)
+        is_float = (self._scheme.input_activations or self._scheme.weights).type == "float"
+        self.input_dtype = torch.float8_e4m3fn if is_float else torch.int8
+
+    def is_quantized(self, name: str, tensors: Tensors) -> bool:
+        layer, _, own = name.rpartition(".")
+        return own.startswith("weight") and layer + self._END in tensors
+
+    def dequantized(self, tensors: Tensors) -> Tensors:
+        plain, layers = {}, dict[str, Tensors]()
+        for name, tensor in tensors.items():
+            layer, _, own = name.rpartition(".")
+            if self.is_quantized(name, tensors):
+                layers.setdefault(layer, {})[own] = tensor
+            else:
+                plain[name] = tensor
+        for layer, parts in layers.items():
+            plain[f"{layer}.weight"] = self._compressor.decompress(parts, self._scheme)["weight"]
+        return plain
+
+
+def format_of(scheme: dict[str, Any]) -> Plain:
+    """Takes the `quantization_config`."""
+    if not scheme:
+        return Plain()
+    if (method := scheme.get("quant_method")) == "fp8" and scheme.get("weight_block_size"):
+        return _Fp8Blocks(scheme["weight_block_size"])
+    groups = list((scheme.get("config_groups") or {}).values())
+    has_more = any(map(scheme.get, ("sparsity_config", "transform_config", "kv_cache_scheme")))
+    if method == "compressed-tensors" and len(groups) == 1 and not has_more:
+        form, inputs = (
+            groups[0].get("format") or scheme.get("format"),
+            groups[0].get("input_activations"),
+        )
+        # With a fixed scale or fewer bits, an engine rounds inputs by more than `rounded` does.
+        is_fine = not inputs or (
+            (inputs.get("num_bits"), inputs.get("dynamic")) == (8, True)
+            and inputs.get("strategy") != "tensor"
+        )
+        if form in _COMPRESSED and is_fine:
+            return _Compressed(groups[0], form)
+    raise Unknown("it has no reference for this kind of quantization")
