@@ -10,4 +10,7 @@
 
 **Cost.** `features` from a vLLM with no worker before it are a 400.
 
-**Left.** The checksum has no key, since any worker must take what another has rendered, and an engine has no secret that they share. So a client that forges it can still kill the server.
+**A second fix.** The checksum had no key, so a client could forge it. Any worker must take what another has rendered, and listed replicas have certificates of their own. So all workers now have `shared.key`, with a key for each generation (`test_a_client_cannot_forge_a_rendered_image`).
+A cluster without keys has none, and trusts its clients anyway.
+
+**Not taken.** Trying each item in the image encoder first doubles that work, and an item that passes alone may still fail in a batch.

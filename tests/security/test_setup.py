@@ -59,10 +59,16 @@ def test_only_the_trust_folder_is_readable_by_others_and_it_holds_no_secret(tmp_
     assert [path for path in public if path.stat().st_mode & 0o022] == []
     published = "".join(path.read_text() for path in public[1:])
     assert "PRIVATE" not in published
-    for secret in ("trainer/signing.key", "store/signing.key", "client/api-key"):
+    for secret in (
+        "trainer/signing.key",
+        "store/signing.key",
+        "client/api-key",
+        "worker/shared.key",
+    ):
         assert (keys / secret).read_text().strip() not in published
-    for role in ("relay", "worker", "operator"):
+    for role in ("relay", "operator"):
         assert [path.name for path in (keys / role).iterdir()] == ["tls.pem"]
+    assert {path.name for path in (keys / "worker").iterdir()} == {"tls.pem", "shared.key"}
 
     (tmp_path / "cluster.toml").unlink()
     assert_one_clear_line(cli("init", "--dir", tmp_path, "--name=lab", *HOSTS), "keys exists")

@@ -13,7 +13,8 @@ from weightrelay.integrations import reference, scrub
 from weightrelay.integrations.sglang.departures import check_computes_as_configured
 from weightrelay.integrations.sglang.requests import check_gives_own_logprobs
 from weightrelay.integrations.sglang.settings import Settings
-from weightrelay.integrations.vllm import features
+from weightrelay.integrations.vllm import gate
+from weightrelay.integrations.vllm.self_check import mismatch
 
 
 def test_a_comparison_that_timed_out_is_made_again_after_a_restart(tmp_path: Path) -> None:
@@ -48,12 +49,24 @@ def test_a_parameter_that_the_engine_itself_writes_costs_only_one_load() -> None
         assert asyncio.run(load_twice(scrub.Scrub())) == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the checksum has no key")
-def test_a_client_cannot_forge_a_rendered_image() -> None:
-    forged = {"mm_hashes": {"image": ["a"]}, "mm_placeholders": {"image": [{"length": 99}]}}
-    features.add_checksums(forged)
-    with pytest.raises(Rejected):
-        features.check_are_as_rendered(forged)
+def test_a_new_adapter_over_the_same_base_is_watched_from_its_own_load_on() -> None:
+    async def finds_rot(watch: scrub.Scrub, *checksums: int) -> bool:
+        passes = itertools.chain(checksums, itertools.repeat(checksums[-1]))
+
+        async def read() -> scrub.Checksums:
+            return {"base": 0, f"slot{scrub.OF_ONE_LOAD}": next(passes)}
+
+        watch.begin(read)
+        for _ in range(10):
+            await asyncio.sleep(0)
+        await watch.end()
+        return watch.found_rot
+
+    async def load_adapters(watch: scrub.Scrub) -> list[bool]:
+        return [await finds_rot(watch, *it) for it in ([1], [2], [3, 4])]
+
+    with patch.multiple(scrub, _LEAST_REST_S=0, _REST_PER_PASS=0):
+        assert asyncio.run(load_adapters(scrub.Scrub())) == [False, False, True]
 
 
 @pytest.mark.xfail(strict=True, raises=Rejected, reason="W36: its steps have no hook")
@@ -65,3 +78,20 @@ def test_every_way_to_speculate_gives_logprobs_under_a_penalty() -> None:
 def test_sglang_takes_a_long_context_under_longrope() -> None:
     rope = {"short_factor": [1], "long_factor": [2], "original_max_position_embeddings": 16}
     check_computes_as_configured({"rope_parameters": rope}, 64)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K26: it allows for a GPU's noise")
+def test_a_reload_that_is_only_slightly_wrong_is_refused() -> None:
+    assert mismatch([[-1.02], [-1.02]], [[-1.0], [-1.0]])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step tells of no progress")
+def test_a_long_step_is_not_taken_for_a_hang() -> None:
+    async def health_after_16_s() -> int:
+        stepping, own = Mock(errored=False, is_paused=asyncio.Event().wait), gate.Gate(Mock())
+        with patch.object(gate, "time", Mock(monotonic=lambda: 0)) as clock:
+            own.health(stepping)
+            clock.monotonic = lambda: 16
+            return own.health(stepping)
+
+    assert asyncio.run(health_after_16_s()) != gate.STALLED

@@ -6,6 +6,7 @@ other folders are derived: `trust/` from all generations, and each role's from o
 
 import contextlib
 import datetime
+import hmac
 import ipaddress
 import os
 import secrets
@@ -26,6 +27,7 @@ from weightrelay.config import Cluster, split_address
 from weightrelay.errors import BadConfig
 from weightrelay.net.keyring import (
     KEYED_REPLICAS,
+    SHARED_KEYS,
     SIGNERS,
     Role,
     hash_api_key,
@@ -85,6 +87,7 @@ class Authority:
         for role in Role:
             issuer = etcd_ca if role is Role.ETCD else ca
             write_text(self._folder / role / "tls.pem", issuer.issue(role, self._hosts(role)).pem)
+        self._write_shared_keys()
         for replica in keyed_replicas(self._folder):
             self._issue_for(replica)
         for role in SIGNERS:
@@ -107,6 +110,14 @@ class Authority:
         ca = _Identity.read(self._generations()[-1] / "ca.pem")
         own = ca.issue(Role.WORKER, [replica_host_name(replica), *self._hosts(Role.WORKER)])
         write_text(self._folder / replica_folder(replica) / "tls.pem", own.pem)
+        if (shared := self._folder / Role.WORKER / SHARED_KEYS).exists():
+            write_text(self._folder / replica_folder(replica) / SHARED_KEYS, shared.read_text())
+
+    def _write_shared_keys(self) -> None:
+        """One of each generation, so that workers have one in common throughout a rotation."""
+        seeds = ((it / f"{Role.TRAINER}.key").read_bytes() for it in self._generations())
+        keys = (hmac.digest(it, SHARED_KEYS.encode(), "sha256").hex() + "\n" for it in seeds)
+        write_text(self._folder / Role.WORKER / SHARED_KEYS, "".join(keys))
 
     def name_new_hosts(self) -> None:
         """Issues again if a configured host is in no certificate. Only then are secrets needed."""

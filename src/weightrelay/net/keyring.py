@@ -49,6 +49,7 @@ class Role(StrEnum):
 SIGNERS = (Role.TRAINER, Role.STORE)  # These two are also the only ones that may reach etcd.
 
 KEYED_REPLICAS = "trust/replicas"  # the names of those whose hosts have a certificate of their own
+SHARED_KEYS = "shared.key"  # which every worker has, and no client
 
 
 def keyed_replicas(folder: Path) -> list[str]:
@@ -84,6 +85,8 @@ class _Loaded:
         self.channel = tls.Context(own / "tls.pem", trust / "ca.pem")
         issuer = x509.load_pem_x509_certificate((own / "tls.pem").read_bytes()).issuer
         self.tag = zlib.crc32(b"".join([issuer.public_bytes(), *sorted(self.channel.authorities)]))
+        # Earlier releases made none.
+        self.shared_keys = read_keys(own / SHARED_KEYS) if (own / SHARED_KEYS).exists() else []
         self.etcd = self.signing_key = None
         if role in SIGNERS:
             self.etcd = tls_context(
@@ -210,6 +213,10 @@ class Keyring:
         """The host name that the certificate of each of its hosts must have."""
         names = self._loaded.replica_names if self._loaded else {}
         return names.get(replica or "", Role.WORKER.host_name)
+
+    def shared_keys(self) -> list[bytes]:
+        """With these a worker marks what a client may bring back to any other."""
+        return self._loaded.shared_keys if self._loaded else []
 
     def knows_api_key(self, key: str) -> bool:
         loaded = self._loaded

@@ -291,6 +291,8 @@ class Setup:
     data_dir: Path  # the worker's, for logs and the like
     part: Part = WHOLE
     host: str = "127.0.0.1"  # this machine, as other workers reach it
+    # The workers' secrets of the moment, if the cluster has any. Any two have one in common.
+    shared_keys: Callable[[], list[bytes]] = list
 
     def options_as(self, kind: type[T]) -> T:
         try:

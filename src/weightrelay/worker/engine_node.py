@@ -1,6 +1,7 @@
 """A worker with an engine. It serves and reports the engine's version, not its buffers'."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Any
 
 from aiohttp import web
@@ -32,13 +33,18 @@ from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.stages import OwnStage
 
 
-def engine_for(cluster: Cluster, node: WorkerNode, make_engine: MakeEngine) -> Engine:
+def engine_for(
+    cluster: Cluster,
+    node: WorkerNode,
+    make_engine: MakeEngine,
+    shared_keys: Callable[[], list[bytes]] = list,
+) -> Engine:
     settings = cluster.engine
     assert settings is not None
     options = settings.options | settings.worker_options.get(node.name, {})
     part, host = node.model_part, split_address(node.address)[0]
     engine = make_engine(
-        Setup(node.name, settings.model, options, cluster.data_dir(node), part, host)
+        Setup(node.name, settings.model, options, cluster.data_dir(node), part, host, shared_keys)
     )
     if part != WHOLE and not isinstance(engine, SpanningEngine):
         raise BadConfig(
@@ -60,7 +66,7 @@ class EngineWorker(Worker):
         super().__init__(cluster, node, client, version)
         settings, drain_s = cluster.engine, cluster.settings.drain_s
         assert settings is not None
-        self._engine = engine_for(cluster, node, make_engine)
+        self._engine = engine_for(cluster, node, make_engine, client.keys.shared_keys)
         self._loader = Loader(
             self._engine, settings, drain_s, self.admission, self._watcher, self._buffers
         )

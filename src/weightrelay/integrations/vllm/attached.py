@@ -32,7 +32,14 @@ from weightrelay.integrations.vllm.door import (
 )
 from weightrelay.integrations.vllm.engine import Vllm
 from weightrelay.integrations.vllm.fitness import Model
-from weightrelay.integrations.vllm.self_check import Answer, aside, decoy_for, mismatch, probe
+from weightrelay.integrations.vllm.self_check import (
+    Answer,
+    aside,
+    decoy_for,
+    may_see,
+    mismatch,
+    probe,
+)
 from weightrelay.integrations.vllm.server import AS_STARTED, OWN_FOLDER, Options
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import replace_file
@@ -179,7 +186,7 @@ class AttachedVllm(Vllm[Connection]):
         server, own = self._connection, aside(load, OWN_FOLDER)
         try:
             await self._fill(server, decoy := decoy_for(own))
-            await probe(server, decoy.token)
+            await probe(server, decoy.token, may_see(fresh))
             unmoved = await server.call(UNMOVED)
             await self._fill(server, own)
         except BadWeights as error:
@@ -189,23 +196,24 @@ class AttachedVllm(Vllm[Connection]):
                 f"vLLM's reload leaves {some_of(unmoved)} as it started, which may be a copy of its"
                 " first weights. To find out, start it on the same folder with --load-format dummy"
             )
-        return mismatch(await probe(server, own.token), fresh)
+        return mismatch(await probe(server, own.token, may_see(fresh)), fresh)
 
     async def _fresh_answer(self, load: Load) -> Answer:
         """It is kept for a worker that stops in the check, and for a later start on dummies."""
         path = self._folder / "fresh" / f"{self._told.setup_hash}-{self._told.folder_hash}"
+        answer: Answer | None = None
+        with contextlib.suppress(OSError, ValueError):
+            answer = json.loads(await in_thread(None, path.read_bytes))
         if self._told.weights == "own":
             await self._fill(self._connection, started := aside(load, AS_STARTED))
-            await _keep(path, answer := await probe(self._connection, started.token))
-            return answer
-        try:
-            prompt, later = json.loads(await in_thread(None, path.read_bytes))
-        except (OSError, ValueError):
+            answer = await probe(self._connection, started.token, may_see(answer))
+            await _keep(path, answer)
+        if answer is None:
             raise BadConfig(
                 "the self-check needs a vLLM that has just started on its folder's weights: restart"
                 " it, without --load-format dummy, or set self_check = false"
-            ) from None
-        return prompt, later
+            )
+        return answer
 
 
 async def _keep(path: Path, found: object) -> None:

@@ -46,6 +46,7 @@ class Description(msgspec.Struct, frozen=True):
     folder_hash: str = ""  # which tells one set of weights from another
     began_on_dummies: bool = False
     has_quantized_cache: bool = False
+    takes_images: bool = False
     longest_refused: int = 0  # prompt, for its rotary frequencies
     # These change.
     epoch: str = ""
@@ -87,6 +88,7 @@ class Start:
             began_on_dummies=config.load_config.load_format == "dummy",
             has_quantized_cache=config.cache_config.cache_dtype
             not in ("auto", "bfloat16", "float16"),
+            takes_images=_takes_images(state.engine_client.renderer),
             longest_refused=longest_refused(config),
         )
 
@@ -116,6 +118,11 @@ def _folder_of(model_config: Any) -> Path:
     name, revision = model_config.model, model_config.revision
     found = hf_hub_download(name, "config.json", revision=revision, local_files_only=True)
     return Path(found).parent
+
+
+def _takes_images(renderer: Any) -> bool:
+    processor = renderer.mm_processor
+    return bool(processor and processor.info.allowed_mm_limits.get("image"))
 
 
 def _stamp(path: Path) -> object:

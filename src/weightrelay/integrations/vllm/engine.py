@@ -49,6 +49,7 @@ from weightrelay.integrations.vllm.self_check import (
     SelfCheck,
     aside,
     decoy_for,
+    may_see,
     probe,
 )
 from weightrelay.integrations.vllm.server import Options, Server
@@ -146,7 +147,8 @@ class Vllm(ABC, Generic[S]):
 
     async def pass_on(self, call: Call) -> AsyncGenerator[Json | Event, None]:
         names = self._served_name, self._setup.model
-        async with contextlib.aclosing(pass_on(self._session(), call, *names)) as answers:
+        answers = pass_on(self._session(), call, *names, self._setup.shared_keys())
+        async with contextlib.aclosing(answers):
             async for answer in answers:
                 self._scrub.check()
                 yield answer
@@ -399,10 +401,10 @@ class VllmEngine(Vllm[Server]):
             with contextlib.suppress(WeightRelayError):
                 fresh = await self._ask_fresh(model, load)
         await self._fill(server := await self._server_for(model, load), decoy := decoy_for(load))
-        await probe(server, decoy.token)
+        await probe(server, decoy.token, may_see(fresh))
         await self._fill(server, load)
         try:
-            reloaded = await probe(server, load.token)
+            reloaded = await probe(server, load.token, may_see(fresh))
             fresh = fresh or await self._ask_fresh(model, load)
             self._self_check.judge(load, reloaded, fresh)
         except BaseException:
@@ -418,7 +420,7 @@ class VllmEngine(Vllm[Server]):
             await self._others.watching(server, load, server.started())
             await server.describe()
             await self._fill(server, load)
-            return await probe(server, load.token)
+            return await probe(server, load.token, shows_image=True)
         finally:
             await server.close()
 

@@ -3,11 +3,13 @@
 vLLM takes a request's `features` on trust, and its ranks die if an item doesn't fit its
 placeholder. Even its own don't always fit: /render leaves out which of a placeholder's tokens take
 an embedding. So in vLLM's API server, that mask is put behind the item's hash, and read from there
-again. The worker adds a checksum of the whole item, and passes on only those that still have it.
-vLLM's caches go by that hash, so no item can pass for another in them.
+again. The worker adds a checksum of the whole item under each of the workers' keys, and passes on
+only those that still have one. vLLM's caches go by that hash, so no item can pass for another.
 """
 
 import dataclasses
+import hmac
+import itertools
 from collections.abc import Iterator
 from typing import Any
 
@@ -18,6 +20,7 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json
 
 _MASK, _CHECKSUM = "+weightrelay-mask-", "+checksum-"
+_MOST_KEYS = 16
 
 
 class _Placeholder(msgspec.Struct):
@@ -36,17 +39,19 @@ class _Features(msgspec.Struct):
 # In the worker.
 
 
-def add_checksums(features: Json) -> None:
+def add_checksums(features: Json, keys: list[bytes]) -> None:
     for modality, at, name, rest in _items(features):
-        features["mm_hashes"][modality][at] = _with_checksum(name, rest)
+        features["mm_hashes"][modality][at] = (
+            name + _CHECKSUM + "-".join(_checksums(name, rest, keys))
+        )
 
 
-def check_are_as_rendered(features: object) -> None:
+def check_are_as_rendered(features: object, keys: list[bytes]) -> None:
     try:
         items = list(_items(features))
     except (msgspec.ValidationError, LookupError) as error:
         raise Rejected(f"give features as /render gave them: {error}") from None
-    if any(name != _with_checksum(name.rpartition(_CHECKSUM)[0], rest) for *_, name, rest in items):
+    if not all(_has_checksum(name, rest, keys) for *_, name, rest in items):
         raise Rejected(
             "vLLM would die of an image or a sound that doesn't fit its placeholder: give each"
             " item of features as a worker's /render gave it, or use content_parts"
@@ -63,8 +68,15 @@ def _items(features: object) -> Iterator[tuple[str, int, str, object]]:
             yield modality, at, name, [modality, given.mm_placeholders[modality][at].length, *data]
 
 
-def _with_checksum(name: str, rest: object) -> str:
-    return f"{name}{_CHECKSUM}{hash_chunk(msgspec.json.encode([name, rest])).hex()}"
+def _checksums(name: str, rest: object, keys: list[bytes]) -> list[str]:
+    digest = hash_chunk(msgspec.json.encode([name, rest]))
+    return [hmac.digest(key, digest, "sha256").hex() for key in keys] or [digest.hex()]
+
+
+def _has_checksum(whole_name: str, rest: object, keys: list[bytes]) -> bool:
+    name, _, given = whole_name.rpartition(_CHECKSUM)
+    pairs = itertools.product(given.split("-", _MOST_KEYS), _checksums(name, rest, keys))
+    return given.isascii() and any(itertools.starmap(hmac.compare_digest, pairs))
 
 
 # In vLLM's API server.

@@ -22,9 +22,9 @@ _LASTING = ("background", "previous_response_id")
 
 
 async def pass_on(
-    session: aiohttp.ClientSession, call: Call, served_name: str, name: str
+    session: aiohttp.ClientSession, call: Call, served_name: str, name: str, keys: list[bytes]
 ) -> AsyncGenerator[Json | Event, None]:
-    """`name` is what clients call the model."""
+    """`name` is what clients call the model, and `keys` are the workers' shared ones."""
     path, call_id = TOKENS if call.path == "/generate" else call.path, secrets.token_hex(16)
     headers = {TOKEN_HEADER: call.token, "X-Request-Id": call_id}
     body = call.body | {"model": served_name}
@@ -33,11 +33,11 @@ async def pass_on(
     if path == TOKENS and isinstance(sampling := body.get("sampling_params"), dict):
         body["sampling_params"] = limits.for_core(sampling)
     if path == TOKENS and body.get("features") is not None:
-        features.check_are_as_rendered(body["features"])
+        features.check_are_as_rendered(body["features"], keys)
     if path == "/v1/responses":
         body |= {"store": False, "request_id": f"resp_{call_id}"}
     if ROUTES[path] == "reading":
-        yield _for_client(await _read(session, path, body, headers), name)
+        yield _for_client(await _read(session, path, body, headers, keys), name)
         return
 
     async def abort() -> None:
@@ -55,7 +55,9 @@ async def pass_on(
             raise Unavailable("vLLM's reply broke off")
 
 
-async def _read(session: aiohttp.ClientSession, path: str, body: Json, headers: Json) -> Json:
+async def _read(
+    session: aiohttp.ClientSession, path: str, body: Json, headers: Json, keys: list[bytes]
+) -> Json:
     if path == "/v1/completions/render":
         limits.check_rendering(body)
     if path == "/v1/chat/completions/derender":
@@ -67,7 +69,7 @@ async def _read(session: aiohttp.ClientSession, path: str, body: Json, headers: 
     if path.endswith("/render"):
         for rendered in said[0] if isinstance(said[0], list) else said:
             if rendered.get("features"):
-                features.add_checksums(rendered["features"])
+                features.add_checksums(rendered["features"], keys)
     return limits.joined(said)
 
 

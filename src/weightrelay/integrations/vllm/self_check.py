@@ -5,13 +5,15 @@ silently doesn't. No list can cover every model, kernel and kind of parallelism.
 configuration is tried once on this host, and a file remembers that it passed.
 """
 
+import base64
 import json
 import secrets
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 from statistics import fmean
 
-from weightrelay.errors import BadConfig, Rejected
+from weightrelay.errors import BadConfig, Rejected, Unavailable
 from weightrelay.integrations.fit import ask_python
 from weightrelay.integrations.streams import posting
 from weightrelay.integrations.vllm.connection import Connection
@@ -19,8 +21,9 @@ from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.gate import TOKEN_HEADER
 from weightrelay.integrations.vllm.generations import IS_PROBE
 from weightrelay.integrations.vllm.server import HALVED, Options
+from weightrelay.runtime.logging import logger
 from weightrelay.weights.hashing import hash_chunk
-from weightrelay.worker.engine import Load
+from weightrelay.worker.engine import Json, Load
 
 USUAL_PROMPT = list(range(10, 42))
 _LATER_TOKENS = 16
@@ -32,7 +35,11 @@ _PACKAGES = (
     " print(sorted(f'{d.name} {d.version}' for d in m.distributions()))"
 )
 
-Answer = tuple[list[float], list[float]]  # the logprobs of the prompt's tokens, and of later ones
+_IMAGE = b"P6 64 64 255\n" + bytes(at * at % 251 for at in range(3 * 64 * 64))
+_IMAGE_URL = f"data:image/x-portable-pixmap;base64,{base64.b64encode(_IMAGE).decode()}"
+
+# The logprobs of the prompt's tokens, of later ones, and perhaps of some that follow an image.
+Answer = Sequence[list[float]]
 
 
 class SelfCheck:
@@ -76,7 +83,7 @@ class SelfCheck:
 def mismatch(reloaded: Answer, fresh: Answer) -> str | None:
     gaps = [
         fmean(abs(one - other) for one, other in zip(*parts, strict=True))
-        for parts in zip(reloaded, fresh, strict=True)
+        for parts in zip(reloaded, fresh, strict=False)
     ]
     if all(gap <= _TOLERANCE for gap in gaps):
         return None
@@ -98,21 +105,37 @@ def decoy_for(load: Load) -> Load:
     return aside(load, f"{load.path}{HALVED}")
 
 
-async def probe(server: Connection, token: str) -> Answer:
-    """Other kernels read a prompt than go on from it. Only one token is allowed, so that two
-    servers go the same way."""
-    body = {
-        **{"prompt": USUAL_PROMPT, "max_tokens": _LATER_TOKENS},
-        **{"prompt_logprobs": 0, "logprobs": 0, "return_tokens_as_token_ids": True},
-        **{"temperature": 0, "ignore_eos": True, "allowed_token_ids": USUAL_PROMPT[:1]},
-        "vllm_xargs": {IS_PROBE: 1},
-    }
-    headers = {TOKEN_HEADER: token}
+def may_see(fresh: Answer | None) -> bool:
+    """An image that has failed is not shown again, since it may have killed the server."""
+    return fresh is None or len(fresh) > 2
+
+
+async def probe(server: Connection, token: str, shows_image: bool = False) -> Answer:
+    """Other kernels read a prompt than go on from it, and other layers read an image."""
+    body = {"prompt": USUAL_PROMPT, "prompt_logprobs": 0, "logprobs": 0}
     try:
         with server.first_steps():
-            async with posting("vLLM", server.session, "/v1/completions", body, headers) as reply:
-                [choice] = (await reply.json())["choices"]
+            choice = await _ask(server, token, "/v1/completions", body)
     except Rejected as error:
         raise BadConfig(f"vLLM refuses the request that checks its reload: {error}") from None
     prompt = [it["logprob"] for row in choice["prompt_logprobs"][1:] for it in row.values()]
-    return prompt, choice["logprobs"]["token_logprobs"]
+    answer = [prompt, choice["logprobs"]["token_logprobs"]]
+    if shows_image and server.told.takes_images:
+        parts = [{"type": "image_url", "image_url": {"url": _IMAGE_URL}}]
+        body = {"messages": [{"role": "user", "content": parts}], "logprobs": True}
+        try:
+            choice = await _ask(server, token, "/v1/chat/completions", body)
+            answer.append([it["logprob"] for it in choice["logprobs"]["content"]])
+        except (Rejected, Unavailable) as error:  # It may be used for text alone.
+            logger.warning("vLLM's reload can't be checked with an image: %s", error)
+    return answer
+
+
+async def _ask(server: Connection, token: str, route: str, body: Json) -> Json:
+    """Only one token is allowed, so that two servers go the same way."""
+    body = body | {"max_tokens": _LATER_TOKENS, "return_tokens_as_token_ids": True}
+    body |= {"temperature": 0, "ignore_eos": True, "allowed_token_ids": USUAL_PROMPT[:1]}
+    body["vllm_xargs"] = {IS_PROBE: 1}
+    async with posting("vLLM", server.session, route, body, {TOKEN_HEADER: token}) as reply:
+        [choice] = (await reply.json())["choices"]
+    return dict(choice)
