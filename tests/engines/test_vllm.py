@@ -31,6 +31,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm.engine import VllmEngine
+from weightrelay.integrations.vllm.self_check import may_see, mismatch, probe
 from weightrelay.worker.engine import Json, Load, Setup
 from weightrelay.worker.passing import Call
 
@@ -227,11 +228,17 @@ class TestContract(Contract):
             {"allowed_token_ids": [0], "stop_token_ids": [0], "min_tokens": 2},
             {"allowed_token_ids": [0, 64], "bad_words": ["!", "a"]},
             {"allowed_token_ids": [64], "bad_words": ["aaa"]},
+            {"allowed_token_ids": [0], "bad_words": ["!!!"]},
+            {"structured_outputs": {"regex": "!{8}"}, "bad_words": ["!!!"]},
         ]
         for case in cases:
             for stream in False, True:
                 with pytest.raises(Rejected, match="none of allowed_token_ids"):
                     driver.ask(load, stream=stream, **case)
+        sound: Json = {"allowed_token_ids": [0, 64], "bad_words": ["!!", "aa"], "temperature": 1}
+        for stream in False, True:
+            reply = driver.ask(load, stream=stream, n=4, seed=1, **sound)
+            assert all(ids(reply, it) in ([0, 64] * 4, [64, 0] * 4) for it in range(4))
 
     def test_prompt_logprobs_are_bounded(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])
@@ -662,6 +669,20 @@ def test_a_rollout_whose_image_was_cached_goes_on_across_versions(tmp_path: Path
             assert len(ids(driver.ask(second, stream=stream, **chat))) == 8
             assert not (tmp_path / "lose_media").exists()
         assert_a_rendered_image_is_the_chats(driver, version, chat["messages"])
+        assert_the_self_check_sees_an_image_encoder(driver, version)
+
+
+def assert_the_self_check_sees_an_image_encoder(driver: Driver, version: Path) -> None:
+    def answer_of(folder: Path) -> Any:
+        token, engine = driver.load(folder).token, driver.engine
+        assert isinstance(engine, VllmEngine) and engine._server
+        return driver.run(probe(engine._server, token, may_see(None)))
+
+    name = "model.vision_model.post_layernorm.weight"
+    stale = models.edited(version, version.with_name("stale"), lambda it: it[name].div_(2))
+    fresh, sound, wrong = map(answer_of, (version, version, stale))
+    assert not mismatch(sound, fresh) and not mismatch(wrong[:2], fresh)
+    assert mismatch(wrong, fresh)
 
 
 def assert_a_rendered_image_is_the_chats(driver: Driver, version: Path, messages: object) -> None:
@@ -714,6 +735,15 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         "gpt_oss": True,  # It writes its experts and sinks without their loaders.
         "deepseek_v3": True,  # Its router and its experts share a parameter.
         "int8": True,  # Its kernels point at their scales.
+        "int8 by transformers": None,
+        "apertus": True,  # In FP32, its activation is too.
+        **dict.fromkeys(["ministral3", "llama4_text"], True),  # They scale later queries.
+        **dict.fromkeys(["cohere2", "qwen2_moe"], True),  # Their windows are the trainer's.
+        "samples differ": True,  # between two servers that were started alike
+        "rot": [
+            "down_proj.base_layer's packed weight",
+            "down_proj.lora_b_stacked.0 (of this load)",
+        ],
         # These have defaults, which neither the dummy start nor an earlier version may replace.
         **dict.fromkeys(["fp8 cache", "with its scales", "and without again"], True),
         **dict.fromkeys(["constants", "one given", "and not again"], True),
@@ -725,6 +755,7 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         "with a copy": "vLLM's reload leaves copy at its random start",
         # After a start on real weights, a copy shows, and no constant passes for one.
         **{case: ["copy"] for case in ("unmoved", "unmoved in MLA")},
+        "untested with a plugin's layer": True,
         "writing": True,  # Its loader must not get a mapping that lasts.
         "untested": ["_Writing", "compressed-tensors Qwen2ForCausalLM"],  # but not a plain Qwen2
     }

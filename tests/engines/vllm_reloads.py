@@ -11,11 +11,13 @@ from operator import methodcaller
 from pathlib import Path
 from typing import Any
 
+import pytest
 import torch
 from vllm import LLM, ModelRegistry, SamplingParams
 from vllm.model_executor.models.qwen2 import Qwen2ForCausalLM
 
 from tests.engines import models
+from tests.engines.references import TOKENS, in_integers, reference
 from weightrelay.integrations.vllm import rank
 from weightrelay.integrations.vllm.description import RANK
 from weightrelay.integrations.vllm.server import HALVED, OWN_FOLDER
@@ -29,6 +31,18 @@ KINDS: dict[str, dict[str, Any]] = {
         **{"q_lora_rank": 64, "topk_method": "noaux_tc", "scoring_func": "sigmoid"},
     },
     "phi": {"num_key_value_heads": 4},
+}
+_WINDOWED = {"sliding_window": 8, "layer_types": ["sliding_attention", "full_attention"]}
+_SCALED = {"llama_4_scaling_beta": 0.1, "original_max_position_embeddings": 8}
+_CORRECTED: dict[str, dict[str, Any]] = {
+    "apertus": {},
+    "cohere2": _WINDOWED | {"pad_token_id": None},
+    "qwen2_moe": _WINDOWED | {"use_sliding_window": True, "mlp_only_layers": [0, 1]},
+    "ministral3": {"rope_parameters": {"rope_type": "default", "rope_theta": 1e4} | _SCALED},
+    "llama4_text": {
+        **{"floor_scale": 8, "no_rope_layers": [1, 0], "intermediate_size_mlp": 512},
+        **{"moe_layers": [], "interleave_moe_layer_step": 4},
+    },
 }
 _STARTED: list[Any] = []  # The end of one would take the others' process groups with it.
 
@@ -62,6 +76,10 @@ class _Writing(Qwen2ForCausalLM):  # type: ignore[misc]
         return super().load_weights(doubled)
 
 
+class _OfAPlugin(torch.nn.Module):  # type: ignore[misc]
+    """A layer that is not vLLM's."""
+
+
 def start(folder: Path, **options: object) -> Any:
     sizes = {"kv_cache_memory_bytes": 1 << 27, "max_num_seqs": 4, "max_model_len": 512}
     engine = LLM(str(folder), enforce_eager=True, enable_prefix_caching=False, **sizes, **options)
@@ -84,21 +102,37 @@ def answer(engine: Any) -> object:
     return made.token_ids, made.cumulative_logprob
 
 
-def _in_int8(seed: int, root: Path) -> Path:
-    def quantize(tensors: dict[str, Any]) -> None:
-        for name in [it for it in tensors if it.endswith("_proj.weight")]:
-            scale = tensors[f"{name}_scale"] = tensors[name].float().abs().amax(1, True) / 127
-            tensors[name] = (tensors[name] / scale).round().char()
+def _logprobs(engine: Any, tokens: list[int]) -> list[float]:
+    asked = SamplingParams(max_tokens=1, prompt_logprobs=0)
+    rows = engine.generate([{"prompt_token_ids": tokens}], asked)[0].prompt_logprobs
+    return [it.logprob for row in rows[1:] for it in row.values()]
 
-    int8 = {"num_bits": 8, "type": "int", "symmetric": True}
-    group = {"targets": ["Linear"], "weights": int8 | {"strategy": "channel", "dynamic": False}}
-    group["input_activations"] = int8 | {"strategy": "token", "dynamic": True}
-    how = {"quant_method": "compressed-tensors", "format": "int-quantized", "ignore": ["lm_head"]}
-    plain = models.save(models.tiny_model(seed), root / f"plain-{seed}")
-    path = models.edited(plain, root / f"int8-{seed}", quantize) / "config.json"
-    added = {"quantization_config": how | {"config_groups": {"group_0": group}}}
-    path.write_text(json.dumps(json.loads(path.read_text()) | added))
-    return path.parent
+
+def _is_exact(root: Path, kind: str, **config: Any) -> bool:
+    folder = models.save(models.tiny_model(1, kind, **config), root / kind)
+    engine = start_on_dummies(folder, dtype="float32")
+    assert not load(engine, folder)
+    return _logprobs(engine, TOKENS) == pytest.approx(reference(folder).exact, abs=1e-4)
+
+
+def _first_sample(folder: Path) -> object:
+    load(engine := start_on_dummies(folder), folder)
+    asked = SamplingParams(max_tokens=16, ignore_eos=True)
+    return engine.generate([{"prompt_token_ids": TOKENS}], asked)[0].outputs[0].token_ids
+
+
+def _rot_that_is_seen(engine: Any) -> list[str]:
+    def damage(model: Any) -> None:
+        layer = model.model.layers[0].mlp.down_proj
+        layer.lora_b_stacked[0].data.view(-1)[0] = 1
+        layer.base_layer.weight = torch.nn.Parameter(torch.ones(256, 512).bfloat16(), False)
+        layer.base_layer.quant_method.process_weights_after_loading(layer.base_layer)
+
+    [before] = engine.collective_rpc("weightrelay_checksums")
+    answer(engine)
+    engine.apply_model(damage)
+    [after] = engine.collective_rpc("weightrelay_checksums")
+    return sorted(it.partition("0.mlp.")[2] for it in before if before[it] != after[it])
 
 
 def _findings(root: Path) -> dict[str, object]:
@@ -112,9 +146,12 @@ def _findings(root: Path) -> dict[str, object]:
         fault = load(engine, first) or load(engine, second)
         found[kind] = fault or answer(engine) == answer(start(second))
 
-    first, second = (_in_int8(seed, root) for seed in (1, 2))
+    first, second = (in_integers(seed, root) for seed in (1, 2))
     fault = load(engine := start_on_dummies(first), first) or load(engine, second)
     found["int8"] = fault or answer(engine) == answer(start(second))
+    known = reference(second)
+    found["int8 by transformers"] = known.unknown or known.departure(_logprobs(engine, TOKENS))
+    found |= {kind: _is_exact(root, kind, **config) for kind, config in _CORRECTED.items()}
 
     engine = start_on_dummies(first, kv_cache_dtype="fp8")
     stock = answer(start(first, kv_cache_dtype="fp8"))
@@ -131,6 +168,10 @@ def _findings(root: Path) -> dict[str, object]:
     gained = models.edited(plain, root / "gained", lambda it: it.update(gain=torch.tensor(3.0)))
     found["one given"] = load(engine, gained) or answer(engine) == answer(start(gained, **own))
     found["and not again"] = load(engine, plain) or answer(engine) == stock
+
+    found["samples differ"] = _first_sample(plain) != _first_sample(plain)
+    engine = start_on_dummies(plain, enable_lora=True)
+    found["rot"] = load(engine, plain) or _rot_that_is_seen(engine)
 
     ModelRegistry.register_model("WithTrained", _WithTrained)
     engine = start_on_dummies(plain, hf_overrides={"architectures": ["WithTrained"]})
@@ -163,6 +204,8 @@ def _findings(root: Path) -> dict[str, object]:
     ours = (it for it in _STARTED if it.llm_engine.vllm_config.parallel_config.worker_extension_cls)
     untested = {it.collective_rpc("weightrelay_untested")[0].partition(" in ")[0] for it in ours}
     found["untested"] = sorted(it for it in untested if "Qwen2" in it or "Writing" in it)
+    (engine := start_on_dummies(plain)).apply_model(lambda it: it.add_module("own", _OfAPlugin()))
+    found["untested with a plugin's layer"] = bool(engine.collective_rpc("weightrelay_untested")[0])
     return found
 
 
