@@ -4,7 +4,9 @@
 
 **Cause.** A drain lets in a request whose `max_tokens` should take under half of the time that is left. If it is cut all the same, it runs again on the next version. Only draws that end soon escape that.
 
-**Not fixed.** These were weighed, and none was built.
+**No fix keeps the promises.** Take a model that ends at its first token half of the time, and an engine that stalls after that token until the swap is due. Nothing tells that beforehand.
+E3 has every draw that ended go out at once, under the old tag. Every other draw must run again, since a short request is promised a whole reply. So all replies with the old tag have one token, where their logprobs say that half do.
+No way of making the second draw changes that. One promise must go, and the first option below costs least.
 
 | Option | Why not |
 |---|---|

@@ -8,7 +8,5 @@ All were found by a review of the documents and the journal.
 | K27: the manual advised `self_check = false` | It now says to copy the verdict, which holds for one setup only. | Fixed, except on Kubernetes, where each pod has its own volume. |
 | K28: a draft model keeps old weights | Read only, since a CPU can't speculate. Drafts are accepted by the served model's own probabilities, and the one inexact method is refused. | It costs speed, and gives no wrong answer. |
 | J9: one BF16 logprob was off by 0.27 across versions | Not run again. In FP32, 280,000 tokens across versions were within 1.4e-5. | Not shown. |
-| J12: Apertus was off by 1e-3 in FP32 | Read only: vLLM keeps the parameters of its activation in BF16, whatever the dtype. | Not settled. |
-| J6: Gemma 3 on SGLang's kernels for AMX | Read only, since they don't run here. That path has no rotary scaling. The self-check may or may not show it. | Open. |
-| K23, K24: an FP8 export, outside a worker | Not tried. Nothing of ours runs there. | Open. |
-| K26, J10: what one prompt of text can't show, and models that transformers lacks | No reference is at hand. | Open. |
+
+[J6](j6-gemma-3-on-amx.md), [J10](j10-cut-copies-and-narrowed-parameters.md), [J12](j12-apertus-in-fp32.md), [K23](k23-names-of-unquantised-layers.md), [K24](k24-short-blocks-in-transformers.md) and [K26](k26-the-self-check-saw-no-image.md) have pages of their own.
