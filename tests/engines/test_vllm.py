@@ -757,5 +757,6 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         **{case: ["copy"] for case in ("unmoved", "unmoved in MLA")},
         "untested with a plugin's layer": True,
         "writing": True,  # Its loader must not get a mapping that lasts.
-        "untested": ["_Writing", "compressed-tensors Qwen2ForCausalLM"],  # but not a plain Qwen2
+        # A plain Qwen2 is not among these.
+        "untested": ["Qwen2MoeForCausalLM", "_Writing", "compressed-tensors Qwen2ForCausalLM"],
     }
