@@ -395,3 +395,13 @@
 - [x-if-changed-ends-the-repeats](x-if-changed-ends-the-repeats.md): `if_changed` ended a resume's repeats
 - [x-trl-after-an-outage](x-trl-after-an-outage.md): TRL took an older step's rollouts for its own after an outage (K22)
 - [h33-new-room-went-to-deltas](h33-new-room-went-to-deltas.md): The room that an operator made went to deltas, and never to the keyframe (H33, K60, J31)
+- [j10-cut-copies-and-narrowed-parameters](j10-cut-copies-and-narrowed-parameters.md): J10, vLLM's load could drop or round part of a tensor unseen
+- [j12-apertus-in-fp32](j12-apertus-in-fp32.md): J12, Apertus was off by 1e-3 in FP32
+- [j6-gemma-3-on-amx](j6-gemma-3-on-amx.md): J6, SGLang's path for AMX dropped Gemma 3's rotary scaling
+- [k23-names-of-unquantised-layers](k23-names-of-unquantised-layers.md): K23, engines took unquantised layers for FP8 (partly fixed)
+- [k24-short-blocks-in-transformers](k24-short-blocks-in-transformers.md): K24, transformers alone misreads short blocks of FP8 (open)
+- [k26-the-self-check-saw-no-image](k26-the-self-check-saw-no-image.md): K26, the self-check passed a reload that was wrong only for images
+- [x-long-context-scaling](x-long-context-scaling.md): Ministral 3 and Llama 4 were another policy in a long context
+- [x-sliding-windows](x-sliding-windows.md): Three sliding windows were not the trainer's
+- [x-vllm-fp8-failures](x-vllm-fp8-failures.md): In FP8, vLLM couldn't load Mistral 3, and with AMX died of Qwen2
+- [x-workers-draw-the-same-samples](x-workers-draw-the-same-samples.md): Every worker's vLLM drew the same samples
