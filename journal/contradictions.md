@@ -9,10 +9,10 @@ An independent reader of 0.2.0's documents listed 21 such places. Where the stro
 | 3 | An old disk that votes | Fixed, [under `run`](bugs/l26-old-disk-votes.md) and [in a lab's own etcd](bugs/l26-own-etcd-on-an-old-disk.md). |
 | 4 | Which etcd | Only 3.4.23 has run. Neither Debian 12 nor conda-forge gave us a later one. Its stale reads [broke no promise in simulation](bugs/w46-stale-reads.md). |
 | 5 | Deleted files in shared memory | The worker serves on. The setting's row was wrong. |
-| 6 | A replica's `/readyz` | Open. |
+| 6 | A replica's `/readyz` | Fixed: a load balancer [asks `/health`](bugs/x-a-later-host-looks-healthy.md). |
 | 7 | Rounding of an FP32 adapter in vLLM | Open. |
 | 8 | A pin's memory | Fixed with W43: arrays keep their values. |
-| 9 | A drain of less than `drain_s` | Open. |
+| 9 | A drain of less than `drain_s` | D16 holds, counted from the worker's swap. The rest is [a limit](bugs/x-what-a-drain-cannot-give.md). |
 | 10 | The call after a rank's failure | A limit: nothing can end another rank's collective. |
 | 11 | Pins while a version is skipped | Open, as H22. |
 | 12 | A `--from` that hangs | Fixed with H42. |

@@ -54,7 +54,7 @@ from weightrelay.protocol.announcements import (
     Stalled,
     locate,
 )
-from weightrelay.protocol.election import Candidacy
+from weightrelay.protocol.election import Ballot, Candidacy
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Replicate
@@ -211,6 +211,7 @@ def test_nor_does_one_about_commits_room_or_a_replica(fleet: Fleet) -> None:
     calls: list[tuple[str, str, str, object]] = [
         (STORE, "POST", "/confirm?disk", fleet.manifest.entry),
         (STORE, "POST", "/mark", None),
+        (STORE, "POST", "/vote", Ballot("us", "us-relay-1")),
         (STORE, "GET", "/room/{}", None),
         (STORE, "GET", "/committed/{}", None),
         (RELAY, "GET", "/committed/{}", None),

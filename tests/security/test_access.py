@@ -66,7 +66,7 @@ ROUTES = [
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
     *("POST /confirm", "GET /mark", "POST /forget", "GET /committed/1"),
     *REGISTRY,
-    *(*AMONG_HOSTS, "POST /replica", "POST /restart"),
+    *(*AMONG_HOSTS, "POST /replica", "POST /vote", "POST /restart"),
 ]
 
 
@@ -87,7 +87,7 @@ GRANTED = {
     | grant([GET_PIECES], "trainer", "operator")
     | grant([SUBSCRIBE["store"], "GET /mark"], "store")
     | grant(REGISTRY, "relay")
-    | grant([SUBSCRIBE["relay"]], "relay")
+    | grant([SUBSCRIBE["relay"], "POST /vote"], "relay")
     | grant(["POST /replicate", "POST /confirm", "GET /room/1"], "trainer", "store")
     | grant([*WRITES, "PUT /history", "POST /room"], "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)

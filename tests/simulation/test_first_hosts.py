@@ -3,6 +3,7 @@
 import dataclasses
 import multiprocessing
 from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -171,6 +172,23 @@ def test_a_first_host_no_longer_waits_for_the_one_that_it_succeeded() -> None:
     _apart(_pause_the_heir_beside_a_dead_relay)
 
 
+def _restart_the_heir_beside_a_dead_relay() -> None:
+    with _Doubled.running(World(1), _SHAPE) as fleet:
+        Schedule(fleet)._start()
+        fleet.kill(str(fleet.watch(10)[-1]))
+        heir = fleet.watch(30)[-1]
+        assert heir
+        for name in (*fleet.relays, heir):
+            fleet.kill(name)
+        for name in (fleet.relays[0], heir):
+            fleet.start(name)
+        assert fleet.watch(45)[-1] == heir
+
+
+def test_nor_does_it_after_a_restart() -> None:
+    _apart(_restart_the_heir_beside_a_dead_relay)
+
+
 def _start_apart(fault: str) -> None:
     with _Doubled.running(World(1), _SHAPE) as fleet:
         schedule, (near, far) = Schedule(fleet), fleet.relays
@@ -215,17 +233,21 @@ def test_a_replica_starts_beside_a_dead_relay_and_then_outlasts_the_other() -> N
     _apart(_start_beside_a_dead_relay)
 
 
-def _start_beside_an_emptied_relay() -> None:
+def _start_beyond_a_split(*, is_emptied: bool) -> None:
     with _Doubled.running(World(1), _SHAPE) as fleet:
         schedule, (near, far) = Schedule(fleet), fleet.relays
         schedule._start()
+        fleet.kill(near)  # The other then knows the hosts before any is first.
+        fleet.world.run(5)
+        fleet.start(near)
         hosts = {it.name for it in fleet._workers[str(fleet.watch(30)[-1])].replica.hosts}
         others = [far, *sorted(set(fleet.workers) - hosts)]
         _part(schedule, [near, *hosts], others)
         undo = _part(schedule, [near], STORES)  # So the other wins the vote.
         for name in others:
             fleet.kill(name)
-            fleet.replace_disk(name, None)
+            if is_emptied:
+                fleet.replace_disk(name, None)
             fleet.start(name)
         fleet.world.run(10)
         undo()
@@ -236,7 +258,11 @@ def _start_beside_an_emptied_relay() -> None:
 
 @pytest.mark.xfail(strict=True, raises=_TwoFirstHostsError, reason="W33: its record is lost")
 def test_hosts_that_start_beside_an_emptied_relay_in_a_split_form_no_second_replica() -> None:
-    _apart(_start_beside_an_emptied_relay)
+    _apart(partial(_start_beyond_a_split, is_emptied=True))
+
+
+def test_a_relay_that_restarts_in_a_split_remembers_the_first_host() -> None:
+    _apart(partial(_start_beyond_a_split, is_emptied=False))
 
 
 def _wake_the_first_host() -> None:

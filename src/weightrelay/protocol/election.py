@@ -22,7 +22,7 @@ import msgspec
 
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.replica import Holding, Host
-from weightrelay.protocol.reports import Word
+from weightrelay.protocol.reports import Row, Word
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.weights.parts import MAX_PARTS, Part
 
@@ -82,9 +82,24 @@ class Claims:
             del self._by_address[next(iter(self._by_address))]
         if asked.claims:
             self._by_address[key] = asked, now_s
-        since_s = now_s - term_s(head_lease_s) * DRIFT_MARGIN
-        live = (claim for claim, at_s in self._by_address.values() if at_s > since_s)
+        live = self._live(now_s, head_lease_s).values()
         return [claim.host for claim in live if claim.replica == asked.replica][:MAX_PARTS]
+
+    def succeeded(self, firsts: Sequence[Row], now_s: float, head_lease_s: float) -> list[Row]:
+        """Of these first hosts, those whose claim has ended, and in whose place another serves."""
+        live = self._live(now_s, head_lease_s)
+
+        def claims(row: Row) -> bool:
+            return (row.condition.replica, row.address) in live
+
+        led = {
+            it.condition.replica for it in firsts if claims(it) and it.condition.state == "serving"
+        }
+        return [it for it in firsts if it.condition.replica in led and not claims(it)]
+
+    def _live(self, now_s: float, head_lease_s: float) -> dict[tuple[str, str], Candidacy]:
+        since_s = now_s - term_s(head_lease_s) * DRIFT_MARGIN
+        return {key: claim for key, (claim, at_s) in self._by_address.items() if at_s > since_s}
 
     def drop(self, name: str) -> None:
         """That worker has said goodbye."""

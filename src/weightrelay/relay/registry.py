@@ -166,6 +166,7 @@ class WorkerRegistry:
             except WeightRelayError:
                 self._missed_a_sibling_at_s = now_s()
         self._drop_those_that_left()
+        self._note_successions()
         await self._save()
         await asyncio.sleep(_COPY_EVERY_S)
 
@@ -337,6 +338,19 @@ class WorkerRegistry:
             if is_over:
                 self._copies.pop(key, None)
 
+    def _note_successions(self) -> None:
+        """A first host that was killed never says that it no longer is, and each later one would
+        need the word of all the relays for that."""
+        rows = (row for row, _ in self._newest_rows().values())
+        if not (firsts := [it for it in rows if it.condition.part and it.condition.is_first]):
+            return
+        for row in self._claims.succeeded(firsts, now_s(), self._watcher.state.lease_s):
+            said = replace(row.condition, is_first=False)
+            if entry := self._entries.get(key := _key(row)):
+                entry.condition = said
+            if copy := self._copies.get(key):
+                self._copies[key] = replace(copy[0], condition=said), copy[1]
+
     def _note_namesakes(self, known: dict[tuple[str, str], tuple[Row, float]]) -> None:
         """A worker that has come back at another address joined only after it was last heard."""
         self._namesakes &= known.keys()
@@ -368,14 +382,17 @@ class WorkerRegistry:
         return []
 
     async def _save(self) -> None:
-        """Only when workers have come or gone. A disk that fails is complained of elsewhere."""
+        """Only when workers come, go or become first. A failing disk is reported elsewhere."""
         known, offset_s = self._newest_rows().values(), wall_clock_s() - now_s()
         kept = [
             replace(self._marked(row), silent_s=max(int(_truly(at_s) + offset_s), 0))
             for row, at_s in known
         ]
         new, old = (
-            {(_key(it), it.has_namesake, _has_left(it.condition)) for it in rows}
+            {
+                (_key(it), it.has_namesake, _has_left(it.condition), it.condition.is_first)
+                for it in rows
+            }
             for rows in (kept, self.saved)
         )
         if new != old:
