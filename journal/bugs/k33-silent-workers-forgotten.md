@@ -12,5 +12,4 @@ Of the first two copies that come, only the newer counts. A store that was away 
 **Cost.** While unlisted workers come and go, each relay sends at most 1 kB/s more on average. An idle link carries nothing more.
 The copy is some seconds behind, so a worker that said goodbye just before the disks were lost is shown until `weightrelay forget`, and one that had only just joined may be missed.
 
-**Left.** The hosts of a replica are not copied. When they were, the row of a dead first host came back and kept its heir from serving (`test_a_first_host_no_longer_waits_for_the_one_that_it_succeeded`).
-A host that is still heard names the parts that its replica lacks, so only a replica that is silent as a whole is forgotten.
+**A replica's hosts** were at first left out, since the row of a dead first host came back and kept its heir from serving. They are copied too, now that [a relay notes a succession](x-a-first-host-that-died-long-ago.md).

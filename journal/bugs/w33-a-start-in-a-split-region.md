@@ -24,5 +24,7 @@ Stores keep votes only in memory. So a relay gives a lease alone only once it ha
 Such a start needs two stores. In a split region no replica can start on the side that lacks the vote, and a hostile relay can hold off a start. Replicas that are on record serve on.
 Meanwhile the relay sends each store a small request every 2 s.
 
-**What is left** (`test_hosts_that_start_beside_an_emptied_relay_in_a_split_form_no_second_replica`, expected to fail). A first host that is on record needs no vote, though its relay asks for it. If the far relay wins the vote all the same, *and* loses its disk during the split, hosts that then start there know of no predecessor.
+**A relay that loses its disk during the split** knew of no predecessor, and could give a second lease if it won the vote. So [the stores' copy of the relays' rows](k33-silent-workers-forgotten.md) now has replicas' hosts too (`test_a_relay_that_restarts_in_a_split_remembers_the_first_host`).
+
+**What is left** is the same case if no relay had yet told the stores of the first host (`test_no_second_replica_forms_though_the_stores_never_heard_of_the_first`, expected to fail).
 Making every renewal need the vote would close that, but then a split, or one hostile relay, would stop running replicas that have no spare at all.

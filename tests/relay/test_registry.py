@@ -348,10 +348,7 @@ def test_a_relay_s_times_outlast_its_disk(relays: Relays) -> None:
     assert any(it.history.asked_for(EVERYTHING) for it in relays.running.values())
 
 
-_IS_A_HOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33: it is left out")
-
-
-@pytest.mark.parametrize("part", [None, pytest.param("1/2", marks=_IS_A_HOST)])
+@pytest.mark.parametrize("part", [None, "1/2"])
 def test_the_stores_are_told_of_an_unlisted_worker(part: str | None) -> None:
     row = Row(replace(served("w", 3, 0).condition, part=part), "w:1", 0, None, None)
     cluster = Mock(workers=[], stores=[StoreNode(name=it, address=f"{it}:1") for it in "ab"])

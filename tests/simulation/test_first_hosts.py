@@ -3,9 +3,9 @@
 import dataclasses
 import multiprocessing
 from collections.abc import Callable, Iterable
-from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from tests.simulation.schedule import Schedule, Undo
 from tests.simulation.world import Trouble, World
 from weightrelay.config import WorkerNode
 from weightrelay.errors import NoSpace
+from weightrelay.relay.registry_backup import RegistryBackup
 
 _SHAPE = Shape(1, workers=4, lease_s=15, second_lease_s=15, keyframe_every=20, step_s=6, hosts=4)
 
@@ -233,20 +234,22 @@ def test_a_replica_starts_beside_a_dead_relay_and_then_outlasts_the_other() -> N
     _apart(_start_beside_a_dead_relay)
 
 
-def _start_beyond_a_split(*, is_emptied: bool) -> None:
+def _start_beyond_a_split(lost: str) -> None:
     with _Doubled.running(World(1), _SHAPE) as fleet:
         schedule, (near, far) = Schedule(fleet), fleet.relays
         schedule._start()
         fleet.kill(near)  # The other then knows the hosts before any is first.
         fleet.world.run(5)
         fleet.start(near)
-        hosts = {it.name for it in fleet._workers[str(fleet.watch(30)[-1])].replica.hosts}
+        fleet.world.run(30)
+        [first] = (it.replica for it in fleet._workers.values() if it.replica.is_first)
+        hosts = {it.name for it in first.hosts}
         others = [far, *sorted(set(fleet.workers) - hosts)]
         _part(schedule, [near, *hosts], others)
         undo = _part(schedule, [near], STORES)  # So the other wins the vote.
         for name in others:
             fleet.kill(name)
-            if is_emptied:
+            if lost != "nothing":
                 fleet.replace_disk(name, None)
             fleet.start(name)
         fleet.world.run(10)
@@ -256,13 +259,15 @@ def _start_beyond_a_split(*, is_emptied: bool) -> None:
             raise _TwoFirstHostsError
 
 
+@pytest.mark.parametrize("lost", ["nothing", "its disk"])
+def test_a_relay_that_restarts_in_a_split_remembers_the_first_host(lost: str) -> None:
+    _apart(_start_beyond_a_split, lost)
+
+
 @pytest.mark.xfail(strict=True, raises=_TwoFirstHostsError, reason="W33: its record is lost")
-def test_hosts_that_start_beside_an_emptied_relay_in_a_split_form_no_second_replica() -> None:
-    _apart(partial(_start_beyond_a_split, is_emptied=True))
-
-
-def test_a_relay_that_restarts_in_a_split_remembers_the_first_host() -> None:
-    _apart(partial(_start_beyond_a_split, is_emptied=False))
+def test_no_second_replica_forms_though_the_stores_never_heard_of_the_first() -> None:
+    with patch.object(RegistryBackup, "_tell", return_value=0):  # Its next copy is not yet due.
+        _apart(_start_beyond_a_split, "its disk")
 
 
 def _wake_the_first_host() -> None:

@@ -2,6 +2,7 @@
 
 Only relays know of those workers. If all of a region's lost their disks, one that is cut off and
 still running would vanish from `status`. The rows cross the link only when workers come or go.
+Those of listed replicas' hosts are kept too, since they say which is the first.
 """
 
 import asyncio
@@ -52,9 +53,8 @@ class RegistryBackup:
     async def keep_up(self) -> None:
         """It replaces no copy until it has read two, as one store may have been away."""
         listed, sent_bytes = {worker.name for worker in self._client.cluster.workers}, 0
-        unlisted = (row for row in self._registry.saved if row.condition.name not in listed)
-        # An old row of a replica's host would have the others wait for it.
-        rows = [row for row in unlisted if not row.condition.part]
+        saved = self._registry.saved
+        rows = [it for it in saved if it.condition.name not in listed or it.condition.part]
         if rows and len(self._recalled) < COPIES:
             await self._recalling.join(None, self._recall)
         elif rows or self._told:
