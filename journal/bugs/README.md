@@ -405,3 +405,4 @@
 - [x-sliding-windows](x-sliding-windows.md): Three sliding windows were not the trainer's
 - [x-vllm-fp8-failures](x-vllm-fp8-failures.md): In FP8, vLLM couldn't load Mistral 3, and with AMX died of Qwen2
 - [x-workers-draw-the-same-samples](x-workers-draw-the-same-samples.md): Every worker's vLLM drew the same samples
+- [x-a-first-host-that-died-long-ago](x-a-first-host-that-died-long-ago.md): A first host that was replaced long ago kept its replica out while a relay was down
