@@ -406,3 +406,4 @@
 - [x-vllm-fp8-failures](x-vllm-fp8-failures.md): In FP8, vLLM couldn't load Mistral 3, and with AMX died of Qwen2
 - [x-workers-draw-the-same-samples](x-workers-draw-the-same-samples.md): Every worker's vLLM drew the same samples
 - [x-a-first-host-that-died-long-ago](x-a-first-host-that-died-long-ago.md): A first host that was replaced long ago kept its replica out while a relay was down
+- [j9-one-logprob-across-versions](j9-one-logprob-across-versions.md): J9, one BF16 logprob was off by 0.27 across versions (not reproduced)
