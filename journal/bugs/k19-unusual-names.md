@@ -6,9 +6,9 @@ Half of an RWKV was read as the whole. Found by a review of the known issues.
 
 **Fix.** Under other names, the widths that occur are compared. A file is a share if it lacks the feed-forward and the attention width, and has both divided by one number. It is a stage if it has too few layers. A size that the configuration has under any name is taken for a true one.
 
-The first try refused ALBERT, MobileBERT and SqueezeBERT. This one refuses none of 516 architectures, built from transformers' defaults. Of their 165 language models, it finds 92 with every matrix halved, where the names found 68, and 123 with half of the layers, where they found 68.
+The first try refused ALBERT, MobileBERT and SqueezeBERT. The second took whole attention for a cut feed-forward layer, so an independent test had a mixture of experts refused. This one refuses none of 516 architectures, built from transformers' defaults. Of their 165 language models, it finds 92 with every matrix halved, where the names found 68, and 123 with half of the layers, where they found 68.
 
-**Still open.** The others, such as those whose configuration gives no width, or one that the model doesn't use. Only building the model would tell, and the command doesn't need transformers.
+**Still open.** The others, such as those whose configuration gives no width, or one that the model doesn't use. Or a share whose feed-forward layer is just as wide as the whole attention, as a quarter of RWKV's is. Only building the model would tell, and the command doesn't need transformers.
 
 **Test.** `test_a_share_of_a_model_with_unusual_names_is_refused`, `test_under_any_names_only_a_share_is_refused`.
 

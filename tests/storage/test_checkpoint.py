@@ -445,10 +445,11 @@ def save_unusual(folder: Path, widths: tuple[int, ...], layers: int = 6, **sizes
 
 
 def test_under_any_names_only_a_share_is_refused(folder: Path) -> None:
-    for widths, layers, count in ((4, 16), 6, 2), ((2, 8), 6, 4), ((8, 32), 3, 2):
+    for widths, layers, count in ((4, 16), 6, 2), ((1, 4), 6, 8), ((8, 32), 3, 2):
         with pytest.raises(BadConfig, match=f"it has 1/{count} of"):
             read(save_unusual(folder, widths, layers))
     assert read(save_unusual(folder, (8, 32)))
+    assert read(save_unusual(folder, (8, 2, 3), expert_size=3))  # Four heads share their keys.
     assert read(save_unusual(folder, (8, 4, 16)))  # The first Qwen counts gate and up together.
     assert read(save_unusual(folder, (4, 16), expert_size=16))
     assert read(save_unusual(folder, (8, 32), layers=2, shared_groups=2))

@@ -75,12 +75,10 @@ def _count_by_widths(sizes: _Sizes, layout: Layout) -> int | None:
     if inner in widths:
         is_a_stage = 1 < len(layers) < sizes.num_hidden_layers and len(layers) not in sizes.others
         return max(round(sizes.num_hidden_layers / len(layers)), 2) if is_a_stage else None
-    for cut in range(2, _MOST_RANKS + 1):
-        if (width := inner / cut) in widths - sizes.others:
-            rest = {it for it in widths if it != width}
-            is_attention_cut = sizes.heads / cut in rest and sizes.heads not in rest
-            if is_attention_cut or not (rest or width == sizes.heads):
-                return cut
+    for cut in () if sizes.heads in widths else range(2, _MOST_RANKS + 1):
+        is_all_cut = sizes.heads / cut in widths or len(widths) == 1
+        if is_all_cut and inner / cut in widths - sizes.others:
+            return cut
     return None
 
 
