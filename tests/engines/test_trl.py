@@ -232,3 +232,13 @@ def test_a_step_that_an_outage_left_out_is_published_before_its_rollouts(
     callback = PublishCallback(CONFIG, max_failures=2, files="model", dtype="bfloat16")
     grpo(WorkerRollouts(Noting(CONFIG), callback), [callback], temperature=0.7, max_steps=2).train()
     assert steps == [0, 1]
+
+
+def test_one_rank_alone_may_ask_for_rollouts(monkeypatch: pytest.MonkeyPatch) -> None:
+    callback = PublishCallback(CONFIG, max_failures=1, files="model", dtype="bfloat16")
+    trainer = grpo(WorkerRollouts(weightrelay.Workers(CONFIG), callback), [], temperature=0.7)
+    for event in callback.on_train_begin, callback.on_step_end:
+        event(trainer.args, trainer.state, None, model=trainer.model)
+    monkeypatch.setattr(callback, "_device", "cpu")  # With no group, any collective now raises.
+    with contextlib.closing(callback):
+        assert len(completions(trainer)) == 4

@@ -64,6 +64,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         # Whether the newest version is meant to be other numbers than the trainer's, or may be.
         self.is_off_policy = bool(quantize) or every > 1 or skip_if_busy
         self.may_be_off_policy = self.is_off_policy or max_failures > 0
+        self.needs_each_step = False  # Any rank's rollouts may set it. A failure is then retried.
         self._policy = policy
         self._config, self._threads, self._after_rollback = config, threads, after_rollback
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
@@ -98,14 +99,6 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         if (version := self.version) is None:
             raise BadConfig("nothing has been published yet: call wait once train has begun")
         return version
-
-    def catch_up(self, model: Any, step: int) -> None:
-        """Publishes this step again for as long as that fails, and `max_failures` allows it. Every
-        rank must call it at the same point."""
-        self._settle(self._max_failures)
-        while self._failures:
-            self._submit(model, step)
-            self._settle(self._max_failures)
 
     def on_train_begin(self, args: Any, state: Any, control: Any, *, model: Any, **of: Any) -> None:
         self.close()  # An earlier `train` may have raised.
@@ -149,6 +142,11 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             self._settle(self._max_failures)
             if is_due:
                 self._submit(model, state.global_step)
+        if self._max_failures and self._on_any_rank(self.needs_each_step):
+            self._settle(self._max_failures)
+            while self._failures:
+                self._submit(model, state.global_step)
+                self._settle(self._max_failures)
 
     def on_train_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
         self._settle(self._max_failures)

@@ -74,7 +74,7 @@ class WorkerRollouts:
                     " only by token: to do without, set vllm_importance_sampling_correction=False"
                 )
             # Nor can it correct for a step that `max_failures` has left unpublished.
-            self._callback.catch_up(trainer.callback_handler.model, trainer.state.global_step)
+            self._callback.needs_each_step = True
         elif trainer not in _CORRECTED:
             _CORRECTED.add(trainer)
             trainer.compute_loss = partial(_as_under_vllm, trainer, trainer.compute_loss)
