@@ -4,7 +4,9 @@ One that scaled the logits was published as the model inside it. Found by readin
 
 **Cause.** Its trial had only token ids, and the stand-in for the model had no embeddings or towers. So it failed before it had any logits.
 
-**Fix.** The stand-in ignores its inputs, so they need not be right. Until there are logits, a call of torch's that fails gives its first tensor back. Each argument is also tried with an image's, a sound's and a video's number of axes. The stand-in gives states for whatever else the real model can be asked. A subclass is tried in the same way.
+**Fix.** The stand-in ignores its inputs, so they need not be right. Until there are logits, a call of torch's that fails gives its first tensor back. Each argument is also tried with an image's, a sound's and a video's number of axes. The stand-in gives states for the real model's other layers and `get_` methods. A subclass is tried in the same way.
+
+An independent test found two faults in the first fix. It stood in for `loss_function` too, so a distilling wrapper showed only its softened logits, and was refused. And the copy shared the wrapper's tensors, so the trials moved a running baseline. It now has its own.
 
 **Still open.** Code that needs more than tensors, such as a file or a PIL image. A second call with the trainer's real inputs would repeat its side effects, and refusing whatever can't be tried would refuse sound wrappers. Left to try: hooks that watch one real call.
 

@@ -670,3 +670,15 @@ def test_a_wrapper_that_reads_a_file_first_is_tried() -> None:
 
     with pytest.raises(BadWeights, match="changes the logits"):
         published(Wrapper({"net": tiny_model()}))
+
+
+def test_a_wrapper_that_distils_is_taken_and_keeps_its_baseline() -> None:
+    class Distilling(torch.nn.ModuleDict):  # type: ignore[misc]
+        def forward(self, ids: Any, rewards: Any) -> Any:
+            self.baseline.lerp_(rewards.float().mean(), 0.1)
+            task = self.net.loss_function(logits := self.net(ids).logits, ids, logits.shape[-1])
+            return task + (logits / 2).log_softmax(-1).mean()
+
+    wrapper = Distilling({"net": tiny_model()})
+    wrapper.baseline = torch.zeros(())
+    assert (published(wrapper), wrapper.baseline) == (published(wrapper.net), 0)

@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
-from itertools import pairwise
+from itertools import islice, pairwise
 from types import ModuleType
 from typing import Any
 
@@ -134,7 +134,7 @@ def _changes_its_logits(model: Any, head: Any, size: int) -> bool:
         tried = model if _trainers_code(vars(model).get("forward")) else _in_eval(model)
         forward = model.forward if tried is model else partial(type(model).forward, tried)
         logits = hooked(head, states, logits)
-        for given in trial_inputs(model):
+        for given in islice(trial_inputs(model), 1 if tried is model else None):
             with suppress(Exception):
                 forgiving = Forgiving(until=partial(_has_called_a_part, tried))
                 with _around(tried, logits.clone()), forgiving:
@@ -223,7 +223,7 @@ def _apart() -> Iterator[None]:
 
 
 def _copy_of(value: Any, depth: int = 2) -> Any:
-    """With lists and the like of its own, since a forward pass may keep a record in them."""
+    """With lists, tensors and the like of its own, in which a forward pass may keep a record."""
     made = copy.copy(value)
     held = made if isinstance(made, dict) else getattr(made, "__dict__", {})
     for name, it in list(held.items()) if depth and made is not value else ():
@@ -233,6 +233,10 @@ def _copy_of(value: Any, depth: int = 2) -> Any:
         if is_plain and (isinstance(it, list | dict | set | deque) or hasattr(it, "__dict__")):
             with suppress(Exception):  # Not everything can be copied.
                 held[name] = _copy_of(it, depth - 1)
+        elif type(it) is torch.Tensor:
+            with suppress(RuntimeError):  # Some backends have no storage, and FSDP1 frees its own.
+                if it.untyped_storage().nbytes():
+                    held[name] = it.detach().clone()
     return made
 
 
@@ -349,11 +353,11 @@ class _StandIn(torch.nn.Module):  # type: ignore[misc]
         return self.output
 
     def __getattr__(self, name: str) -> Any:
-        """Whatever else the real module can be asked for, such as an image's features or the
-        embeddings, gives states."""
+        """The real module's other layers give states, as do methods like `get_image_features`."""
         with suppress(AttributeError):
             return super().__getattr__(name)
-        if name.startswith("_") or not callable(real := getattr(self.real, name)):
+        real = None if name.startswith("_") else getattr(self.real, name)
+        if not (isinstance(real, torch.nn.Module) or name.startswith("get_")):
             raise AttributeError(name)
         part = _StandIn(_states_of(self), self.config, real)
         return (lambda: part) if name == "get_input_embeddings" else part
