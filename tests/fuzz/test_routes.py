@@ -333,9 +333,9 @@ def test_no_subscriber_harms_a_node(fleet: Fleet, name: str, role: Role) -> None
         return Block in heard
 
     send()
-    if (name, role) == (RELAY, Role.WORKER) and Block not in heard:
-        # A relay unchokes two workers in a round, and it may hang up on both before it replies.
-        wait_until(has_reached_a_reply, "a reply to a fuzzed worker")
+    if Block not in heard:
+        # A node may hang up on all those that it has unchoked before it has replied to any.
+        wait_until(has_reached_a_reply, "a reply to a fuzzed subscriber")
     assert Block in heard
     fleet.assert_unharmed()
 
