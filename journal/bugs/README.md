@@ -407,3 +407,4 @@
 - [x-workers-draw-the-same-samples](x-workers-draw-the-same-samples.md): Every worker's vLLM drew the same samples
 - [x-a-first-host-that-died-long-ago](x-a-first-host-that-died-long-ago.md): A first host that was replaced long ago kept its replica out while a relay was down
 - [j9-one-logprob-across-versions](j9-one-logprob-across-versions.md): J9, one BF16 logprob was off by 0.27 across versions (not reproduced)
+- [f-fuzzed-subscriber-hears-no-piece](f-fuzzed-subscriber-hears-no-piece.md): A fuzzed subscriber heard no piece from a worker
