@@ -36,3 +36,9 @@ A file that is being read is left alone, and reserves the buffer until it is clo
 **Test.** `test_a_file_that_is_left_open_costs_the_worker_no_buffer`.
 
 **Cost.** Such a program pays 50 ms and a copy of the file for each pin.
+
+## What an independent test of these fixes found
+
+- A process whose working directory was the folder reserved the buffer. The files are now moved to a new folder, and that is watched (`test_only_a_use_of_the_weights_reserves_them`).
+- An `open` inside the block raised `FileNotFoundError` once the worker had stopped. That now leaves the block as `PinRevoked` (`test_a_load_that_outlasts_its_worker_is_told_that_its_pin_was_revoked`).
+- **Open:** a small file that another process keeps reserves the weights too, where making the small files anew would do. And a mark outlasts its cause if that ends while no worker runs, so the next worker fetches that buffer again.

@@ -16,6 +16,7 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings
 from weightrelay.worker import handles, views
+from weightrelay.worker.loans import Loans
 from weightrelay.worker.mapping import is_reserved
 
 WORKER, PATIENT = "us-worker-1", Settings(cutoff_s=6.0)
@@ -149,3 +150,34 @@ def test_a_revoked_pin_s_file_can_still_be_opened_and_keeps_no_buffer(
         wait_until(lambda: not path.parent.exists(), "its folder to go")
         local.wait_for_version(trainer.publish().number)
         assert weights._path.exists()
+
+
+def test_a_load_that_outlasts_its_worker_is_told_that_its_pin_was_revoked(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(settings=Settings(stop_timeout_s=0.1))
+    local.wait_for_version(train(local).publish().number)
+    reader = weightrelay.attach(local.config_path, WORKER)
+    with pytest.raises(weightrelay.PinRevoked, match="lost its files"), reader.pin() as weights:
+        path = weights.path
+        local.stop(WORKER)
+        path.read_bytes()
+
+
+_COUNTS_TOO = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one watch for all files"
+)
+
+
+@pytest.mark.parametrize(
+    "name", ["model.safetensors", ".", pytest.param("config.json", marks=_COUNTS_TOO)]
+)
+def test_only_a_use_of_the_weights_reserves_them(tmp_path: Path, name: str) -> None:
+    (tmp_path / "a").mkdir()
+    for file in ("a.safetensors", "a.pins", "a/config.json"):
+        (tmp_path / file).touch()
+    loans = Loans(path := tmp_path / "a.safetensors")
+    kept = os.open((folder := loans.begin(["config.json"])) / name, os.O_RDONLY)
+    loans.end(folder, is_sound=True)
+    os.close(kept)
+    assert is_reserved(path) == (name == "model.safetensors")

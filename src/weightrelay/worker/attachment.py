@@ -312,6 +312,14 @@ class Attachment:
                     end_uses()
                 except NoSpace as lack:  # Its traceback alone may be what keeps them.
                     error.add_note(str(lack))
+                if (
+                    isinstance(error, OSError)
+                    and _has_ended(link)
+                    and not all(map(Path.exists, lent))
+                ):
+                    raise PinRevoked(
+                        f"the pin on version {grant.version} has lost its files: take a new pin"
+                    ) from error
                 raise
             end_uses()
             if not _left_in_time(link):

@@ -15,7 +15,7 @@ import os
 import secrets
 import shutil
 import struct
-from collections.abc import Iterable
+from collections.abc import Collection
 from pathlib import Path
 
 from weightrelay.runtime.logging import logger
@@ -63,14 +63,14 @@ class Loans:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._running: dict[Path, int | None] = {}  # each folder's watch
+        self._running: dict[Path, tuple[int | None, list[str]]] = {}  # each one's watch and files
         self._outlived: set[int | None] = set()  # the watches of ended ones that are still in use
 
     @property
     def folders(self) -> list[Path]:
         return list(self._running)
 
-    def begin(self, small_files: Iterable[str]) -> Path:
+    def begin(self, small_files: Collection[str]) -> Path:
         """Raises OSError, as when a file has been deleted."""
         (folder := self._path.with_name(f"pin-{secrets.token_hex(8)}")).mkdir(0o750)
         try:
@@ -80,15 +80,24 @@ class Loans:
         except OSError:
             shutil.rmtree(folder, ignore_errors=True)
             raise
-        self._running[folder] = _watches.add(folder)
+        self._running[folder] = _watches.add(folder), [WEIGHTS_FILE, *small_files]
         return folder
 
     def end(self, folder: Path, *, is_sound: bool) -> None:
         """A sound one ends before its pin. Any other's reader knows that the bytes may change."""
-        watch = self._running.pop(folder)
-        shutil.rmtree(folder, ignore_errors=True)
-        if watch in _watches.alive() and is_sound:
-            self._outlived.add(watch)
+        watch, names = self._running.pop(folder)
+        watches, aside = {watch}, folder.with_suffix(".ended")
+        if is_sound:  # A process may merely be in the folder. Only its files' users follow them.
+            with contextlib.suppress(OSError):
+                aside.mkdir(0o700)
+                watches.add(of_files := _watches.add(aside))
+                for number, name in enumerate(names):
+                    (folder / name).rename(aside / str(number))
+                watches = {of_files}
+        for each in (folder, aside):
+            shutil.rmtree(each, ignore_errors=True)
+        if (in_use := watches & _watches.alive()) and is_sound:
+            self._outlived |= in_use
             set_reserved(self._path, True)
 
     def notice_returns(self) -> None:
