@@ -10,7 +10,7 @@ We had written that no version is lost then. That was wrong if a trainer had pub
 **Fix.** Three places now tell the two logs apart.
 
 - A member whose disk has a commit joins another log only once `restore` has raised that log's epoch, or the operator says so. While it waits it shows its disk, so when the last server is put right they start the real log as after a power cut.
-- Every node refuses a log of the same epoch that has another [origin](x-another-cluster-s-bucket.md).
+- Every node refuses a log that has another [origin](x-another-cluster-s-bucket.md).
 - `restore` refuses while the stores have the versions of two logs. It would have kept those with the higher numbers.
 
 We also weighed having `run` remember its last root in the home. That misses a disk that is not mounted, and a unit has no home to write in.
@@ -19,3 +19,9 @@ We also weighed having `run` remember its last root in the home. That misses a d
 
 **Cost.** A machine that was off while the log was begun anew has no vote until `restore` has run. A node that saw a first commit which the log then lost needs a `restore` too, however far the log has gone since.
 What was published on the wrong root stays in that folder.
+A relay or worker that knew only that log must be emptied.
+
+**Trying to break it.** At first, origins were compared only within an epoch. An independent test lost every version by that in two ways: with a real log that had once been restored, and with a `restore` on the wrong root.
+They are now compared across epochs, and before the checks whose advice is `restore` (`test_a_log_that_was_begun_anew_is_refused_even_once_restored`).
+
+**Left.** A real log of a single version looks like a first commit that was lost unconfirmed, so a `restore` of the wrong log still replaces it.

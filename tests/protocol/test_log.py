@@ -326,3 +326,23 @@ def test_keyframes_from_beyond_the_head_are_corrupt() -> None:
     later, last = (Keyframe(entry(it), KEYFRAME_BYTES, compacted=True) for it in (5, 6))
     with pytest.raises(Corrupt):
         record_keyframe(replace(log_of(2), keyframes=(later,), compacting=last.entry), last)
+
+
+@pytest.mark.parametrize("versions", [1, 7])
+@pytest.mark.parametrize("epoch", [0, 5])
+def test_a_log_that_was_begun_anew_is_refused_even_once_restored(versions: int, epoch: int) -> None:
+    other = replace(log_of(versions), origin=Attempt(1, 1, 99), epoch=epoch)
+    with pytest.raises(BadLog, match="--data-root"):
+        check_follows(other, log_of(4))
+
+
+def test_a_restore_that_found_no_mark_gives_the_same_log_a_new_origin() -> None:
+    restored = replace(log_of(7), origin=entry(7).attempt, epoch=5)
+    check_follows(restored, log_of(4))
+    assert not log_of(4).is_rival_of(restored)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be unconfirmed")
+def test_a_log_of_one_version_outlasts_the_restore_of_another() -> None:
+    with pytest.raises(BadLog):
+        check_follows(replace(log_of(7), origin=Attempt(1, 1, 99), epoch=5), log_of(1))

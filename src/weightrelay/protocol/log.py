@@ -225,6 +225,13 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         origin, without = (self.origin, other) if self.origin else (other.origin, self)
         return origin is not None and without.version >= origin.version
 
+    def is_rival_of(self, other: "LogState") -> bool:
+        """Whether neither goes on from the other. A restore that finds no mark makes its own commit
+        the origin, which is above all earlier numbers."""
+        older, newer = sorted((self, other), key=attrgetter("epoch"))
+        is_above = newer.origin is not None and newer.origin.version > older.version
+        return self.is_another_log(other) and not (newer.epoch > older.epoch and is_above)
+
     def or_later(self, other: "LogState") -> "LogState":
         return other if other.is_after(self) else self
 
@@ -547,6 +554,12 @@ def check_follows(state: LogState, seen: LogState) -> None:
     check_cluster(state, seen.cluster)
     if state.restoring:
         raise BadLog("the log is being restored: wait for `weightrelay restore` to finish")
+    # A log's first commit may have been lost unconfirmed, which a restore mends.
+    if seen.head and seen.head.attempt != seen.origin and state.is_rival_of(seen):
+        raise BadLog(
+            "the log has been begun anew since this node's data was written: see that every"
+            " server has its right --data-root or, to give that data up, empty this node's folder"
+        )
     forked = state.version == seen.version and state.head != seen.head
     # A publisher whose fence has come back can commit, and so make up the lost revisions.
     unfenced = (state.epoch, state.fence) < (seen.epoch, seen.fence)
@@ -568,7 +581,6 @@ def check_follows(state: LogState, seen: LogState) -> None:
         entry = seen.prepared.entry
         if state.version <= entry.version and not has_decided(state, entry):
             raise lost_commit(entry)
-    # By its numbers alone, another log that has gone further passes for this one's future.
     if seen.epoch == state.epoch and state.is_another_log(seen):
         raise BadLog(
             "the log has been begun anew since this node's data was written: see that every"

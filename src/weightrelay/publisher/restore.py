@@ -177,15 +177,12 @@ class _Survey:
         """Two stores, of which one would lose all its versions. A first commit that one store alone
         has seen may just have been lost with the log, and so makes no rival."""
         seen = {store.name: inventory.seen for store, inventory in self.inventories.items()}
-        epoch = max((it.epoch for it in seen.values()), default=0)
         origins = Counter(it.origin for it in seen.values())
         names = [
-            name
-            for name, it in sorted(seen.items())
-            if it.epoch == epoch and (it.version > 1 or origins[it.origin] > 1)
+            name for name, it in sorted(seen.items()) if it.version > 1 or origins[it.origin] > 1
         ]
         pairs = combinations(names, 2)
-        return next(((a, b) for a, b in pairs if seen[a].is_another_log(seen[b])), ())
+        return next(((a, b) for a, b in pairs if seen[a].is_rival_of(seen[b])), ())
 
     def may_have_failed(self, attempt: Attempt) -> bool:
         """Whether it has a rival for a number of which only a mark's name tells."""
