@@ -25,3 +25,4 @@ A relay or worker that knew only that log must be emptied.
 They are now compared across epochs, and before the checks whose advice is `restore` (`test_a_log_that_was_begun_anew_is_refused_even_once_restored`).
 
 **Left.** A real log of a single version looks like a first commit that was lost unconfirmed, so a `restore` of the wrong log still replaces it.
+And after a `restore` on the wrong root, etcd's members join that log. The real stores refuse it and keep their files, but give no version until [the log is restored](../../docs/operations.md#restoring-the-log) from them. We did not run that last step.

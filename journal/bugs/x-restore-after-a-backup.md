@@ -9,3 +9,5 @@
 **Test.** `test_a_restore_from_a_backup_reuses_no_number_that_a_relay_has_seen`.
 
 **Cost.** A silent relay delays a restore by 3 s. A false one can make it ask for `--accept-loss`, until that relay is stopped. If no relay is in reach, nothing tells of the later numbers.
+
+**Left.** A second independent test restarted the relay, which then told of the old head, and numbers were used again. Its history and its workers' rows still know better, but `restore` doesn't read them. No fix was tried.

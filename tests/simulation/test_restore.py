@@ -15,12 +15,13 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from tests.known.test_open_bugs import BugShows
 from tests.simulation.fleet import OPERATOR, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster
-from weightrelay.errors import Fenced, NoSpace, Unavailable, WeightRelayError
+from weightrelay.errors import Fenced, Missing, NoSpace, Unavailable, WeightRelayError
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.restore import restore
@@ -418,7 +419,7 @@ def _restore_beside_slow_stores(fleet: RealFleet) -> None:
         assert _restore(fleet) == str(head)
 
 
-def _bring_every_store_back_from_a_backup(fleet: RealFleet) -> None:
+def _bring_every_store_back_from_a_backup(fleet: RealFleet, relays_restart: bool = False) -> None:
     _stop_training(fleet)
     saved = fleet.ledger.head
     backups = {store: fleet.copy_disk(store) for store in STORES}
@@ -431,13 +432,26 @@ def _bring_every_store_back_from_a_backup(fleet: RealFleet) -> None:
         fleet.replace_disk(store, backups[store])
         fleet.start(store)
     fleet.world.run(2)
-    assert "has seen version" in _restore(fleet)
+    if relays_restart:
+        for relay in fleet.relays:
+            fleet.kill(relay)
+            fleet.start(relay)
+        fleet.world.run(2)
+    with patch("weightrelay.publisher.restore.begin_restore", side_effect=Missing("it went on")):
+        if (said := _restore(fleet)) == "it went on":
+            raise BugShows
+    assert "has seen version" in said
     assert _restore(fleet, accept_loss=True) == str(saved)
     assert _all_come_back(fleet)
 
 
 def test_a_restore_from_a_backup_reuses_no_number_that_a_relay_has_seen() -> None:
     play(_bring_every_store_back_from_a_backup)
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="a relay forgets the head as it restarts")
+def test_nor_one_that_a_relay_saw_before_its_restart() -> None:
+    play(partial(_bring_every_store_back_from_a_backup, relays_restart=True))
 
 
 def test_a_restore_waits_for_two_slow_stores_and_not_for_a_hung_third() -> None:
