@@ -116,11 +116,15 @@ def test_an_item_takes_no_more_room_than_it_was_given(
 
 
 @contextlib.asynccontextmanager
-async def flipping_a_bit(address: str, at_byte: int) -> AsyncIterator[str]:
+async def spoiling(address: str, at_byte: int, *, stalls: bool = False) -> AsyncIterator[str]:
+    """A proxy that flips a bit of what is sent, or else drops all from there on."""
+
     async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, left: int) -> None:
         with contextlib.suppress(OSError), contextlib.closing(sink):
             while block := bytearray(await source.read(1 << 16)):
                 if 0 <= left < len(block):
+                    while stalls and await source.read(1 << 16):
+                        pass
                     block[left] ^= 1
                 left -= len(block)
                 sink.write(block)
@@ -137,10 +141,24 @@ def test_a_bit_flipped_on_the_way_ends_the_connection(local: LocalCluster) -> No
     """A store that had read the piece would refuse it as Corrupt."""
 
     async def work(client: Client, address: str) -> None:
-        async with flipping_a_bit(address, 3_000_000) as proxy:
+        async with spoiling(address, 3_000_000) as proxy:
             with patch.object(client, "role_at", return_value=Role.STORE):
                 assert await put(client, proxy, *piece(client, 40)) == STORE
                 with pytest.raises(Unavailable):
                     await requests.put(client, proxy, *piece(client, 41, 11))
+
+    as_the_trainer(local, work)
+
+
+def test_an_upload_that_stalls_keeps_no_bytes_once_its_room_is_freed(local: LocalCluster) -> None:
+    """Only hanging up frees them."""
+
+    async def work(client: Client, address: str) -> None:
+        async with spoiling(address, 3_000_000, stalls=True) as proxy:
+            with (
+                patch.object(client, "role_at", return_value=Role.STORE),
+                pytest.raises(Unavailable, match="connection was lost"),
+            ):
+                await asyncio.wait_for(requests.put(client, proxy, *piece(client, 50, 11)), 60)
 
     as_the_trainer(local, work)

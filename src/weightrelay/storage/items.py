@@ -116,6 +116,8 @@ async def _receive_data(channel: Channel, size_bytes: int) -> memoryview:
         raise Unavailable("the item stopped coming: send it again") from None
     finally:
         channel.allow_data(0)
+        if channel.pending_bytes():  # The channel would hold them after their room has been freed.
+            channel.close()
 
 
 async def _while_wanted(work: Awaitable[T], channel: Channel) -> T:
