@@ -171,6 +171,14 @@ def test_each_route_admits_only_the_callers_that_it_should(local: LocalCluster, 
     assert admitted == GRANTED[name]
 
 
+def test_the_monitor_answers_nobody_who_has_no_credentials(tmp_path: Path) -> None:
+    with LocalCluster(tmp_path, 0, 0, monitor=True) as local:
+        address, routes = local.address("monitor"), [*HEALTH, *WATCH, "GET /"]
+        assert not reached(local, address, "nobody", routes)
+        for caller in ("api key", "operator/tls.pem"):
+            assert reached(local, address, caller, routes) == set(routes)
+
+
 def test_only_an_api_key_reaches_an_engine(launch: Launch) -> None:
     local = launch(engine=EngineSettings(kind="standin"))
     Authority(foreign(local.cluster)).create()

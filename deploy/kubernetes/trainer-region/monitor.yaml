@@ -30,16 +30,16 @@ spec:
           ports: [{containerPort: 7403}]
           resources: {requests: {cpu: 500m, memory: 512Mi}}
           startupProbe:
-            httpGet: {scheme: HTTPS, port: 7403, path: /healthz}
+            exec: {command: [probe, operator, "7403", /healthz]}
             periodSeconds: 2
             timeoutSeconds: 5
             failureThreshold: 150
           livenessProbe:  # Only of the process: a restart fixes nothing that is cut off.
-            httpGet: {scheme: HTTPS, port: 7403, path: /healthz}
+            exec: {command: [probe, operator, "7403", /healthz]}
             timeoutSeconds: 10
             failureThreshold: 6
           readinessProbe:
-            httpGet: {scheme: HTTPS, port: 7403, path: /readyz}
+            exec: {command: [probe, operator, "7403", /readyz]}
             periodSeconds: 2
             timeoutSeconds: 5
           securityContext:

@@ -131,11 +131,13 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
     )
     app.on_response_prepare.extend([_drop_idle_headers, add_number])
     watchers = tuple(it for it in WATCHERS if (it, keys.role) != (Role.WORKER, Role.STORE))
-    common: Routes = {
-        (ANYONE,): [web.get("/healthz", healthz), web.get("/readyz", readyz)],
-        watchers: [web.get("/status", status), web.get("/metrics", scrape)],
-    }
-    for callers, routes in [*common.items(), *service.routes().items()]:
+    # A store's or a relay's port takes no caller without a certificate, but the monitor's does.
+    probers = WATCHERS if keys.role is Role.OPERATOR else (ANYONE,)
+    common = [
+        (probers, [web.get("/healthz", healthz), web.get("/readyz", readyz)]),
+        (watchers, [web.get("/status", status), web.get("/metrics", scrape)]),
+    ]
+    for callers, routes in [*common, *service.routes().items()]:
         for route in (it for it in routes if isinstance(it, web.RouteDef)):
             handler = cast(Handler, route.handler)
             if not {ANYONE, API_KEY}.intersection(callers):
