@@ -60,3 +60,18 @@ def test_they_are_repaired_and_their_keys_can_be_retired(launch: Launch, train: 
     rotated = Mock(newest_trainer_key=Ed25519PrivateKey.generate().public_key)
     with pytest.raises(BadConfig, match="an old key signed it"):
         asyncio.run(_check_chain(local.cluster, rotated))
+
+
+def test_no_key_is_retired_while_the_stores_run_without_their_disks(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, workers=0, settings=QUICK)
+    train(local, size_bytes=1_000_000).publish()
+    for name in STORES:
+        local.wipe(name)
+    for name in STORES:
+        local.start(name, wait=False)
+    wait_until(lambda: all(local.probe(name).answers("/readyz") for name in STORES))
+    with pytest.raises(BadConfig, match="lack version 1"):
+        asyncio.run(_check_chain(local.cluster, Authority(local.cluster)))
+    assert asyncio.run(_check_chain(local.cluster, Authority(local.cluster), force=True)) == []

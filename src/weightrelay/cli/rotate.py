@@ -42,7 +42,10 @@ def run(
     config: Config,
     # A node in the wrong hands must not keep its keys by saying that it can't load the new ones.
     force: Annotated[
-        bool, typer.Option("--force", help="Go on though a node lacks its new keys.")
+        bool,
+        typer.Option(
+            "--force", help="Go on though a node lacks its new keys, or a version is lost."
+        ),
     ] = False,
 ) -> None:
     """Replace every key and certificate, in three stages, while the fleet keeps serving."""
@@ -61,7 +64,7 @@ def run(
             changed, then = "its role's keys", "give clients the new API key, then retire"
         case Stage.RETIRE:
             authority.check_switched()
-            endorsed = asyncio.run(_check_chain(cluster, authority))
+            endorsed = asyncio.run(_check_chain(cluster, authority, force))
             asyncio.run(_wait_for_relays(cluster))
             if not force:
                 asyncio.run(_check_loaded(cluster))
@@ -126,7 +129,7 @@ async def until_relays_have_reconnected(client: Client) -> None:
                 await asyncio.sleep(_NOTICE_S / 3)
 
 
-async def _check_chain(cluster: Cluster, authority: Authority) -> list[bytes]:
+async def _check_chain(cluster: Cluster, authority: Authority, force: bool = False) -> list[bytes]:
     """The recent versions must have the new key's signature, which shows that the trainer uses it.
 
     Returns the hash and signature of each older manifest that `keep` holds, to be endorsed.
@@ -136,7 +139,13 @@ async def _check_chain(cluster: Cluster, authority: Authority) -> list[bytes]:
         state = await stores.read_head()
 
         async def manifests_of(chain: Chain) -> list[Manifest]:
-            return await surviving_manifests(stores.supply, state, chain, stores.supply.committed)
+            found = await surviving_manifests(stores.supply, state, chain, stores.supply.committed)
+            if not (force or (found and found[-1].entry == chain.head)):
+                raise BadConfig(
+                    f"the stores lack version {chain.head.version}, which may need the old key:"
+                    " bring back their disks or, if it is lost for good, give --force"
+                )
+            return found
 
         recent = [it for chain in state.chains for it in await manifests_of(chain)]
         kept = [it for chain in state.lasting for it in await manifests_of(chain)]
