@@ -2,6 +2,16 @@
 
 **Found by** a review of the documents, and proved for a store by the two tests below, which are expected to fail.
 
+## The latest attempt
+
+The branch `attempt-hostile-nodes` makes both tests pass.
+
+- The trainer signs each commit, and gives that signature away only in the transaction. Relays and workers refuse a head without it. The top bit of an attempt's nonce, which no release has set, says that one is needed, so old logs still open.
+- Every store tells the relays of each confirmed commit, with that signature, on their subscriptions. A relay refuses a read that falls short of one. It waits for no store.
+
+It changes the log's record, and was not merged, since time ran out before `tests/cluster` and `tests/deploy` had run. The simulation passed but for one test of a slow relay, which failed for seven seeds of nine without it too. Its bytes on the link were not measured.
+With it, a store could still pass a failed attempt off as a version before the head.
+
 ## An old head
 
 **Cause.** A relay reads from one store for as long as that answers, and a worker takes one store's signature (`test_one_store_cannot_keep_workers_on_an_old_version`).
@@ -18,6 +28,6 @@ That took a dozen lines, and the test passed with it. It adds an eighth to the r
 | Judged on paper | Why not |
 |---|---|
 | Two stores' signatures | Stores may write to etcd, so a hostile one can really commit the attempt, and the others would then sign it. |
-| The manifest has the hash of a secret, which the trainer gives only in its commit | It would stop a store, and is what to try next. It changes the formats of the manifest and of the log. |
+| The manifest has the hash of a secret, which the trainer gives only in its commit | It would stop a store. It changes the formats of the manifest and of the log. |
 
 **Impossible** against etcd itself, which alone decides whether a commit happened, and may tell the trainer one thing and every store another.

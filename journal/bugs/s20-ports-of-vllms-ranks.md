@@ -11,3 +11,4 @@
 **Cost.** A pipeline needs one more option.
 
 **Still open.** Traffic between a pipeline's hosts is not authenticated. Gloo, NCCL, torch's store and ZeroMQ each pick their own ports, so no proxy of ours can stand between them. It would take a network namespace and a tunnel, and so privileges that a worker lacks. That was not built.
+`test_a_pipeline_is_safe_on_a_network_that_others_reach` is expected to fail. It shows the stopgap's refusal, and starts no vLLM.

@@ -27,3 +27,16 @@ At first `wait` failed for it. An independent test showed that this stopped the 
 An independent test then found that nobody asked the monitor for its stage. `wait`, `switch` and `retire` do now (`test_wait_names_a_monitor_whose_keys_were_never_copied`).
 
 **Not covered.** `retire` only writes files, so the old keys open a node until those are copied, and a member of etcd until it is restarted. `run` could restart it, but all three would then go at once.
+The branch `attempt-hostile-nodes` has `run` restart the members in turn, by a key in etcd that expires. Its test passed once, but a rotation under load was not run with it.
+
+## Two more that passed for up to date
+
+An independent test of the operator's tools found that `wait`, `switch` and `retire` passed a worker that lacked a stage, and the retired API key still opened it. In a region of up to 12, workers are asked themselves, and the tag was dropped from their answers.
+They also passed a node whose copy had ended half way, since the tag covered only the certificates. It now covers the signing keys and the API keys too, but not a store's two files for etcd, which an operator may have replaced.
+
+**Tests.** `test_wait_names_a_worker_of_a_small_region_whose_keys_were_never_copied` and `test_a_copy_that_lacks_one_file_does_not_pass_for_its_stage`.
+
+## Stores without their disks
+
+The same test started all stores without their volumes. `retire` took the versions for lost and dropped their key, so they couldn't be read once the volumes were back.
+It now refuses, short of `--force`, unless it finds the last version of every chain and keep (`test_no_key_is_retired_while_the_stores_run_without_their_disks`). One that is missing from the middle of a chain still counts as lost.
