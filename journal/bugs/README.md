@@ -408,3 +408,6 @@
 - [x-a-first-host-that-died-long-ago](x-a-first-host-that-died-long-ago.md): A first host that was replaced long ago kept its replica out while a relay was down
 - [j9-one-logprob-across-versions](j9-one-logprob-across-versions.md): J9, one BF16 logprob was off by 0.27 across versions (not reproduced)
 - [f-fuzzed-subscriber-hears-no-piece](f-fuzzed-subscriber-hears-no-piece.md): A fuzzed subscriber heard no piece from a worker
+- [k50-k57-shared-users-and-keys](k50-k57-shared-users-and-keys.md): K50 and K57, roles under one `run`, and floods (open)
+- [k56-a-stalled-upload](k56-a-stalled-upload.md): K56, a stalled upload kept its bytes beyond a store's limit
+- [x-the-monitor-s-health](x-the-monitor-s-health.md): The monitor answered `/healthz` and `/readyz` without credentials
