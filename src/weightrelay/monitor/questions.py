@@ -109,6 +109,7 @@ class _WorkerStatus(msgspec.Struct):
     part: PartName | None = None
     first_host: Word | None = None
     waits_for: HostNames = ()
+    keys_tag: Natural | None = None
 
 
 class Questions:

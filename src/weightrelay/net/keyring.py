@@ -83,8 +83,6 @@ class _Loaded:
         self.client.minimum_version = self.server.minimum_version = ssl.TLSVersion.TLSv1_3
         self.authorities = [ca["subject"] for ca in self.client.get_ca_certs()]
         self.channel = tls.Context(own / "tls.pem", trust / "ca.pem")
-        issuer = x509.load_pem_x509_certificate((own / "tls.pem").read_bytes()).issuer
-        self.tag = zlib.crc32(b"".join([issuer.public_bytes(), *sorted(self.channel.authorities)]))
         # Earlier releases made none.
         self.shared_keys = read_keys(own / SHARED_KEYS) if (own / SHARED_KEYS).exists() else []
         self.etcd = self.signing_key = None
@@ -104,6 +102,19 @@ class _Loaded:
         }
         self.endorsed = set(filter(is_endorsement, read_keys(trust / f"{Role.TRAINER}.pub")))
         self.api_key_hashes = set(read_keys(trust / "api-keys.sha256"))
+        self.tag = self._tag(role, own / "tls.pem", trust / "ca.pem")
+
+    def _tag(self, role: Role, identity: Path, authorities: Path) -> int:
+        """A copy may have ended after any file, so each has its part in this."""
+        issuer = x509.load_pem_x509_certificate(identity.read_bytes()).issuer
+        parts = [issuer.public_bytes(), *sorted(self.channel.authorities | self.api_key_hashes)]
+        parts += [key.public_bytes_raw() for signer in SIGNERS for key in self.public_keys[signer]]
+        if self.signing_key:
+            names = (it.subject for it in x509.load_pem_x509_certificates(authorities.read_bytes()))
+            generations = zip(names, self.public_keys[role], strict=False)
+            if (issuer, self.signing_key.public_key()) not in generations:
+                parts.append(b"its signing key is not of its certificate's generation")
+        return zlib.crc32(b"".join(parts))
 
 
 class Keyring:
