@@ -129,7 +129,7 @@ class Machine:
             for step in _spaced(pipe, load_cluster(self.config).settings.min_publish_interval_s):
                 offset, called_at, version, error = read_offset(self.clock), time.time(), None, None
                 try:
-                    version = publisher.publish(shards, step=step, begins_run=False)
+                    version = publisher.publish(shards, step=step)
                 except WeightRelayError as failure:
                     error = f"{type(failure).__name__}: {failure}"
                 who = (step, ranks.rank, ranks.count, len(job.machines))

@@ -111,7 +111,7 @@ def test_a_keep_that_would_leave_publishing_no_room_is_refused() -> None:
 def _lose_only_the_keep() -> None:
     """The store that lagged compacts on that log, and so makes up its revision."""
     with _started(keyframe_every=3) as fleet:
-        with patch("weightrelay.store.compactions.version_to_compact", return_value=None):
+        with patch("weightrelay.store.replicator.version_to_compact", return_value=None):
             fleet.lag_s(fleet.publish(2))
             backup = fleet.log_history[-1]
             for name in TRAINERS[0], STORES[0]:

@@ -43,7 +43,7 @@ def _served_versions() -> list[int]:
         Crowd.running(world := World(seed=1), _SHAPE) as fleet,
         patch("tests.simulation.roles.Options", _deltas_only),
         # Dense deltas would bring an early keyframe from the stores.
-        patch("weightrelay.store.compactions.version_to_compact", lambda *_: None),
+        patch("weightrelay.store.replicator.version_to_compact", lambda *_: None),
     ):
         fleet.has_rollouts = False
         Schedule(fleet).settle()
@@ -77,7 +77,7 @@ def _serves_what_has_arrived(hosts: int) -> bool:
     with (
         (Crowd if hosts == 1 else Replicas).running(world := World(seed=1), shape) as fleet,
         patch("tests.simulation.roles.Options", _deltas_only),
-        patch("weightrelay.store.compactions.version_to_compact", lambda *_: None),
+        patch("weightrelay.store.replicator.version_to_compact", lambda *_: None),
         patch("weightrelay.worker.building.builder._DENSE_SHARE", 99),  # The link is just slow.
         patch.object(fleet, "_roll_out", AsyncMock()),
     ):
@@ -115,7 +115,7 @@ def _serves_what_it_was_copying() -> bool:
     with (
         Crowd.running(world := World(seed=1), _SHAPE) as fleet,
         patch("tests.simulation.roles.Options", _deltas_only),
-        patch("weightrelay.store.compactions.version_to_compact", lambda *_: None),
+        patch("weightrelay.store.replicator.version_to_compact", lambda *_: None),
     ):
         fleet.has_rollouts = False
         Schedule(fleet).settle()

@@ -8,7 +8,7 @@ import runpy
 from unittest import mock
 
 from weightrelay.protocol.log import LogState, version_to_compact
-from weightrelay.store import compactions
+from weightrelay.store import replicator
 
 
 def _by_count_alone(state: LogState, every: int) -> int | None:
@@ -17,5 +17,5 @@ def _by_count_alone(state: LogState, every: int) -> int | None:
 
 
 if __name__ == "__main__":
-    with mock.patch.object(compactions, "version_to_compact", _by_count_alone):
+    with mock.patch.object(replicator, "version_to_compact", _by_count_alone):
         runpy.run_module("weightrelay", run_name="__main__")

@@ -17,7 +17,6 @@ from weightrelay.protocol.log import (
     expire_ended_chains,
     record_keyframe,
     supersede_compaction,
-    version_to_compact,
 )
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Replicate
@@ -60,7 +59,7 @@ class Compactions:
         every = self._settings.keyframe_every
         if expire_ended_chains(state, every) != state:
             await self._log.change(partial(expire_ended_chains, every=every))
-        version = version_to_compact(state, every)
+        version = self._replicator.next_keyframe(state)
         if state.head and version and not await self._would_crowd_out_deltas(state, version):
             head, epoch = await named_manifest(self._cache, state.head), state.epoch
             entry = (await manifests_after(self._cache, version - 1, head))[0].entry

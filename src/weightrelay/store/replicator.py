@@ -18,6 +18,7 @@ from weightrelay.protocol.log import (
     Keyframe,
     LogState,
     release_older_chain,
+    version_to_compact,
 )
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Progress, Replicate
@@ -69,6 +70,10 @@ class Replicator:
         self._drop_count = 0  # of the times that it has deleted its copy of what the log keeps
         self.lacks_room_for_older = False  # on its disk, as far as the last repair could tell
         self._leaving_before: list[int] = []  # It may be about to delete the versions before these.
+
+    def next_keyframe(self, state: LogState) -> int | None:
+        """The version of which a keyframe is due, so that older ones can go."""
+        return version_to_compact(state, self._settings.keyframe_every)
 
     async def replicate(self, wish: Replicate) -> Progress:
         """No missing pieces means that the version and its chain are in the durable stores.
