@@ -1,9 +1,10 @@
-# Slurm killed a preempted worker before its goodbye (K78)
+# Slurm killed a preempted worker before its goodbye (K78, open)
 
-Its drain and Slurm's `KillWait` were both 30 s, so it stayed missing, with its buffers. Found by a review of the known issues.
+Its drain and Slurm's `KillWait` are both 30 s, so it stays missing, with its buffers. Found by a review of the known issues.
 
-**Fix.** Under Slurm a worker asks `scontrol` for `KillWait`, or else takes 30 s. Its drain ends 15 s before that, but gets at least half of it.
+**An attempt, undone.** Under Slurm a worker asked `scontrol` for `KillWait`, and ended its drain 15 s before that. An independent test of it found that this also cut drains which no kill follows.
+After SIGUSR1, with `stop_timeout_s = 120`, a pin of 25 s was revoked. A grace time went unused too. Cut rollouts are worse than a missing goodbye.
 
-**Test.** `test_a_preempted_worker_says_goodbye_before_it_is_killed`, with a stand-in for `scontrol`. It has not run under Slurm.
+**Test.** `test_a_preempted_worker_says_goodbye_before_it_is_killed` is expected to fail. It has a stand-in for `scontrol`, and has not run under Slurm.
 
-**Cost.** By default, rollouts get 15 s there and not 30, also where a partition's grace time would have allowed more.
+**Left to try.** Say goodbye as the drain begins.

@@ -100,6 +100,7 @@ def test_jobs_whose_ports_coincide_each_find_their_own_ranks(launch: Launch) -> 
             assert [it.number for it in versions] == [number] * 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K78: its drain outlasts KillWait")
 def test_a_preempted_worker_says_goodbye_before_it_is_killed(
     launch: Launch, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
-from msgspec import structs
 
 from weightrelay.cli.options import (
     Config,
@@ -21,7 +20,6 @@ from weightrelay.cli.options import (
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.net.service import run_node
-from weightrelay.runtime.slurm import within_kill_wait
 from weightrelay.worker.process import run_worker
 from weightrelay.worker.unlisted import find_worker, fix_at_version
 
@@ -79,9 +77,6 @@ def run(
 ) -> None:
     """Run a worker, which serves the newest version to rollouts on this host."""
     cluster = load_cluster(config, data_root)
-    drain_s = within_kill_wait(cluster.settings.stop_timeout_s)
-    settings = structs.replace(cluster.settings, stop_timeout_s=drain_s)
-    cluster = structs.replace(cluster, settings=settings)
     node = find_worker(cluster, name, region, address, replica=replica, part=part, tensors=tensors)
     make_engine = find_engine(cluster.engine.kind) if cluster.engine else None
     if version:

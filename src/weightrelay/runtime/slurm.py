@@ -2,14 +2,10 @@
 
 import os
 import re
-import subprocess
 from contextlib import suppress
 from pathlib import Path
 
 _STEP_DAEMON = re.compile(rb"slurmstepd: \[[^].]+\.(\w+)")
-_USUAL_KILL_WAIT_S = 30
-_ASKING_S = 5
-_GOODBYE_S = 15  # to end an engine, say goodbye and free the buffers
 
 
 def is_a_batch_script() -> bool:
@@ -22,16 +18,3 @@ def is_a_batch_script() -> bool:
                 return found[1] == b"batch"
             pid = int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1])
     return False
-
-
-def within_kill_wait(drain_s: float) -> float:
-    """Slurm kills a job `KillWait` after its SIGTERM, so a worker's drain must end before that."""
-    if "SLURM_JOB_ID" not in os.environ:
-        return drain_s
-    kill_wait_s = _USUAL_KILL_WAIT_S
-    with suppress(OSError, subprocess.SubprocessError):
-        command = ["scontrol", "show", "config"]
-        shown = subprocess.run(command, capture_output=True, timeout=_ASKING_S, check=True).stdout
-        if found := re.search(rb"^KillWait *= *([0-9]+)", shown, re.MULTILINE):
-            kill_wait_s = max(int(found[1]), 1)
-    return min(drain_s, max(kill_wait_s - _GOODBYE_S, kill_wait_s / 2))
