@@ -17,7 +17,7 @@ An independent reader of 0.2.0's documents listed 21 such places. Where the stro
 | 11 | Pins while a version is skipped | Open, as H22. |
 | 12 | A `--from` that hangs | Fixed with H42. |
 | 13 | Retired keys | Fixed with S25: `retire` refuses, and `wait` names the node. |
-| 14 | The monitor's open `/healthz` | Open. |
+| 14 | The monitor's open `/healthz` | [Fixed](bugs/x-the-monitor-s-health.md). |
 | 15 | 2 s more for a hung disk | [Fixed](bugs/x-a-hung-disk-s-late-exit.md). |
 | 16 | The monitor's traffic | Open. |
 | 17 | A checkpoint from before a keyframe | Its version is kept, but no deltas lead from it to the head. The manual now says that. |

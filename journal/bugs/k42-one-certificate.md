@@ -11,6 +11,6 @@ A key that a worker makes for itself would only move that to its next empty disk
 
 **Open for listed workers** that have the whole model (`test_a_worker_cannot_say_goodbye_for_another`, expected to fail). The replicas' certificates would serve, with a folder for each worker.
 That was not built: P80 lets all workers share a folder, and clients would have to check each worker's name, which `worker_tls` doesn't.
-The branch `attempt-worker-certificates` has a first sketch, which was never run.
+[A patch](../../benchmarks/alternatives/worker_certificates.patch) has a first sketch, which was never run.
 
-**Also open.** A goodbye that names no replica needs no replica's keys, and by reading it still ends the lease of a first host of that name. The branch `attempt-hostile-nodes` has a fix, whose test passed.
+**Also open.** A goodbye that names no replica needs no replica's keys, and by reading it still ends the lease of a first host of that name. [A patch](../../benchmarks/alternatives/hostile_nodes.patch) has a fix, whose test passed.

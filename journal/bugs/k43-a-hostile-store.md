@@ -4,7 +4,7 @@
 
 ## The latest attempt
 
-The branch `attempt-hostile-nodes` makes both tests pass.
+[A patch](../../benchmarks/alternatives/hostile_nodes.patch) makes both tests pass.
 
 - The trainer signs each commit, and gives that signature away only in the transaction. Relays and workers refuse a head without it. The top bit of an attempt's nonce, which no release has set, says that one is needed, so old logs still open.
 - Every store tells the relays of each confirmed commit, with that signature, on their subscriptions. A relay refuses a read that falls short of one. It waits for no store.

@@ -10,6 +10,6 @@ Found by a review of the known issues. For a relay that was down there was a foo
 
 **Cost.** A version that was published while a relay was down keeps its `+`, though that relay had no workers. It looks just like one whose account was lost.
 
-**An attempt at the rest** is on the branch `attempt-history-copies`. Relays copy each other's finished accounts, and the commands ask for the copy. Its test passed on real processes.
+**An attempt at the rest** is in [a patch](../../benchmarks/alternatives/history_copies.patch). Relays copy each other's finished accounts, and the commands ask for the copy. Its test passed on real processes.
 But its requests moved the simulation's random delays, and two scenarios then had late versions: `test_the_first_dense_delta_is_in_time_however_slow_the_relay_has_turned[0.8]` took 35 s, and
 `test_a_new_worker_finishes_its_copy_while_a_long_version_crosses[True]` was 13 s beyond the ideal, where 10 are allowed. We suspect that other delays merely bring out what is there, but did not trace it, so the copies were left out.

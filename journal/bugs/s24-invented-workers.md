@@ -15,4 +15,4 @@
 **Still open.** A worker in the wrong hands can invent others, and so can a relay in the rows that its sibling copies. The real ones then wait for `load_timeout_s` (`test_invented_workers_keep_no_engine_from_its_restart`, expected to fail).
 Two fixes were judged on paper. A wave by the hash of a worker's own name asks nobody, but puts both workers of a small region in one wave half of the time. Leaving out copied rows does the same to two workers that ask different relays.
 
-The branch `attempt-hostile-nodes` counts each host that workers connect from once, which stops a worker's inventions but not a relay's. Its test passed on real relays. It was not merged, since the audit's waves were not run with it.
+[A patch](../../benchmarks/alternatives/hostile_nodes.patch) counts each host that workers connect from once, which stops a worker's inventions but not a relay's. Its test passed on real relays. It was not merged, since the audit's waves were not run with it.

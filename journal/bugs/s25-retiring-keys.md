@@ -27,7 +27,7 @@ At first `wait` failed for it. An independent test showed that this stopped the 
 An independent test then found that nobody asked the monitor for its stage. `wait`, `switch` and `retire` do now (`test_wait_names_a_monitor_whose_keys_were_never_copied`).
 
 **Not covered.** `retire` only writes files, so the old keys open a node until those are copied, and a member of etcd until it is restarted. `run` could restart it, but all three would then go at once.
-The branch `attempt-hostile-nodes` has `run` restart the members in turn, by a key in etcd that expires. Its test passed once, but a rotation under load was not run with it.
+[A patch](../../benchmarks/alternatives/hostile_nodes.patch) has `run` restart the members in turn, by a key in etcd that expires. Its test passed once, but a rotation under load was not run with it.
 
 ## Two more that passed for up to date
 
