@@ -411,3 +411,4 @@
 - [k50-k57-shared-users-and-keys](k50-k57-shared-users-and-keys.md): K50 and K57, roles under one `run`, and floods (open)
 - [k56-a-stalled-upload](k56-a-stalled-upload.md): K56, a stalled upload kept its bytes beyond a store's limit
 - [x-the-monitor-s-health](x-the-monitor-s-health.md): The monitor answered `/healthz` and `/readyz` without credentials
+- [f16-what-no-campaign-covered](f16-what-no-campaign-covered.md): F16, no campaign covered `run`, `keep`, evals or `Workers` (narrowed)

@@ -12,5 +12,15 @@ Found by a review of how the tests changed between 6cb05e6 and 2edaa188.
 
 So the audit's `cold_region` and `restart_waves` can be expected to report T44 and T45, until those are fixed.
 
-**Still loosened.** Under `--replicas`, the fault campaign allows a relay 7 copies, where 4 are promised. With 4 it would fail for T47, and a campaign has no way yet to expect a failure.
-`test_a_relay_sends_4_copies_however_the_model_is_split` shows that bug.
+The campaign's 4 copies under `--replicas` came back with [T47](t47-a-model-split-in-several-ways.md).
+
+## A later independent check
+
+| It found | Now |
+|---|---|
+| A quarter share of a model had become an eighth. | The quarter is an expected failure. |
+| The real log beside a wrong data root had two versions, and no longer one. | Both run. |
+| T22 had lost its certain case. | `--largest` is a strict expected failure. |
+| Many changes of the log could start a compaction of etcd, and not just one. | One must. |
+| `the_first_dense_delta_after_a_relay_turns_slow_is_often_late.py` had left CI. | **Still out.** It passed 16 of 16, but once by only 1.3 s. CI has its case on virtual time. |
+| The trainers of the campaign, the audit and the drills pass `begins_run=False`. | **Still so.** No fault meets the default's repeats there. |

@@ -68,14 +68,14 @@ def test_an_etcd_that_never_compacts_itself_is_compacted_once_it_is_half_full(
     def used_bytes() -> float:
         return metric(local, MEMBERS[0], "etcd_mvcc_db_total_size_in_use_in_bytes")
 
-    async def fill(client: Client) -> None:
+    async def put(client: Client) -> None:
         body = b'{"key": "eA==", "value": "%s"}' % base64.b64encode(bytes(1800))
+        member = local.cluster.etcd[0]
+        await retry(lambda: client.request(member, "POST", "/v3/kv/put", body, timeout_s=30), 60)
 
-        async def put() -> None:
-            await client.request(local.cluster.etcd[0], "POST", "/v3/kv/put", body, timeout_s=30)
-
+    async def fill(client: Client) -> None:
         while used_bytes() < 0.6 * quota_bytes:
-            await asyncio.gather(*(retry(put, 60) for _ in range(32)))
+            await asyncio.gather(*(put(client) for _ in range(32)))
 
     def after_many_changes(state: LogState) -> LogState:
         return replace(state, revision=state.revision + 1000)
@@ -83,11 +83,11 @@ def test_an_etcd_that_never_compacts_itself_is_compacted_once_it_is_half_full(
     async def neglect() -> None:
         async with Client(local.cluster, Keyring(local.cluster, Role.TRAINER)) as client:
             await fill(client)
-            log = Log(local.cluster, client)
-            # The log goes on changing, as etcd brings its gauge up to date only when it writes.
+            await retry(lambda: Log(local.cluster, client).change(after_many_changes), 60)
+            # etcd brings its gauge up to date only when it writes.
             async with asyncio.timeout(60):
                 while used_bytes() >= quota_bytes / 2:
-                    await retry(lambda: log.change(after_many_changes), 60)
+                    await put(client)
                     await asyncio.sleep(0.5)
 
     asyncio.run(neglect())

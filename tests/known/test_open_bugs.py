@@ -32,6 +32,7 @@ BUGS = [
         "under_a_link_limit_one_slow_relay_still_makes_a_dense_delta_late", marks=NEEDS_ROOT
     ),
     bug("T22", "deltas_cross_a_very_slow_link_twice", always_shows=False, needs_root=True),
+    bug("T22", "deltas_cross_a_very_slow_link_twice --largest", needs_root=True),
     # The case that first showed T22, which is fixed.
     pytest.param("deltas_cross_a_very_slow_link_twice --300", marks=NEEDS_ROOT),
     pytest.param("a_full_link_makes_reads_of_the_head_too_slow", marks=NEEDS_ROOT),

@@ -5,6 +5,8 @@ import re
 import shutil
 from functools import partial
 
+import pytest
+
 import weightrelay
 from tests.cluster.kit import cli
 from tests.machine.kit import Site, publish
@@ -41,7 +43,7 @@ def _publish(site: Site, count: int) -> int:
         return [publish(publisher, synth) for _ in range(count)][-1]
 
 
-def _publish_two_versions_and_stop(site: Site) -> list[str]:
+def _publish_and_stop(site: Site, count: int) -> list[str]:
     hosts, relay = site.hosts[:3], site.hosts[3]
     servers = [f"--{role}={','.join(hosts)}" for role in ("etcd", "store")]
     site.init("--name=lab", "--trial", *servers, f"--relay=eu={relay}")
@@ -49,17 +51,17 @@ def _publish_two_versions_and_stop(site: Site) -> list[str]:
     for host in hosts:
         site.start(host)
     _wait_for_the_stores(site, hosts)
-    _publish(site, 2)
+    _publish(site, count)
     for host in hosts:
-        wait_until(partial(_has_version_2, site, host), f"{host} to have the version")
+        wait_until(partial(_has_version, site, host, count), f"{host} to have the version")
     for host in hosts:
         site.kill(host)
     return hosts
 
 
-def _has_version_2(site: Site, host: str) -> bool:
+def _has_version(site: Site, host: str, number: int) -> bool:
     [store], [member] = site.data(host).glob("store-*"), site.data(host).glob("etcd-*/data")
-    return HighWaterMark("lab", store).seen.version == 2 and mentions(member, "/lab/versions/")
+    return HighWaterMark("lab", store).seen.version == number and mentions(member, "/lab/versions/")
 
 
 def _stores(site: Site) -> list[StoreReport]:
@@ -83,24 +85,28 @@ def _put_right(site: Site, host: str) -> None:
     wait_until(lambda: re.search("etcd (waits|joins|starts)", site.log(host)), "its decision")
 
 
-def test_the_real_log_outlasts_one_that_went_further_on_a_wrong_data_root(site: Site) -> None:
-    a, b, c = hosts = _publish_two_versions_and_stop(site)
+@pytest.mark.parametrize("count", [1, 2])
+def test_the_real_log_outlasts_one_that_went_further_on_a_wrong_data_root(
+    site: Site, count: int
+) -> None:
+    a, b, c = hosts = _publish_and_stop(site, count)
     _restart_on_a_wrong_root(site, hosts)
-    assert _publish(site, 3) == 3
+    assert _publish(site, count + 1) == count + 1
     _put_right(site, a)
     assert "the others have begun a new one" in site.log(a)
     wait_until(lambda: (it := _stores(site)[0]).state == "up" or "anew" in (it.reason or ""))
-    assert _has_version_2(site, a)
-    refused = cli("restore", "--config", site.lab / "cluster.toml")
-    assert refused.returncode and "two different logs" in refused.stderr
+    assert _has_version(site, a, count)
+    if count > 1:  # That a restore doesn't spare a log of one version is a known issue.
+        refused = cli("restore", "--config", site.lab / "cluster.toml")
+        assert refused.returncode and "two different logs" in refused.stderr
     for host in (b, c):
         _put_right(site, host)
     _wait_for_the_stores(site, hosts)
-    assert _publish(site, 1) == 3
+    assert _publish(site, 1) == count + 1
 
 
 def test_a_member_that_waits_beside_a_new_log_joins_it_once_that_is_restored(site: Site) -> None:
-    a, b, c = hosts = _publish_two_versions_and_stop(site)
+    a, b, c = hosts = _publish_and_stop(site, 2)
     folders = {host: site.data(host) / f"etcd-{host}-2379" for host in hosts}
     for host in (a, b):
         shutil.rmtree(folders[host])

@@ -444,6 +444,14 @@ def save_unusual(folder: Path, widths: tuple[int, ...], layers: int = 6, **sizes
     return folder
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K19: it looks like grouped heads"
+)
+def test_a_share_that_has_a_width_of_the_whole_model_is_refused(folder: Path) -> None:
+    with pytest.raises(BadConfig, match="it has 1/4 of"):
+        read(save_unusual(folder, (2, 8), 6))
+
+
 def test_under_any_names_only_a_share_is_refused(folder: Path) -> None:
     for widths, layers, count in ((4, 16), 6, 2), ((1, 4), 6, 8), ((8, 32), 3, 2):
         with pytest.raises(BadConfig, match=f"it has 1/{count} of"):

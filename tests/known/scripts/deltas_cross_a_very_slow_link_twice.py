@@ -2,6 +2,7 @@
 
 The model has 4 MiB, and the link 100 kbit/s. Two deltas that need 18 and 22 s are each published onto an idle link.
 With --300 the link has 300 kbit/s, and only the copies count: of three deltas 5 s apart, and then of two alone.
+With --largest there is one delta, for which an ideal link needs 29.6 s, and only its lateness counts.
 Needs root; about 2 minutes.
 """
 
@@ -9,6 +10,15 @@ import sys
 import time
 
 from _transfer_kit import Lab, run
+
+
+def largest():
+    with Lab(4) as lab:
+        lab.shape(100e3)
+        lab.warm_up()
+        lag_s = lab.lag_s(version := lab.publish(0.08), limit_s=150)
+    assert lag_s < 150 and 1.1 * 8 * version.size_bytes / 100e3 < 30
+    return lag_s > 30, f"it took {lag_s:.1f} s"
 
 
 def main():
@@ -30,4 +40,4 @@ def main():
     return max(copies) > 1.3 or (is_slowest and max(lags_s) > 30), f"copies {copies}; worst lags {lags_s} s; stalls {stalls}"
 
 
-run(main)
+run(largest if "--largest" in sys.argv else main)
