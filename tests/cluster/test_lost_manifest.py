@@ -62,6 +62,20 @@ def test_they_are_repaired_and_their_keys_can_be_retired(launch: Launch, train: 
         asyncio.run(_check_chain(local.cluster, rotated))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an empty log has no chain")
+def test_no_key_is_retired_while_the_log_is_missing_too(launch: Launch, train: Train) -> None:
+    local = launch()
+    local.wait_for_version(train(local, size_bytes=1_000_000).publish().number)
+    servers = ["etcd-1", "etcd-2", "etcd-3", *STORES]
+    for name in servers:
+        local.wipe(name)
+    for name in servers:
+        local.start(name, wait=False)
+    wait_until(lambda: all(local.probe(name).answers("/readyz") for name in STORES))
+    with pytest.raises(BadConfig):
+        asyncio.run(_check_chain(local.cluster, Authority(local.cluster)))
+
+
 def test_no_key_is_retired_while_the_stores_run_without_their_disks(
     launch: Launch, train: Train
 ) -> None:
