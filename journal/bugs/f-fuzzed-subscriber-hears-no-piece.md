@@ -1,7 +1,9 @@
 # A fuzzed subscriber heard no piece from a worker
 
-**Found by** a run of the tests on crowded cores: `test_no_subscriber_harms_a_node[us-worker-1-worker]` failed once. Alone it passed 4 of 4.
+**Found by** two whole runs of the tests, in which `test_no_subscriber_harms_a_node[us-worker-1-worker]` failed. Alone it passed 4 of 4.
 
-**Cause,** by reading. The test shows that its fuzzing goes deep by hearing a piece. But a node hangs up on a malformed message, and on slow cores it can do so before it has answered the sound ones.
+**A wrong guess** was that the node hung up before it had answered. Fuzzing for 60 s more brought no piece either, so that change was undone.
 
-**Fix.** The test already went on fuzzing a relay until it heard a piece. It now does that for every node, and its assertion is the same. The product is unchanged.
+**Cause.** The test was wrong. It asked for version 2, but each test on that cluster publishes another, and a worker holds only the recent ones. So it depended on how many had run before it in its process.
+
+**Fix.** It asks for the head. After twelve more versions the old test failed, and the new one passed. Its assertions are the same.

@@ -114,6 +114,11 @@ class Fleet:
         self.local.assert_cheap()
 
 
+def _manifest_of(local: Metered, version: int) -> Manifest:
+    [path, *_] = [p for n in (1, 2) for p in files_of(local, f"store-{n}", version, "manifest")]
+    return Manifest(path.read_bytes())
+
+
 @pytest.fixture(scope="module")
 def fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
     folder = tmp_path_factory.mktemp("routes")
@@ -121,10 +126,9 @@ def fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
         trainer = Trainer(local, size_bytes=200_000)
         with trainer.publisher:
             trainer.assert_served(trainer.publish(2).number)
-            [path, *_] = [p for n in (1, 2) for p in files_of(local, f"store-{n}", 2, "manifest")]
             piece = next(p for n in (1, 2) for p in files_of(local, f"store-{n}", 2, "p0"))
             local.read_meters()
-            yield Fleet(local, trainer, Manifest(path.read_bytes()), piece.read_bytes())
+            yield Fleet(local, trainer, _manifest_of(local, 2), piece.read_bytes())
 
 
 def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
@@ -280,9 +284,9 @@ def test_no_upload_or_read_of_an_item_harms_a_store(fleet: Fleet) -> None:
     fleet.assert_unharmed()
 
 
-def batch_from_subscriber(fuzz: Mutator, fleet: Fleet) -> bytes:
+def batch_from_subscriber(fuzz: Mutator, attempt: Attempt) -> bytes:
     """True messages about what the node holds, with false fields or else damaged."""
-    series = Series(fleet.manifest.attempt, compacted=fuzz.below(4) == 0)
+    series = Series(attempt, compacted=fuzz.below(4) == 0)
     true = [Hello("127.0.0.1:9"), Stalled(series, b"\xff"), Request(series, 0), Request(series, 1)]
     if fuzz.below(4) == 0:
         return packed(fuzz, true)
@@ -303,6 +307,8 @@ def batch_from_subscriber(fuzz: Mutator, fleet: Fleet) -> bytes:
 )
 def test_no_subscriber_harms_a_node(fleet: Fleet, name: str, role: Role) -> None:
     cluster, heard = fleet.local.cluster, set[type]()
+    # Each earlier test has published a version, and a worker holds only the recent ones.
+    head = _manifest_of(fleet.local, max(fleet.trainer.history)).attempt
 
     async def subscribe(fuzz: Mutator) -> None:
         async with (
@@ -313,7 +319,7 @@ def test_no_subscriber_harms_a_node(fleet: Fleet, name: str, role: Role) -> None
         ):
             with contextlib.suppress(Unavailable):  # It hangs up on what is malformed.
                 for _ in range(3):
-                    await send_raw(channel, batch_from_subscriber(fuzz, fleet))
+                    await send_raw(channel, batch_from_subscriber(fuzz, head))
                 await channel.send(
                     [last := Request(Series(Attempt(99, 99, 99), compacted=True), 99)]
                 )
@@ -333,9 +339,9 @@ def test_no_subscriber_harms_a_node(fleet: Fleet, name: str, role: Role) -> None
         return Block in heard
 
     send()
-    if Block not in heard:
-        # A node may hang up on all those that it has unchoked before it has replied to any.
-        wait_until(has_reached_a_reply, "a reply to a fuzzed subscriber")
+    if (name, role) == (RELAY, Role.WORKER) and Block not in heard:
+        # A relay unchokes two workers in a round, and it may hang up on both before it replies.
+        wait_until(has_reached_a_reply, "a reply to a fuzzed worker")
     assert Block in heard
     fleet.assert_unharmed()
 

@@ -43,6 +43,7 @@ class Host:
         self.fetched: set[int] = set()
         self.bits: dict[int, bytes] = {}  # of the part
         self.target = self.serving = 0  # as the first host has ordered
+        self.agreement = MagicMock(is_served=lambda head: head and head.version == self.serving)
         self.buffers = Buffers(folder, Settings(), PART)
         self.watcher = MagicMock(changes=Notifier())
         self.watcher.timeline.since_s.return_value = 0
