@@ -8,8 +8,9 @@ from tests.cluster.kit import cli
 from tests.machine.test_folders import HOSTS, run_init
 from weightrelay.cli import rotate
 from weightrelay.config import load_cluster
-from weightrelay.errors import BadConfig
-from weightrelay.net.authority import Authority
+from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.net.authority import RETIRED_TRAINER_KEYS, Authority
+from weightrelay.net.keyring import SHARED_KEYS, Keyring, Role
 
 
 def test_the_old_keys_are_retired_only_once_the_relays_have_reconnected() -> None:
@@ -67,3 +68,43 @@ def test_an_old_copy_of_the_authority_brings_no_retired_key_back(tmp_path: Path)
     shutil.copytree(offline, secrets)
     with pytest.raises(BadConfig, match="newest copy"):
         authority.issue()
+
+
+def test_no_later_retire_drops_an_endorsement(tmp_path: Path) -> None:
+    run_init(tmp_path, *HOSTS)
+    authority = Authority(cluster := load_cluster(tmp_path / "cluster.toml"))
+    signed = bytes(32), Keyring(cluster, Role.TRAINER).sign(bytes(32))
+    authority.add_generation()
+    authority.issue()
+    authority.retire([b"".join(signed)])
+    for stage in (authority.retire, authority.add_generation, authority.issue, authority.retire):
+        stage()  # As beside an empty log, or with --force beside stores that lack their disks.
+        Keyring(cluster, Role.STORE).verify_trainer(*signed)
+
+
+def test_a_key_that_was_retired_too_soon_can_be_trusted_again(tmp_path: Path) -> None:
+    run_init(tmp_path, *HOSTS)
+    authority = Authority(cluster := load_cluster(tmp_path / "cluster.toml"))
+    signed = bytes(32), Keyring(cluster, Role.TRAINER).sign(bytes(32))
+    for stage in (authority.add_generation, authority.issue, authority.retire) * 2:
+        stage()
+    trusted = tmp_path / "keys/trust/trainer.pub"
+    retired = tmp_path / "keys/authority" / RETIRED_TRAINER_KEYS
+    trusted.write_text(retired.read_text() + trusted.read_text())
+    Keyring(cluster, Role.STORE).verify_trainer(*signed)
+    authority.retire()
+    with pytest.raises(Corrupt):
+        Keyring(cluster, Role.STORE).verify_trainer(*signed)
+
+
+def test_the_workers_shared_key_is_retired_too(tmp_path: Path) -> None:
+    run_init(tmp_path, *HOSTS)
+    authority = Authority(cluster := load_cluster(tmp_path / "cluster.toml"))
+    authority.add_generation()
+    authority.issue()
+    _, new = Keyring(cluster, Role.WORKER).shared_keys()
+    uncopied = (path := tmp_path / "keys/worker" / SHARED_KEYS).read_text()
+    authority.retire()
+    assert path.read_text().split() == [new.hex()]
+    path.write_text(uncopied)
+    assert Keyring(cluster, Role.WORKER).shared_keys() == [new]

@@ -62,7 +62,6 @@ def test_they_are_repaired_and_their_keys_can_be_retired(launch: Launch, train: 
         asyncio.run(_check_chain(local.cluster, rotated))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an empty log has no chain")
 def test_no_key_is_retired_while_the_log_is_missing_too(launch: Launch, train: Train) -> None:
     local = launch()
     local.wait_for_version(train(local, size_bytes=1_000_000).publish().number)
@@ -72,7 +71,7 @@ def test_no_key_is_retired_while_the_log_is_missing_too(launch: Launch, train: T
     for name in servers:
         local.start(name, wait=False)
     wait_until(lambda: all(local.probe(name).answers("/readyz") for name in STORES))
-    with pytest.raises(BadConfig):
+    with pytest.raises(BadConfig, match="version 1 that the log lacks"):
         asyncio.run(_check_chain(local.cluster, Authority(local.cluster)))
 
 

@@ -11,13 +11,13 @@ from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, addresses_of, load_cluster
 from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.machine.folders import MACHINES, write_folders
-from weightrelay.monitor.collector import open_collector
-from weightrelay.monitor.fleet import key_trouble
+from weightrelay.monitor.collector import StatusCollector, open_collector
+from weightrelay.monitor.fleet import FleetStatus, key_trouble
 from weightrelay.monitor.settling import with_other_keys
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
-from weightrelay.protocol.log import Chain
+from weightrelay.protocol.log import Chain, LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.clock import now_s
 from weightrelay.storage.chain import surviving_manifests
@@ -129,6 +129,17 @@ async def until_relays_have_reconnected(client: Client) -> None:
                 await asyncio.sleep(_NOTICE_S / 3)
 
 
+def _check_is_the_fleet_s(state: LogState, fleet: FleetStatus) -> None:
+    """Servers that run without their data have a log that names none of the fleet's versions."""
+    for node in (*fleet.relays, *fleet.workers):
+        is_other = state.head is not None and node.hash not in (None, state.head.hash)
+        if node.version > state.version or (node.version == state.version and is_other):
+            raise BadConfig(
+                f"{node.name} has seen a version {node.version} that the log lacks, which may need"
+                " the old key: bring back the servers' data or, if it is lost, give --force"
+            )
+
+
 async def _check_chain(cluster: Cluster, authority: Authority, force: bool = False) -> list[bytes]:
     """The recent versions must have the new key's signature, which shows that the trainer uses it.
 
@@ -136,7 +147,9 @@ async def _check_chain(cluster: Cluster, authority: Authority, force: bool = Fal
     """
     async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
         stores = Stores(cluster, client)
-        state = await stores.read_head()
+        fleet = FleetStatus() if force else await StatusCollector(cluster, client).collect()
+        state = await stores.read_head()  # After that, so that a publish puts no node ahead of it.
+        _check_is_the_fleet_s(state, fleet)
 
         async def manifests_of(chain: Chain) -> list[Manifest]:
             found = await surviving_manifests(stores.supply, state, chain, stores.supply.committed)

@@ -47,6 +47,7 @@ _VALID_FOR = datetime.timedelta(days=3650)
 _OF_ETCD = "etcd-ca.pem"
 _AUTHORITIES = ("ca.pem", _OF_ETCD)
 _RETIRED = "retired-etcd.pem"  # a certificate by which to see that etcd admits the old keys no more
+RETIRED_TRAINER_KEYS = "retired-trainer.pub"
 
 
 class Authority:
@@ -76,9 +77,7 @@ class Authority:
         for name in (*(f"{signer}.key" for signer in SIGNERS), "api-key"):
             write_text(draft / name, secrets.token_hex(32) + "\n")
         generations.append(draft.rename(self._secrets / str(number)))
-        trusted = self._folder / "trust" / f"{Role.TRAINER}.pub"
-        lines = read_keys(trusted) if trusted.exists() else []
-        self._write_trust(generations, list(filter(is_endorsement, lines)))
+        self._write_trust(generations)
 
     def issue(self) -> None:
         """Gives every role credentials of the newest generation, for the hosts now configured."""
@@ -110,6 +109,9 @@ class Authority:
         ca = _Identity.read(self._generations()[-1] / "ca.pem")
         own = ca.issue(Role.WORKER, [replica_host_name(replica), *self._hosts(Role.WORKER)])
         write_text(self._folder / replica_folder(replica) / "tls.pem", own.pem)
+        self._copy_shared_keys_to(replica)
+
+    def _copy_shared_keys_to(self, replica: str) -> None:
         if (shared := self._folder / Role.WORKER / SHARED_KEYS).exists():
             write_text(self._folder / replica_folder(replica) / SHARED_KEYS, shared.read_text())
 
@@ -141,12 +143,22 @@ class Authority:
         return [split_address(address)[0] for address in addresses.get(role, [])]
 
     def retire(self, endorsed: Sequence[bytes] = ()) -> None:
-        """Forgets every generation but the newest, and all they signed but what is `endorsed`."""
+        """Forgets every generation but the newest, and all they signed but what is `endorsed`.
+
+        The log that was asked may not be the one that has the versions. So nothing is destroyed
+        that it takes to read them: the trainer's public keys stay in `authority/`.
+        """
         self.check_switched()
         *retired, newest = self._generations()
         if retired:
             write_text(self._secrets / _RETIRED, _etcd_client_of(retired[-1]))
+            path = self._secrets / RETIRED_TRAINER_KEYS
+            keys = (_public_key(it, Role.TRAINER).public_bytes_raw() for it in retired)
+            write_text(path, "".join(_hex_lines([*_keys_if_any(path), *keys])))
         self._write_trust([newest], endorsed)
+        self._write_shared_keys()
+        for replica in keyed_replicas(self._folder):
+            self._copy_shared_keys_to(replica)
         for generation in set(self._folders()) - {newest}:
             shutil.rmtree(generation)
 
@@ -213,7 +225,11 @@ class Authority:
             return [each.public_bytes(pem).decode() for each in held if each not in own]
         return []
 
-    def _write_trust(self, generations: list[Path], endorsed: Sequence[bytes]) -> None:
+    def _write_trust(self, generations: list[Path], endorsed: Sequence[bytes] = ()) -> None:
+        """No endorsement is dropped, since it couldn't be made again once its key is retired."""
+        before = _keys_if_any(self._folder / "trust" / f"{Role.TRAINER}.pub")
+        endorsed = [*filter(is_endorsement, before), *endorsed]
+
         def publish(name: str, parts: Iterable[str]) -> None:
             write_text(self._folder / "trust" / name, "".join(parts), public=True)
 
@@ -223,7 +239,7 @@ class Authority:
         for signer in SIGNERS:
             keys = (_public_key(each, signer).public_bytes_raw() for each in generations)
             lines = (*keys, *(endorsed if signer is Role.TRAINER else ()))
-            publish(f"{signer}.pub", (line.hex() + "\n" for line in lines))
+            publish(f"{signer}.pub", _hex_lines(lines))
         api_keys = ((each / "api-key").read_text().strip() for each in generations)
         publish("api-keys.sha256", (hash_api_key(key).hex() + "\n" for key in api_keys))
 
@@ -321,6 +337,14 @@ def _etcd_client_of(generation: Path) -> str:
 def _public_key(generation: Path, signer: Role) -> Ed25519PublicKey:
     [seed] = read_keys(generation / f"{signer}.key")
     return Ed25519PrivateKey.from_private_bytes(seed).public_key()
+
+
+def _keys_if_any(path: Path) -> list[bytes]:
+    return read_keys(path) if path.exists() else []
+
+
+def _hex_lines(lines: Iterable[bytes]) -> list[str]:
+    return [line.hex() + "\n" for line in dict.fromkeys(lines)]
 
 
 def write_text(path: Path, text: str, *, public: bool = False) -> None:

@@ -83,8 +83,6 @@ class _Loaded:
         self.client.minimum_version = self.server.minimum_version = ssl.TLSVersion.TLSv1_3
         self.authorities = [ca["subject"] for ca in self.client.get_ca_certs()]
         self.channel = tls.Context(own / "tls.pem", trust / "ca.pem")
-        # Earlier releases made none.
-        self.shared_keys = read_keys(own / SHARED_KEYS) if (own / SHARED_KEYS).exists() else []
         self.etcd = self.signing_key = None
         if role in SIGNERS:
             self.etcd = tls_context(
@@ -100,6 +98,10 @@ class _Loaded:
             ]
             for signer in SIGNERS
         }
+        # Earlier releases made none. A retired one goes with its generation's trust, as
+        # `trust/` may be all that is copied after `retire`.
+        shared = read_keys(own / SHARED_KEYS) if (own / SHARED_KEYS).exists() else []
+        self.shared_keys = shared[-len(self.public_keys[Role.STORE]) :]
         self.endorsed = set(filter(is_endorsement, read_keys(trust / f"{Role.TRAINER}.pub")))
         self.api_key_hashes = set(read_keys(trust / "api-keys.sha256"))
         self.tag = self._tag(role, own / "tls.pem", trust / "ca.pem")
