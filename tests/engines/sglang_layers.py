@@ -63,15 +63,40 @@ def _earlier_tokens_in_a_window_of_8() -> int:
 
 
 def _seeds_of_three_choices(seed: int | None) -> int:
-    """Only deterministic inference uses them, and that needs a GPU."""
+    """Under deterministic inference, which needs a GPU."""
     from sglang.srt.managers.tokenizer_manager import TokenizerManager
     from sglang.srt.sampling.sampling_params import SamplingParams
 
     shared = SamplingParams(sampling_seed=seed)
     choices = [Mock(sampling_params=shared) for _ in range(3)]
-    for choice in choices:
-        TokenizerManager._send_one_request(Mock(), choice).close()
+    with patch("weightrelay.integrations.sglang.seeds.is_deterministic", return_value=True):
+        for choice in choices:
+            TokenizerManager._send_one_request(Mock(), choice).close()
     return len({it.sampling_params.sampling_seed for it in choices})
+
+
+def _drafts_that_a_seed_draws_otherwise() -> int:
+    """Than in steps of one token. Its kernel that accepts drafts is in no wheel for CPUs."""
+    from sglang.srt.sampling.sampling_params import SamplingParams
+    from sglang.srt.speculative import eagle_utils
+
+    from weightrelay.integrations.sglang import draws
+
+    options, logits = SamplingParams(sampling_seed=7), torch.randn(4, 1000)
+    output, alone = Mock(next_token_logits=logits.clone()), logits.clone()
+    unused = dict.fromkeys(["acc_additive_penalties", "acc_scaling_penalties", "logit_bias"])
+    batch = Mock(device="cpu", seq_lens=[9], reqs=[Mock(sampling_params=options)])
+    batch.sampling_info, batch.forward_mode.is_idle = Mock(**unused), lambda: False
+    drafts = Mock(draft_token_num=4, max_tree_depth=4, positions=torch.arange(9, 13))
+    accept = Mock(return_value=(None, None, torch.zeros(1)))
+    with (
+        patch.multiple(eagle_utils, get_spec=Mock(), verify_tree_greedy_func=accept),
+        patch.object(draws, "is_deterministic", return_value=False),
+    ):
+        eagle_utils.eagle_sample(drafts, batch, output)
+        draws.draw_seeded(alone, [options] * 4, torch.arange(10, 14), Mock())
+    assert output.next_token_logits.equal(logits)  # Its logprobs come from these.
+    return int((accept.call_args.kwargs["target_predict"] != alone.argmax(-1)).sum())
 
 
 if __name__ == "__main__":
@@ -79,4 +104,5 @@ if __name__ == "__main__":
     found["ministral3"] = _length_that_ministral3_scales_beyond()
     found["window"] = _earlier_tokens_in_a_window_of_8()
     found |= {f"seed {it}": _seeds_of_three_choices(it) for it in (None, 7)}
+    found["drafts"] = _drafts_that_a_seed_draws_otherwise()
     print(json.dumps(found))

@@ -13,6 +13,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock, patch
 from urllib.error import HTTPError
 
 import openai
@@ -43,7 +44,7 @@ from tests.waiting import wait_until
 from weightrelay import segments
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
-from weightrelay.integrations.sglang import SglangEngine
+from weightrelay.integrations.sglang import SglangEngine, draws
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.adapter import CONFIG_TENSOR, padded
 from weightrelay.worker.engine import CheckingEngine, Json, Load, Setup
@@ -737,11 +738,18 @@ class TestSglang(Contract):
         sample(other)  # A first load makes draws of its own.
         assert sample(one) == sample(one) != sample(other)
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it ignores a request's seed")
     def test_a_seed_repeats_a_rollout(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])
-        one, other = (ids(driver.ask(load, temperature=1, seed=7, max_tokens=24)) for _ in range(2))
-        assert one == other
+
+        def draw(**options: Any) -> list[tuple[int, ...]]:
+            reply = driver.ask(load, temperature=1, max_tokens=12, ignore_eos=True, **options)
+            return [tuple(it["token_ids"]) for it in reply[0]["choices"]]
+
+        three = draw(seed=7, n=3)
+        assert draw(seed=7, n=3) == three and draw(seed=7) == draw(seed=7)
+        assert len({*three, *draw(seed=8, n=3), *draw(n=3)}) == 9
+        assert draw(seed=7, top_k=5) == draw(seed=7, top_k=5) != draw(seed=7)
+        assert draw(seed=7, min_p=1) == draw(seed=7, top_p=1e-6) == draw(top_k=1)
 
 
 def test_a_decoding_has_the_chats_reasoning_or_is_refused(tmp_path: Path) -> None:
@@ -818,12 +826,30 @@ def test_rotary_settings_that_sglang_would_mistake_are_the_trainers(
         assert_has_logprobs_of(model, driver, driver.load(folder))
 
 
+@pytest.mark.parametrize(
+    ("given", "right"),
+    [
+        ({}, [0.1, 0.4, 0.2, 0.3]),
+        ({"temperature": 0.5}, [1 / 30, 16 / 30, 4 / 30, 9 / 30]),
+        *[(it, [0, 4 / 7, 0, 3 / 7]) for it in ({"top_k": 2}, {"top_p": 0.6}, {"min_p": 0.6})],
+    ],
+)
+def test_one_seeds_draws_follow_the_models_chances(given: Json, right: list[float]) -> None:
+    plain = {"sampling_seed": 7, "temperature": 1, "top_k": 4, "top_p": 1, "min_p": 0}
+    count, told = 2000, Mock(need_min_p_sampling="min_p" in given)
+    logits = torch.tensor([0.1, 0.4, 0.2, 0.3]).log().repeat(count, 1)
+    with patch.object(draws, "is_deterministic", lambda: "min_p" in given):
+        draws.draw_seeded(logits, [Mock(**plain | given)] * count, torch.arange(count), told)
+    assert logits.exp().mean(0).tolist() == pytest.approx(right, abs=0.04)
+    assert not told.need_min_p_sampling  # Deterministic inference would die of it.
+
+
 def test_parts_that_no_server_here_runs_are_corrected() -> None:
     environment = os.environ | {"PYTHONPATH": f"{sys.prefix}/sglang"}
     command = [sys.executable, "-m", "tests.engines.sglang_layers"]
     found = json.loads(subprocess.check_output(command, env=environment).splitlines()[-1])
     right = {"gemma3": 0, "apertus": 0, "ministral3": 8, "window": 7, "seed None": 3, "seed 7": 3}
-    assert found == pytest.approx(right, abs=1e-4)
+    assert found == pytest.approx(right | {"drafts": 0}, abs=1e-4)
 
 
 class TestRelease:

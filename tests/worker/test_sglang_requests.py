@@ -60,3 +60,13 @@ def test_neither_engine_is_sent_the_other_s_options_to_ignore() -> None:
         check({"prompt": "a", "allowed_token_ids": [1]})
     with pytest.raises(Rejected, match="vLLM would ignore regex"):
         check_options({"prompt": "a", "regex": "a"})
+
+
+@pytest.mark.parametrize("name", ["seed", "sampling_seed"])
+def test_a_seed_that_speculation_would_ignore_is_refused_by_name(name: str) -> None:
+    speculates: Json = {"speculative_algorithm": "DFLASH"}
+    with pytest.raises(Rejected, match=f"ignore {name}"):
+        check_request({name: 0}, Settings(speculates), 4, True)
+    check_request({name: 0, "temperature": 0}, Settings(speculates), 4, True)
+    for told in {}, {"speculative_algorithm": "EAGLE"}:
+        check_request({name: 0}, Settings(told), 4, True)

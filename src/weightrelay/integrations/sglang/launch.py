@@ -15,7 +15,7 @@ from sglang.srt.plugins import load_plugins
 from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 from sglang.utils import TypeBasedDispatcher
 
-from weightrelay.integrations.sglang import corrections, door, sampling, seeds
+from weightrelay.integrations.sglang import corrections, door, draws, sampling, seeds
 from weightrelay.integrations.sglang.settings import PROTOCOL, PROTOCOL_KEY
 
 
@@ -41,6 +41,7 @@ _HOOKS: dict[str, Callable[..., Any]] = {
     "managers.detokenizer_manager.DetokenizerManager.init_request_dispatcher": _pass_on_states,
     **corrections.HOOKS,
     **door.HOOKS,
+    **draws.HOOKS,
     **sampling.HOOKS,
     **seeds.HOOKS,
 }

@@ -19,7 +19,7 @@ _HARMFUL = ("stop_regex", "rid")
 _GRAMMARS = ("regex", "ebnf", "json_schema")
 _ADJUSTMENTS = ("presence_penalty", "frequency_penalty", "logit_bias", "min_tokens")
 # Its other ways to speculate change the logits where `sampling` has no hook.
-_HOOKED_ALGORITHMS = (None, "EAGLE", "EAGLE3", "NEXTN", "STANDALONE", "NGRAM")
+_HOOKED_ALGORITHMS = (None, "EAGLE", "EAGLE3", "NEXTN", "STANDALONE", "NGRAM", "FROZEN_KV_MTP")
 # These only parse text. Others also go by ids or by the request, or bring a grammar of their own.
 PLAIN_CALL_PARSERS = (
     *("deepseekv3", "deepseekv31", "glm", "glm45", "hermes", "llama3", "mistral", "pythonic"),
@@ -74,10 +74,24 @@ def check_request(body: Json, settings: Settings, vocabulary_size: float, sees: 
     check_are_heeded(body, "SGLang")
     check_sizes(body)
     _check_numbers(body, vocabulary_size)
+    _check_seed(body, settings)
     if not settings.is_on(SANITIZE) and _may_bar_every_token(body, vocabulary_size):
         raise Rejected(
             "a grammar, a constrained tool, or min_tokens may leave no token to pick, and"
             f" SGLang would die: start it with {SANITIZE}=1"
+        )
+
+
+def heeds_seeds(settings: Settings) -> bool:
+    return settings.get("speculative_algorithm") in _HOOKED_ALGORITHMS
+
+
+def _check_seed(body: Json, settings: Settings) -> None:
+    given = [it for it in ("seed", "sampling_seed") if body.get(it) is not None]
+    if given and body.get("temperature") != 0 and not heeds_seeds(settings):
+        raise Rejected(
+            f"with {settings.get('speculative_algorithm')}, SGLang would ignore {given[0]}: leave"
+            " it out, or start SGLang with another --speculative-algorithm"
         )
 
 

@@ -6,10 +6,14 @@ pick gets the logprobs of an even draw, by which `logprobs` fails its request.
 """
 
 from collections.abc import Callable
+from types import SimpleNamespace
 from typing import Any
+
+from weightrelay.integrations.sglang.draws import draw_seeded
 
 
 def _sample(sample: Callable[..., Any], runner: Any, output: Any, batch: Any) -> Any:
+    output.weightrelay_seeded = batch.weightrelay_options, batch.seq_lens, batch.sampling_info
     if not batch.return_logprob:
         return sample(runner, output, batch)
     own, batch.return_logprob = output.next_token_logits.clone(), False
@@ -29,18 +33,34 @@ def _apply_options(
 ) -> Any:
     result = apply(runner, output, *more, **named)
     output.weightrelay_has_token = _has_token(output.next_token_logits)
+    if seeded := vars(output).pop("weightrelay_seeded", None):  # Otherwise it only scores.
+        draw_seeded(output.next_token_logits, *seeded)
     return result
 
 
 def _verify_drafts(
-    verify: Callable[..., Any], drafts: Any, batch: Any, output: Any, *more: Any, **named: Any
+    verify: Callable[..., Any],
+    drafts: Any,
+    batch: Any,
+    output: Any,
+    grammar_mask: Any = None,
+    **named: Any,
 ) -> Any:
     """Its caller takes the logprobs, from the logits that this leaves."""
     if not batch.return_logprob or batch.forward_mode.is_idle():
-        return verify(drafts, batch, output, *more, **named)
+        return verify(drafts, batch, output, grammar_mask, **named)
+
+    def apply(logits: Any) -> None:
+        """SGLang applies a grammar's mask last, after penalties and biases."""
+        if grammar_mask is not None:
+            grammar_mask.apply(logits)
+        _even_where_unsound(own, _has_token(logits))
+        options = [it.sampling_params for it in batch.reqs for _ in range(drafts.draft_token_num)]
+        draw_seeded(logits, options, drafts.positions + 1, batch.sampling_info)
+
     own = output.next_token_logits.clone()
-    result = verify(drafts, batch, output, *more, **named)
-    output.next_token_logits.copy_(_even_where_unsound(own, _has_token(output.next_token_logits)))
+    result = verify(drafts, batch, output, SimpleNamespace(apply=apply), **named)
+    output.next_token_logits.copy_(own)
     return result
 
 

@@ -1,15 +1,22 @@
 """Runs in SGLang, and keeps rollouts that should be independent from being copies of each other.
 
 Servers with one `--random-seed` draw the same numbers, and so do one server's data-parallel
-replicas. Under deterministic inference every request without a seed has the same one, and so have
-all the choices of a request with a seed.
+replicas. Under deterministic inference every request without a seed has the same one. All the
+choices of a request with a seed always have.
 """
 
 import copy
+import random
 import secrets
 import zlib
 from collections.abc import Callable
 from typing import Any
+
+
+def is_deterministic() -> bool:
+    from sglang.srt.runtime_context import get_exec
+
+    return bool(get_exec().deterministic.enable_deterministic_inference)
 
 
 def _update(update: Callable[..., Any], updater: Any, order: Any) -> Any:
@@ -38,10 +45,10 @@ def _seed(request: Any) -> None:
     """A prompt's choices come here one by one, and share their options."""
     shared = request.sampling_params
     request.sampling_params = own = copy.copy(shared)
-    if shared.sampling_seed is None:
+    if shared.sampling_seed is not None:  # The next number may be another request's seed.
+        shared.sampling_seed = random.Random(str(shared.sampling_seed)).getrandbits(62)
+    elif is_deterministic():
         own.sampling_seed = secrets.randbits(62)
-    else:
-        shared.sampling_seed = (shared.sampling_seed + 1) % (1 << 63)
 
 
 HOOKS: dict[str, Callable[..., Any]] = {
