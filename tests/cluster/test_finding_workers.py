@@ -148,18 +148,7 @@ def test_a_wrong_model_is_told_though_a_later_host_is_never_asked(
         workers.generate(["a"], min_version=1, max_tokens=2, model="neither")
 
 
-@pytest.mark.parametrize(
-    "end",
-    [
-        LocalCluster.stop,
-        pytest.param(
-            LocalCluster.kill,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="a reply is not streamed"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("end", [LocalCluster.stop, LocalCluster.kill])
 def test_a_rollout_keeps_the_tokens_that_it_had_when_its_worker_ended(
     launch: Launch, train: Train, end: Any
 ) -> None:
@@ -171,6 +160,8 @@ def test_a_rollout_keeps_the_tokens_that_it_had_when_its_worker_ended(
     with ThreadPoolExecutor() as pool:
         batch = pool.submit(workers.generate, ["a"], min_version=1, **slow)
         wait_for_a_rollout(local)
+        # The first has a few tokens once a later one has them.
+        workers.generate(["b"], min_version=1, **slow | {"max_tokens": 3})
         end(local, WORKER)
         trainer.publish()
         local.start(WORKER)

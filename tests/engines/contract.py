@@ -28,6 +28,7 @@ from weightrelay.runtime.tasks import cancel
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.engine import (
+    PROGRESS,
     CheckingEngine,
     Engine,
     Json,
@@ -134,7 +135,9 @@ class Driver:
                 return answers
         raise AssertionError("no cut ended every choice with its tokens so far")
 
-    def across(self, versions: list[Path], *asked: Json) -> tuple[list[Load], list[list[Json]]]:
+    def across(
+        self, versions: list[Path], *asked: Json, progress: bool = False
+    ) -> tuple[list[Load], list[list[Json]]]:
         """Runs these long requests through a load of each version, and then cuts them."""
         engine, loads = self.engine, [self.load(versions[0])]
         assert isinstance(engine, PausingEngine)
@@ -143,7 +146,10 @@ class Driver:
         long: Json = self.subject.long | {"max_tokens": 1700}
         short: Json = long | {"max_tokens": 12, "messages": HI}
         requests = [
-            replace(self.request(loads[0], **long | it), across_versions=True) for it in asked
+            replace(
+                self.request(loads[0], **long | it), across_versions=True, wants_progress=progress
+            )
+            for it in asked
         ]
 
         async def run_all() -> list[list[Json]]:
@@ -334,6 +340,29 @@ class Contract:
             for span, version in zip(spans, versions, strict=True):
                 before, own = made[: span["start"]], made[span["start"] : span["end"]]
                 assert own == subject.expected(version, prompt_ids(reply) + before, len(own))
+
+    def test_progress_has_the_reply_s_own_tokens_and_versions(self, driver: Driver) -> None:
+        if driver.subject.streams_at_once:
+            pytest.skip("this engine has no tokens before a reply's end")
+        first, second = driver.subject.versions
+        asked: list[Json] = [
+            {"logprobs": 0},
+            {"route": "chat/completions", "messages": HI, "logprobs": True},
+        ]
+        loads, replies = driver.across([first, second], *asked, progress=True)
+        short = replace(driver.request(loads[-1], logprobs=0), wants_progress=True)
+        for *steps, whole in [*replies, driver.run(driver.collect(short))]:
+            told = [it[PROGRESS] for it in steps]
+            tokens = [(it["token"], token) for it in told for token in it["ids"]]
+            logprobs = [logprob for it in told for logprob in it["logprobs"]]
+            made = ids([whole])
+            only = {"token": short.token, "start": 0, "end": len(made) - 1}  # Its end is not told.
+            spans = choices([whole])[-1].get("weights_spans", [only])
+            true = [(it["token"], token) for it in spans for token in made[it["start"] : it["end"]]]
+            assert tokens == true[: len(tokens)]
+            assert tokens[-1][0] == loads[-1].token
+            assert logprobs == logprobs_of([whole])[: len(tokens)]
+            assert told[0]["prompt_ids"] == prompt_ids([whole])
 
     def test_a_cut_ends_each_of_several_choices(self, driver: Driver) -> None:
         [reply] = driver.cut_midway(driver.subject.versions[0], "completions", n=3, temperature=1)

@@ -154,6 +154,14 @@ def is_optional(route: str, body: _Json) -> bool:
     return route.endswith("/decode") and body["max_tokens"] == 1
 
 
+def can_use_progress(route: str, body: _Json) -> bool:
+    """Whether the rollout could go on from a part of this request's reply."""
+    own = ("max_tokens", "return_text", "weights_files_hash")
+    asked = {name: value for name, value in body.items() if name not in own}
+    is_generation = not route.endswith("/decode")
+    return is_generation and bool(body.get("return_token_ids")) and _can_go_on(asked)
+
+
 def _with_client_options(client: "AsyncOpenAI", asked: _Json) -> "AsyncOpenAI":
     """Takes out of `asked` what OpenAI's `create` keeps out of the body. A header that names a
     version becomes its field, since it bears on how the rollout goes on."""

@@ -79,7 +79,7 @@ async def posting(
     with broken_as_unavailable(server):
         async with session.post(route, json=body, headers=headers) as reply:
             if reply.status != 200:
-                raise _blame(server, reply.status, await complaint(reply))
+                raise await error_of(server, reply.status, reply)
             yield reply
 
 
@@ -95,7 +95,7 @@ async def getting(
             if reply.status == HTTPStatus.NOT_FOUND:
                 raise Missing(f"{server} has been started without {route}")
             if reply.status != 200:
-                raise _blame(server, reply.status, await complaint(reply))
+                raise await error_of(server, reply.status, reply)
             return reply.headers.get("Content-Type", reply.content_type), await reply.read()
 
 
@@ -122,6 +122,12 @@ async def read_events(server: str, reply: aiohttp.ClientResponse) -> AsyncGenera
                 if error := chunk.get("error"):
                     raise _blame(server, error.get("code"), error.get("message"))
                 yield Event(name.removeprefix(b"event: ").strip().decode() or None, chunk)
+
+
+async def error_of(
+    server: str, status: int, reply: aiohttp.ClientResponse
+) -> Rejected | Unavailable:
+    return _blame(server, status, await complaint(reply))
 
 
 async def complaint(reply: aiohttp.ClientResponse) -> str:

@@ -10,7 +10,9 @@ from typing import NoReturn
 
 import aiohappyeyeballs
 import aiohttp
+import msgspec
 
+from weightrelay.client.progress import LINES, End, Line, Progress
 from weightrelay.client.trust import worker_tls
 from weightrelay.errors import BadConfig, Rejected, Unavailable
 from weightrelay.net.transport import make_socket
@@ -18,6 +20,7 @@ from weightrelay.rollouts.balancer import LOST_S
 from weightrelay.runtime.threads import DaemonThread
 
 _RECHECK_S = 1.0
+_LINES = msgspec.json.Decoder(Line)
 
 
 class Misconfigured(Unavailable):
@@ -87,8 +90,9 @@ class Gateway:
     def __init__(self, session: aiohttp.ClientSession, credentials: Credentials, url: str) -> None:
         self._session, self._credentials, self._url = session, credentials, url
 
-    async def post(self, route: str, body: object) -> object:
-        status, text = await self._request("POST", f"/v1{route}", body)
+    async def post(self, route: str, body: object, progress: Progress | None = None) -> object:
+        """If it fails, `progress` has the tokens that the rollout may go on from."""
+        status, text = await self._request("POST", f"/v1{route}", body, progress)
         if status == 200:
             try:
                 return json.loads(text)
@@ -107,12 +111,34 @@ class Gateway:
         except (Unavailable, TimeoutError):
             return False
 
-    async def _request(self, method: str, path: str, body: object = None) -> tuple[int, str]:
+    async def _request(
+        self, method: str, path: str, body: object = None, progress: Progress | None = None
+    ) -> tuple[int, str]:
         keys = self._credentials
+        headers = keys.headers | ({"Accept": LINES} if progress else {})
         try:
             async with self._session.request(
-                method, self._url + path, json=body, headers=keys.headers, ssl=keys.tls
+                method, self._url + path, json=body, headers=headers, ssl=keys.tls
             ) as reply:
+                if progress and reply.content_type == LINES:
+                    return await _read_lines(reply, progress)
                 return reply.status, await reply.text(errors="replace")
-        except (aiohttp.ClientError, OSError) as error:
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise Unavailable(str(error)) from None
+
+
+async def _read_lines(reply: aiohttp.ClientResponse, progress: Progress) -> tuple[int, str]:
+    unread, end = bytearray(), None
+    async for data in reply.content.iter_any():
+        whole, newline, rest = data.rpartition(b"\n")
+        if newline:
+            for line in _LINES.decode_lines(unread + whole):
+                if not isinstance(line, End):
+                    progress.add(line)
+                elif (end := line).is_unsound:
+                    progress.clear()
+            unread.clear()
+        unread += rest
+    if end is None:
+        raise Unavailable("its reply broke off")
+    return end.status, bytes(end.body).decode(errors="replace")

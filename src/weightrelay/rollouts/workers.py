@@ -10,6 +10,7 @@ from typing import Any, NoReturn
 import aiohttp
 
 from weightrelay.client import segments
+from weightrelay.client.progress import Progress
 from weightrelay.client.segments import Rollout
 from weightrelay.codec import packing
 from weightrelay.config import load_cluster
@@ -70,8 +71,8 @@ class Workers:
 class _Requests:
     """Those of one rollout, as much of OpenAI's client as `segments` uses.
 
-    Each that fails is sent to another worker, so a rollout that was cut keeps its tokens. Starting
-    it again would favour short replies, as they are cut less often.
+    Each that fails is sent to another worker, so a rollout that was cut, or whose worker died,
+    keeps its tokens. Starting it again would favour short replies, as they are cut less often.
     """
 
     def __init__(
@@ -80,6 +81,7 @@ class _Requests:
         self._send, self._patience_s = send, patience_s
         self.worker: str | None = None  # the last one, which has the tokens in its cache
         self.failure, self.deadline_s = "", now_s() + patience_s
+        self._most_tokens = 0  # that it has had at a failure
 
     def with_options(self, **_: object) -> None:
         raise BadConfig("Workers takes no timeout, extra_query or extra_headers: leave them out")
@@ -87,10 +89,11 @@ class _Requests:
     async def post(self, route: str, *, body: object, cast_to: object) -> object:
         return await self._send(self, route, body)
 
-    def note_failure(self, failure: str) -> None:
-        """Patience begins anew at the first, which may come late in a long rollout."""
-        if not self.failure:
-            self.deadline_s = now_s() + self._patience_s
+    def note_failure(self, failure: str, token_count: int = 0) -> None:
+        """Patience begins anew at the first, which may come late in a long rollout, and whenever
+        the rollout has got further than before."""
+        if not self.failure or token_count > self._most_tokens:
+            self.deadline_s, self._most_tokens = now_s() + self._patience_s, token_count
         self.failure, self.worker = failure, None
 
 
@@ -154,18 +157,19 @@ class _Batch:
         requests: Any = _Requests(self._send, self._patience_s)
         await self._worker_for(requests)
         while (rollout := await roll_out(requests, **options)).finish_reason == "abort":
-            self._balancer.rest(requests.worker, now_s(), is_misconfigured=False)
-            requests.note_failure(f"{requests.worker}: it has cut the rollout short")
+            if requests.worker:  # Otherwise it has failed, which has been noted.
+                self._balancer.rest(requests.worker, now_s(), is_misconfigured=False)
+                requests.note_failure(f"{requests.worker}: it has cut the rollout short")
             await self._pause(requests)
         return rollout
 
     async def _send(self, requests: _Requests, route: str, body: Any) -> object:
-        balancer = self._balancer
+        balancer, can_go_on = self._balancer, segments.can_use_progress(route, body)
         while True:
-            worker = await self._worker_for(requests)
+            worker, progress = await self._worker_for(requests), Progress()
             balancer.running[worker] += 1
             try:
-                reply = self._gateway(worker).post(route, body)
+                reply = self._gateway(worker).post(route, body, progress if can_go_on else None)
                 return await first_of(reply, self._loss_of(worker))
             except Unavailable as error:
                 is_misconfigured = isinstance(error, Misconfigured)
@@ -174,7 +178,9 @@ class _Batch:
                     raise
                 if is_misconfigured and self._is_hopeless():
                     raise BadConfig(f"{worker}: {error}") from None
-                requests.note_failure(f"{worker}: {error}")
+                requests.note_failure(f"{worker}: {error}", progress.length)
+                if progress.length:
+                    return progress.as_cut_reply()
             finally:
                 balancer.running[worker] -= 1
             await self._pause(requests)

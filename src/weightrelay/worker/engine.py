@@ -35,6 +35,7 @@ AskOthers = Callable[[Json], Awaitable[dict[str, Json]]]
 
 UNFINISHED = "abort"  # the `finish_reason` of a choice that was cut short, as in vLLM and SGLang
 SPANS = "weights_spans"  # in a choice: see `PausingEngine`
+PROGRESS = "weightrelay_progress"  # in an answer: see `progress_of`
 
 
 async def _ask_nobody(_: Json) -> dict[str, Json]:
@@ -87,6 +88,7 @@ class Request:
     # The worker sets it to cut the request short: see `Engine.generate`.
     cut: asyncio.Event = field(default_factory=asyncio.Event)
     across_versions: bool = False  # Only a `PausingEngine` gets such a request.
+    wants_progress: bool = False  # See `progress_of`. An engine may ignore it.
 
     @property
     def is_chat(self) -> bool:
@@ -182,6 +184,16 @@ class Engine(Protocol):
 
     async def close(self) -> None:
         """The worker is stopping. Ends any process that the engine started."""
+
+
+def progress_of(token: str, prompt_ids: list[int], ids: list[int], logprobs: list[float]) -> Json:
+    """What `generate` may yield after each step but the last, if the request `wants_progress`, so
+    that the rollout outlasts the worker. Such a request is for a whole reply of one choice.
+
+    The load with this `token` has made the new `ids`. Only the first needs `prompt_ids`.
+    """
+    made = {"token": token, "prompt_ids": prompt_ids, "ids": ids, "logprobs": logprobs}
+    return {"choices": [], PROGRESS: made}
 
 
 def check_takes(engine: Engine, layout: Layout) -> None:

@@ -11,7 +11,16 @@ import msgspec
 
 from weightrelay.errors import Rejected, Stale, Unavailable
 from weightrelay.runtime.tasks import first_of
-from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Load, Request, Setup, spans_of
+from weightrelay.worker.engine import (
+    SPANS,
+    UNFINISHED,
+    Json,
+    Load,
+    Request,
+    Setup,
+    progress_of,
+    spans_of,
+)
 from weightrelay.worker.standin import generate
 
 _MOST_PROMPT_TOKENS = 1 << 18  # It works on the event loop.
@@ -118,6 +127,8 @@ class StandinEngine:
             makers.append(load.token)
             if request.is_streamed:
                 yield answer(made[-1:], "length" if len(made) == count else None)
+            elif request.wants_progress and len(made) < count:
+                yield progress_of(load.token, prompt_ids, made[-1:], [])
         usage = {"prompt_tokens": len(prompt_ids), "completion_tokens": len(made) * choices}
         usage["total_tokens"] = sum(usage.values())
         if not request.is_streamed:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from weightrelay.integrations.transformers.options import Asked, Chat
 from weightrelay.integrations.transformers.spelling import Speller
-from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request, spans_of
+from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request, progress_of, spans_of
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,6 +77,13 @@ class Reply:
     def chunk(self, choice: "Choice") -> Json:
         """Of the last step that was noted for it."""
         return self._render({choice: self._steps[choice][-1:]})
+
+    def progress(self, choice: "Choice") -> Json:
+        """Of the last step that was noted for it."""
+        step = self._steps[choice][-1]
+        given = step.logprobs or {}
+        logprobs = given.get("token_logprobs") or [it["logprob"] for it in given.get("content", ())]
+        return progress_of(step.made_by, choice.prompt_ids, step.ids, logprobs)
 
     def usage_chunk(self) -> Json:
         return self._render({}) | {"usage": self._usage()}

@@ -96,6 +96,8 @@ class TransformersEngine:
                 reply.note(*mail)
                 if request.is_streamed:
                     yield reply.chunk(mail[0])
+                elif request.wants_progress and reply.running_count:
+                    yield reply.progress(mail[0])
             has_ended, reply.is_wanted = not reply.running_count, False
             self._scrub.check()
             for choice in reply.cut():

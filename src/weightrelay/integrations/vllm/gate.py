@@ -22,6 +22,7 @@ from typing import Any
 from weightrelay.integrations.asgi import Message, Receive, Send, body_of, reply
 from weightrelay.integrations.streams import stall_s
 from weightrelay.integrations.vllm.generations import Generations
+from weightrelay.integrations.vllm.progress import PROGRESS_HEADER, sending_progress
 from weightrelay.integrations.vllm.routes import ROUTES
 from weightrelay.integrations.vllm.spans import has_spans, sending_spans
 
@@ -118,14 +119,17 @@ class Gate:
             if message.get("more_body"):
                 await self._give_way()
 
-        if not goes_on:
-            await self._app(scope, receive, send_while_held)
-        elif has_spans():
-            with sending_spans(send_while_held) as send_with_spans:
-                await self._app(scope, receive, send_with_spans)
-        else:
+        if goes_on and not has_spans():
             why = "this release of vLLM can't tell which version made a token"
             await reply(send, 400, f"{why}: leave out across_versions")
+            return
+        with contextlib.ExitStack() as stack:
+            sending: Send = send_while_held
+            if PROGRESS_HEADER.encode() in headers:
+                sending = stack.enter_context(sending_progress(sending))
+            if goes_on:
+                sending = stack.enter_context(sending_spans(sending))
+            await self._app(scope, receive, sending)
 
     async def _give_way(self) -> None:
         """Lets one stream go on for each turn of the event loop. vLLM would make, in one turn,

@@ -16,6 +16,7 @@ from typing import Any
 
 from weightrelay.integrations.vllm.barred import Barred
 from weightrelay.integrations.vllm.features import restore_masks
+from weightrelay.integrations.vllm.progress import reply_with_progress
 from weightrelay.integrations.vllm.settings import longest_refused
 from weightrelay.integrations.vllm.spans import reply_across_versions
 
@@ -62,7 +63,10 @@ class Generations:
         if _has_media(prompt):
             restore_masks(prompt)
             sampling.skip_reading_prefix_cache = True
+        if progress := reply_with_progress():
+            sampling.output_kind = type(sampling.output_kind).CUMULATIVE
         outputs = self._checked(prompt, sampling, request_id, bool(reply), barred, options)
+        outputs = progress.follow(outputs, self._engine) if progress else outputs
         return reply.follow(outputs, sampling.n) if reply else outputs
 
     def _barred_by(self, sampling: Any) -> Barred | None:

@@ -17,6 +17,7 @@ from typing import Any, NoReturn, get_args
 
 from aiohttp import web
 
+from weightrelay.client.progress import LINES
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.runtime.clock import now_s
@@ -47,7 +48,7 @@ from weightrelay.worker.serving.asked import (
     versions_of,
 )
 from weightrelay.worker.serving.loader import Loader
-from weightrelay.worker.serving.replies import Passed, Stream, Whole, tag_of
+from weightrelay.worker.serving.replies import Passed, Progressing, Reply, Stream, Whole, tag_of
 from weightrelay.worker.serving.turns import LEAST_CUT_S, Demand, Turn
 
 _ALL_BODIES_BYTES = 1 << 30
@@ -58,7 +59,7 @@ _METRICS = "/metrics"
 _STATE_S = 2.0  # A scrape of the worker must succeed while its engine hangs.
 _BUSY_SHARE = 0.1  # of a processor. An engine that uses less is not at work on any answer.
 
-_Outcome = tuple[Whole | Stream | Passed, WeightRelayError | None]
+_Outcome = tuple[Reply, WeightRelayError | None]
 
 
 class Gateway:
@@ -193,11 +194,14 @@ class Gateway:
     ) -> _Outcome:
         choice_count = count_choices(route, body, asked)
         body["model"] = self._settings.model
+        is_one_whole = choice_count == 1 and not (asked.stream or decoding)
+        wants_progress = is_one_whole and http.headers.get("Accept") == LINES
 
         async def run(turn: Turn) -> _Outcome:
             request = Request(
                 *(turn.load.token, route, body, asked.return_text is not False),
                 across_versions=turn.across_versions,
+                wants_progress=wants_progress and not turn.began_in_drain,  # That may run again.
             )
             reply, began_s = _reply_to(http, turn, request, asked, choice_count), now_s()
             answers = (
@@ -249,12 +253,12 @@ class Gateway:
         turn: Turn,
         request: Request | Call,
         answers: AsyncGenerator[Any, None],
-        reply: Whole | Stream | Passed,
+        reply: Reply,
         can_end_early: bool = True,
     ) -> WeightRelayError | None:
         """Until the engine ends, fails or is given up. A client that hangs up cancels it."""
         failure: WeightRelayError | None = None
-        if turn.across_versions:
+        if turn.across_versions or isinstance(reply, Progressing):
             answers = turn.tag_spans(answers)
         try:
             async with (
@@ -283,7 +287,7 @@ class Gateway:
         self,
         turn: Turn,
         request: Request | Call,
-        reply: Whole | Stream | Passed,
+        reply: Reply,
         can_end_early: bool,
     ) -> AsyncIterator[None]:
         """Tells the engine of a cut, and raises TimeoutError in the block if it falls silent, or
@@ -323,7 +327,7 @@ class Gateway:
 
 
 async def _end(
-    http: web.Request, reply: Whole | Stream | Passed, failure: WeightRelayError | None
+    http: web.Request, reply: Reply, failure: WeightRelayError | None
 ) -> web.StreamResponse:
     """After the turn, so that a client that is slow to read holds up no swap."""
     if failure and not reply.response.prepared:
@@ -339,7 +343,9 @@ async def _end(
 
 def _reply_to(
     http: web.Request, turn: Turn, request: Request, asked: Asked, choice_count: int
-) -> Whole | Stream:
+) -> Whole | Progressing | Stream:
+    if request.wants_progress:
+        return Progressing(http, turn.load, request)
     if not request.is_streamed:
         return Whole(http, turn.load, request)
     wants_usage = bool(asked.stream_options and asked.stream_options.include_usage)

@@ -9,15 +9,18 @@ import asyncio
 import msgspec
 from aiohttp import web
 
+from weightrelay.client.progress import LINES, End, Line, Tokens
 from weightrelay.errors import WeightRelayError
 from weightrelay.net.refusals import STATUS_OF, openai_error
-from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Load, Request
+from weightrelay.worker.engine import PROGRESS, SPANS, UNFINISHED, Json, Load, Request
 from weightrelay.worker.passing import Call, Event
 from weightrelay.worker.serving.rollouts import tag_headers
 
 _DONE = b"data: [DONE]\n\n"
 _ENVELOPE = ("id", "object", "created", "model")
 _UNREAD_S = 60.0  # No swap cuts a stream that goes on across versions, if its client stops reading.
+# A failure that says one of these casts doubt on the tokens before it. It may have crossed HTTP.
+_SIGNS_OF_BAD_WEIGHTS = ("damaged", "logits are not numbers")
 # JSON may hold these as they are, but some clients, such as httpx, would end an event's line there.
 _LINE_BREAKS = {chr(code).encode(): b"\\u%04x" % code for code in (0x85, 0x2028, 0x2029)}
 
@@ -76,6 +79,47 @@ class _Events:
             await self.response.prepare(self._http)
         data, self._unsent = self._unsent, bytearray()
         await self.response.write(data)
+
+
+class Progressing(_Events):
+    """A whole reply whose tokens go ahead of it: see `client.progress`."""
+
+    def __init__(self, http: web.Request, load: Load, request: Request) -> None:
+        super().__init__(http, load, request.across_versions)
+        self._request, self._files_hash = request, load.files_hash
+        self._last_tag: Json | None = None
+        self._body = b""
+        self.is_complete = False
+        self.token_count = 0
+        self.response.content_type = LINES
+
+    async def add(self, answer: Json) -> None:
+        if not (made := answer.get(PROGRESS)):
+            tag = self._tag | {"weights_files_hash": self._files_hash}
+            self._body = msgspec.json.encode(_as_asked(self._request, answer) | tag)
+            self.is_complete, self.token_count = True, _count_tokens(answer)
+            return
+        tokens = Tokens(made["ids"], made["logprobs"])
+        if not self._last_tag:
+            tokens.prompt_ids, tokens.files_hash = made["prompt_ids"], self._files_hash
+        if made["tag"] != self._last_tag:
+            tokens.tag = self._last_tag = made["tag"]
+        self._add_line(tokens)
+        if not self._request.cut.is_set():
+            await self._flush_until(self._request.cut, _UNREAD_S)
+
+    async def end(self, failure: WeightRelayError | None) -> None:
+        status, is_unsound = 200, False
+        if failure:
+            status = STATUS_OF.get(type(failure), 503)
+            is_unsound = any(sign in str(failure) for sign in _SIGNS_OF_BAD_WEIGHTS)
+            self._body = msgspec.json.encode(openai_error(status, failure))
+        self._add_line(End(status, msgspec.Raw(self._body), is_unsound))
+        await self._flush()
+        await self.response.write_eof()
+
+    def _add_line(self, line: Line) -> None:
+        self._unsent += msgspec.json.encode(line) + b"\n"
 
 
 class Stream(_Events):
@@ -160,6 +204,9 @@ class Passed(_Events):
             self._unsent += b"event: error\n" + _event({"type": "error"} | error)
         await self._flush()
         await self.response.write_eof()
+
+
+Reply = Whole | Progressing | Stream | Passed
 
 
 def _count_tokens(answer: Json) -> int:

@@ -8,7 +8,7 @@ from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass
 
 from weightrelay.errors import Unavailable
-from weightrelay.worker.engine import SPANS, Json, Load
+from weightrelay.worker.engine import PROGRESS, SPANS, Json, Load
 from weightrelay.worker.serving.replies import tag_of
 
 LEAST_CUT_S = 3.0  # for an engine to answer a request that was cut, however late the version is
@@ -73,7 +73,9 @@ class Turn:
         loaded, but the worker may still find that load unsound, and its tokens then have no tag."""
         async with contextlib.aclosing(answers):
             async for answer in answers:
-                for choice in answer["choices"]:
+                if made := answer.get(PROGRESS):
+                    made["tag"] = await self._tag_of(made.pop("token"))
+                for choice in answer["choices"] if self.across_versions else ():
                     if SPANS in choice:
                         choice[SPANS] = [await self._tagged(**span) for span in choice[SPANS]]
                     elif choice.get("finish_reason"):
@@ -81,11 +83,14 @@ class Turn:
                 yield answer
 
     async def _tagged(self, token: str, start: int, end: int) -> Json:
+        return await self._tag_of(token) | {"start": start, "end": end}
+
+    async def _tag_of(self, token: str) -> Json:
         if token not in self._tags:
             await self._is_settled.wait()
         if token not in self._tags:
             raise Unavailable("part of this rollout came from a load that failed")
-        return self._tags[token] | {"start": start, "end": end}
+        return self._tags[token]
 
 
 class Pace:
