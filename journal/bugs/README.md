@@ -334,6 +334,7 @@
 - [x-real-log-erased](x-real-log-erased.md): `run` erased the real log to join an empty one
 - [x-replicas-publish-half-of-the-experts](x-replicas-publish-half-of-the-experts.md): Ranks that were each other's replicas published half of the experts
 - [x-restore-with-a-machine-off](x-restore-with-a-machine-off.md): Under `run`, `restore` could not work with one machine off
+- [x-a-second-failure-ends-a-batch](x-a-second-failure-ends-a-batch.md): A long rollout's second failure ended its batch
 - [x-rollouts-drawn-again](x-rollouts-drawn-again.md): A rollout that started again favoured short replies
 - [x-sglang-refused-models](x-sglang-refused-models.md): SGLang was refused for OLMo 3, for dynamic rotary scaling, and for Llama in FP8 (K99)
 - [x-trl-s-loss-off-policy](x-trl-s-loss-off-policy.md): Nothing corrected TRL's loss for FP8 or unpublished steps (K22)

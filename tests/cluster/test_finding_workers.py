@@ -183,3 +183,26 @@ def test_a_finished_rollout_waits_for_no_worker_to_divide_its_text() -> None:
     with patch.object(Gateway, "post", post), patch.object(Balancer, "choose", return_value="w:1"):
         [made] = asyncio.run(_Batch(client, MagicMock(), {"max_tokens": 2}, 900).run(["a"]))
     assert (made.text, post.call_count) == ("ab", 2)
+
+
+def test_a_long_run_between_two_failures_leaves_some_patience() -> None:
+    choice = {"text": "a", "finish_reason": "length"}
+    client, tries = MagicMock(cluster=MagicMock(keys_dir=None)), list[object]()
+
+    def generate(failure_count: int) -> list[Rollout]:
+        async def post(*asked: object) -> object:
+            tries.append(asked)
+            if len(tries) <= failure_count:
+                raise Unavailable("it has died")
+            return {"choices": [choice]}
+
+        with (
+            patch.object(Gateway, "post", post),
+            patch.object(Balancer, "choose", return_value="w:1"),
+            patch("weightrelay.rollouts.workers.now_s", lambda: 1000.0 * len(tries)),
+        ):
+            return asyncio.run(_Batch(client, MagicMock(), {"max_tokens": 1}, 900).run(["a"]))
+
+    assert generate(failure_count=3)[0].text == "a"
+    with pytest.raises(Unavailable, match="within 900 s"):
+        generate(failure_count=100)

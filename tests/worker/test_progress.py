@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncGenerator
+from typing import Any
 from unittest.mock import MagicMock
 
 import pytest
@@ -12,7 +14,7 @@ from weightrelay.client.progress import Progress
 from weightrelay.errors import Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.integrations.vllm.generations import NO_NUMBERS
 from weightrelay.rollouts.gateway import Credentials, Gateway, open_session
-from weightrelay.worker.engine import Request, progress_of
+from weightrelay.worker.engine import Json, Request, progress_of
 from weightrelay.worker.serving.replies import Progressing
 from weightrelay.worker.serving.turns import Turn
 
@@ -26,12 +28,12 @@ def progress_before(failure: WeightRelayError) -> Progress:
     ]
     turn = Turn(loads[0], lambda _: None)
 
-    async def generate():
+    async def generate() -> AsyncGenerator[Json, None]:
         for token, load in enumerate([loads[0], *loads]):
             turn.resume(load)
             yield progress_of(load.token, PROMPT, [token], [-token])
 
-    async def handle(http) -> web.StreamResponse:
+    async def handle(http: Any) -> web.StreamResponse:
         reply = Progressing(http, loads[0], Request("1", "completions", {}))
         async for answer in turn.tag_spans(generate()):
             await reply.add(answer)

@@ -31,6 +31,7 @@ Prompt = str | list[int] | list[dict[str, Any]]  # text, token ids, or a chat's 
 _LOOK_EVERY_S = 3.0
 _RETRY_S = 0.25
 _WARN_EVERY_S = 30.0
+_RUN_SHARE = 0.1
 _AT_ONCE = 512  # Each is a connection, and a process may often have only 1,024 files open.
 
 
@@ -81,7 +82,7 @@ class _Requests:
         self._send, self._patience_s = send, patience_s
         self.worker: str | None = None  # the last one, which has the tokens in its cache
         self.failure, self.deadline_s = "", now_s() + patience_s
-        self._most_tokens = 0  # that it has had at a failure
+        self.placed_at_s = 0.0  # when it got that worker
 
     def with_options(self, **_: object) -> None:
         raise BadConfig("Workers takes no timeout, extra_query or extra_headers: leave them out")
@@ -89,11 +90,13 @@ class _Requests:
     async def post(self, route: str, *, body: object, cast_to: object) -> object:
         return await self._send(self, route, body)
 
-    def note_failure(self, failure: str, token_count: int = 0) -> None:
-        """Patience begins anew at the first, which may come late in a long rollout, and whenever
-        the rollout has got further than before."""
-        if not self.failure or token_count > self._most_tokens:
-            self.deadline_s, self._most_tokens = now_s() + self._patience_s, token_count
+    def note_failure(self, failure: str) -> None:
+        """Patience begins anew at the first, which may come late in a long rollout. A long run
+        between two failures uses up only a share of it, so that endless ones still end."""
+        if self.failure:
+            self.deadline_s += max(0, now_s() - self.placed_at_s - _RUN_SHARE * self._patience_s)
+        else:
+            self.deadline_s = now_s() + self._patience_s
         self.failure, self.worker = failure, None
 
 
@@ -178,7 +181,7 @@ class _Batch:
                     raise
                 if is_misconfigured and self._is_hopeless():
                     raise BadConfig(f"{worker}: {error}") from None
-                requests.note_failure(f"{worker}: {error}", progress.length)
+                requests.note_failure(f"{worker}: {error}")
                 if progress.length:
                     return progress.as_cut_reply()
             finally:
@@ -186,9 +189,11 @@ class _Batch:
             await self._pause(requests)
 
     async def _worker_for(self, requests: _Requests) -> str:
-        while not (worker := requests.worker or self._balancer.choose(now_s())):
+        if requests.worker:
+            return requests.worker
+        while not (worker := self._balancer.choose(now_s())):
             await self._pause(requests)
-        requests.worker = worker
+        requests.worker, requests.placed_at_s = worker, now_s()
         return worker
 
     async def _pause(self, requests: _Requests) -> None:
