@@ -124,6 +124,7 @@
 - [h15-vllm](h15-vllm.md): H15, a hung vLLM seemed ready, and a killed one leaked
 - [t3-dense-deltas](t3-dense-deltas.md): T3, short queues, and shares that can be taken over
 - [t1-parted-relays](t1-parted-relays.md): T1 and T20, relays hear of each other through the stores
+- [t14-distrust-outlasted-its-cause](t14-distrust-outlasted-its-cause.md): T14, a relay that had recovered stayed distrusted if the trainer never paused
 - [t14-swamped-relays](t14-swamped-relays.md): T14 and T12, pieces crossed twice for no worker
 - [x-slow-store](x-slow-store.md): one slow store made a whole region late
 - [x-outer-caches](x-outer-caches.md): vLLM answered from an older version's cache in a connector

@@ -83,10 +83,7 @@ def test_a_relay_gives_up_its_share_only_if_another_can_take_it(
     assert bool(link._owned(SERIES)) == (relays == 1)
 
 
-_NEVER_IDLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T14: it is never idle")
-
-
-@pytest.mark.parametrize("pending", [0, pytest.param(ALL, marks=_NEVER_IDLE)])
+@pytest.mark.parametrize("pending", [0, ALL])
 def test_a_sibling_that_caused_stalls_is_believed_again_once_this_relay_has_caught_up(
     monkeypatch: pytest.MonkeyPatch, pending: int
 ) -> None:

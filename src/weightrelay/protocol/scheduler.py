@@ -233,8 +233,8 @@ class Scheduler:
     def wanted(self) -> dict[Series, int]:
         return {series: want.bits for series, want in self._wants.items() if want.bits}
 
-    def is_waiting(self) -> bool:
-        return any(want.bits and want.is_awaited for want in self._wants.values())
+    def awaited(self) -> list[Series]:
+        return [series for series, want in self._wants.items() if want.bits and want.is_awaited]
 
     def state_of(self, name: str) -> State:
         return self._sources[name].state if name in self._sources else State.IDLE

@@ -295,9 +295,12 @@ class Link:
     def _review_distrust(self) -> None:
         """It ends early for a sibling that was out of reach, and is heard again. So it does for any
         that is heard, once this relay has caught up: stalls can't add up then, and a sibling that
-        was only slow for a while would go on downloading its share beside this relay."""
+        was only slow for a while would go on downloading its share beside this relay.
+
+        A pending version doesn't count, since a trainer that never pauses always has one.
+        """
         unheard = set(self._unheard_siblings())
-        has_caught_up = all(series.compacted for series in self.scheduler.wanted())
+        has_caught_up = all(series.compacted for series in self.scheduler.awaited())
         for sibling, until_s in list(self._distrusted_until_s.items()):
             is_back = sibling not in unheard and (has_caught_up or sibling in self._was_unheard)
             if is_back or until_s < now_s():
@@ -337,7 +340,7 @@ class Link:
         sent_bytes = self._for_workers.count_sent_bytes() + self._for_siblings.count_sent_bytes()
         is_busy = self._for_workers.has_backlog()
         self._yielding.tick(now_s(), sent_bytes, link_bytes_per_s, copies_due, has_backlog=is_busy)
-        is_hungry = self.scheduler.is_waiting() and not is_busy
+        is_hungry = bool(self.scheduler.awaited()) and not is_busy
         self._yielding.note_hunger(is_hungry, self.scheduler.received_bytes, link_bytes_per_s)
         if self._is_yielding() and not was_on:
             logger.warning("this relay is slow to pass pieces on, so it gives up its share")
