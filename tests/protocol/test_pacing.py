@@ -108,3 +108,14 @@ def test_slow_stores_do_not_lift_the_cap() -> None:
         region.pacing.tick(LINK / 5, region.now_s)
         region.pacing.tick_own(LINK / 10, region.now_s, is_waiting=True)
         assert not region.pacing.is_on_trial
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T43: it looks like a low one")
+def test_a_long_delta_does_not_lift_a_cap_that_is_right() -> None:
+    region = Region()
+    cap = region.receive(*[LINK] * 5, is_congested=True)
+    for _ in range(round(8 / TIMING.tick_s)):
+        region.now_s += TIMING.tick_s
+        region.pacing.tick(cap, region.now_s)
+        region.pacing.tick_own(cap / 2, region.now_s, is_waiting=True)
+        assert not region.pacing.is_on_trial
