@@ -26,3 +26,7 @@ We did try shorter queues, of a quarter of a second and two spare pieces. The fr
 
 **A certain trigger.** The script's freeze cost about as much as its runs differed. `test_the_largest_delta_is_in_time_though_a_relay_freezes_near_its_end` replaces it, on virtual time: 31.1 s, and under 30 with no fault.
 The largest delta that is not excused leaves 1.1 s, and a relay is taken for frozen after 1 s at the soonest. Only sending the last pieces twice could cover that, which B12 has no room for. No fix was tried.
+
+**Giving up "once over the link" would not buy the time.** The largest delta that is not excused needs 30 / 1.1 = 27.3 s, and 28.9 s with 6% of headers.
+So the 1.1 s that B8 leaves are the very bytes that B12 leaves. Any spare copies that break B12 also break B8 for that delta, with no fault at all.
+A fix must notice a freeze, and fetch again what was lost, within those 1.1 s. We have not shown that to be impossible.

@@ -28,3 +28,9 @@
 **Still open.** A trace of the third showed where the time goes. The crawling relay's heartbeats are late, so each relay takes the other for dead, parted and up in turn, and the two divide the link anew each time.
 That is T14's cause. `test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link` has it as an expected failure.
 We kept T42's fix, since that bug needed only one slow relay, and this one needs two in turn.
+
+**The rule that looks wrong,** from reading the code. A relay sends notes only if it can't hear its sibling. So when only one of the two is deaf, its notes get no answer.
+It takes its sibling for dead and downloads everything, while the sibling keeps its half. The worse network thus gets the larger share.
+
+**Left to try.** A `Note` would name the relays that its sender can't hear. Those would answer, both would count as parted, and the one that still hears would own everything.
+The names are needed, or answers would answer each other for ever. A relay on a hung disk must not answer, since it is silent in order to be taken for dead. None of this was built.

@@ -14,6 +14,9 @@ And a piece's owner draws its seed from one half of the hosts, and the other rel
 **Cost.** A new field in `Waiting`. If both relays and all listed workers lose everything while an unlisted one serves, and that one is slow to find a relay, a keyframe crosses needlessly.
 
 **Still open.** A region with no listed workers, or with one that is down, still waits for the stall.
+There the promises conflict, since a relay can't tell a cold region from one whose serving worker has yet to find it. Fetching at once may break D20, by as many seconds of the link as that worker is late if the fetch is then given up.
+Waiting moves the keyframe's end from 79 to 84 s, so it breaks B8 for a version that is published 49 to 54 s after the start, and takes three deltas' room from D15.
+The 30 s come first, so the relay should fetch at once, and stop when a worker with weights joins. That was not built.
 
 ## What no fix can remove
 
