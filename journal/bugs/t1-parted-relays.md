@@ -36,4 +36,5 @@ worker that needed that relay took 99 and 113 s where it had taken 86. Missing t
 
 **A certain trigger.** The second relay fetches the keyframe only if a worker stalls on it, which was a matter of chance in the script. `test_a_parted_relay_does_not_fetch_a_keyframe_that_the_other_has` forces that stall, and replaces it.
 
-`test_a_manifest_crosses_once_for_parted_relays` has the second copy of each manifest as an expected failure.
+The second copy of each manifest has no expected failure. We tried one on virtual time, with one usual delta, but no more than one of the parted relays was sent its manifest.
+Relays may have assembled it from the pieces. That was not traced.

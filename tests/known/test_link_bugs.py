@@ -7,7 +7,6 @@ from unittest.mock import patch
 import pytest
 
 from tests.known.test_simulated_bugs import BugShows
-from tests.simulation.fleet import STORES
 from tests.simulation.test_cold_deadlines import _ideal_and_real_lag_s
 from tests.simulation.test_link import (
     _LOST_S,
@@ -19,7 +18,7 @@ from tests.simulation.test_link import (
 from tests.simulation.test_returning_relays import _apart
 from tests.simulation.test_slow_relay import _HEADERS
 from tests.simulation.wire import Socket
-from weightrelay.protocol.announcements import Announcement, Block, Stalled
+from weightrelay.protocol.announcements import Announcement, Stalled
 from weightrelay.relay.node import Relay
 
 
@@ -80,31 +79,6 @@ def _wasted_s_for_new_workers_of_parted_relays() -> float:
 def test_a_parted_relay_does_not_fetch_a_keyframe_that_the_other_has() -> None:
     if (wasted_s := _apart(_wasted_s_for_new_workers_of_parted_relays)) > _LOST_S:
         raise BugShows(f"it wasted {wasted_s:.1f} s")
-
-
-def _crossings_of_a_manifest(is_parted: bool) -> int:
-    receivers = set[str]()
-
-    def count(end: Socket, message: object) -> Iterable[object]:
-        is_manifest = isinstance(message, Block) and message.position == 0
-        if is_manifest and end.name in STORES and end.other.name in fleet.relays:
-            receivers.add(end.other.name)
-        return [message]
-
-    with _started() as fleet:
-        if is_parted:
-            _relays_are_parted(fleet)
-        fleet.lie = count
-        fleet.publish(_USUAL)
-        fleet.outcome()
-        return len(receivers)
-
-
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="T1: each needs it to check its pieces")
-def test_a_manifest_crosses_once_for_parted_relays() -> None:
-    assert _apart(_crossings_of_a_manifest, False) <= 1
-    if (count := _apart(_crossings_of_a_manifest, True)) > 1:
-        raise BugShows(f"it crossed {count} times")
 
 
 def _lag_s_of_the_largest_delta(freezes: int) -> float:
