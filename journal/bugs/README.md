@@ -418,5 +418,5 @@
 - [x-the-monitor-s-health](x-the-monitor-s-health.md): The monitor answered `/healthz` and `/readyz` without credentials
 - [f16-what-no-campaign-covered](f16-what-no-campaign-covered.md): F16, no campaign covered `run`, `keep`, evals or `Workers` (narrowed)
 - [x-retire-on-an-empty-log](x-retire-on-an-empty-log.md): `rotate retire` dropped the versions' key if the log was missing too
-- [x-retire-on-an-empty-log](x-retire-on-an-empty-log.md): `rotate retire` drops the versions' key if the log is missing too (open)
 - [x-sglang-ignores-a-seed](x-sglang-ignores-a-seed.md): SGLang ignored a request's seed
+- [x-three-leads-about-stores](x-three-leads-about-stores.md): Three leads about the stores (open)

@@ -126,6 +126,17 @@ def test_a_change_of_unit_takes_no_backup_for_the_data(
     assert HighWaterMark("lab", tmp_path / "store").seen.revision == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a mark says whose data it is")
+def test_a_change_of_unit_takes_data_whose_mark_is_damaged(tmp_path: Path) -> None:
+    store = StoreNode(name="store", address="store:1")
+    cluster = Cluster(cluster="lab", etcd=[], stores=[store], data_root=str(tmp_path))
+    for folder in (RUNNING, "store/attempts"):
+        (tmp_path / "a" / folder).mkdir(parents=True)
+    (tmp_path / "a/store/seen").write_bytes(seal(LogState("lab", revision=1))[:-1])
+    take_over_data(cluster, store)
+    assert (tmp_path / "store/attempts").exists()
+
+
 def test_a_store_leaves_room_for_the_member_of_etcd_beside_it(
     lab: Site, monkeypatch: pytest.MonkeyPatch
 ) -> None:
