@@ -17,12 +17,14 @@ We also weighed having `run` remember its last root in the home. That misses a d
 
 **Tests.** `test_the_real_log_outlasts_one_that_went_further_on_a_wrong_data_root` and `test_a_member_that_waits_beside_a_new_log_joins_it_once_that_is_restored`.
 
-**Cost.** A machine that was off while the log was begun anew has no vote until `restore` has run. A node that saw a first commit which the log then lost needs a `restore` too, however far the log has gone since.
+**Cost.** A machine that was off while the log was begun anew has no vote until `restore` has run. A node that saw a first commit which the log then lost must be emptied, if the log has made another since.
 What was published on the wrong root stays in that folder.
 A relay or worker that knew only that log must be emptied.
 
 **Trying to break it.** At first, origins were compared only within an epoch. An independent test lost every version by that in two ways: with a real log that had once been restored, and with a `restore` on the wrong root.
 They are now compared across epochs, and before the checks whose advice is `restore` (`test_a_log_that_was_begun_anew_is_refused_even_once_restored`).
 
-**Left.** A real log of a single version looks like a first commit that was lost unconfirmed, so a `restore` of the wrong log still replaces it.
-And after a `restore` on the wrong root, etcd's members join that log. The real stores refuse it and keep their files, but give no version until [the log is restored](../../docs/operations.md#restoring-the-log) from them. We did not run that last step.
+**A log of one version** was at first exempt, as it looks like a first commit that was lost unconfirmed. So a `restore` of the wrong log had the real stores delete it. The exemption is gone.
+The tests are `test_a_log_of_one_version_outlasts_the_restore_of_another` and, with the way back on real processes, `test_one_version_outlasts_a_restore_on_a_wrong_data_root`.
+
+**Left,** by reading. If the wrong log's first version was uploaded and never committed, `restore` makes its own commit the origin, which passes for the future of a log of one version. That upload could be the origin instead. This was not tried.

@@ -96,9 +96,8 @@ def test_the_real_log_outlasts_one_that_went_further_on_a_wrong_data_root(
     assert "the others have begun a new one" in site.log(a)
     wait_until(lambda: (it := _stores(site)[0]).state == "up" or "anew" in (it.reason or ""))
     assert _has_version(site, a, count)
-    if count > 1:  # That a restore doesn't spare a log of one version is a known issue.
-        refused = cli("restore", "--config", site.lab / "cluster.toml")
-        assert refused.returncode and "two different logs" in refused.stderr
+    refused = cli("restore", "--config", site.lab / "cluster.toml")
+    assert refused.returncode and "two different logs" in refused.stderr
     for host in (b, c):
         _put_right(site, host)
     _wait_for_the_stores(site, hosts)
@@ -119,3 +118,23 @@ def test_a_member_that_waits_beside_a_new_log_joins_it_once_that_is_restored(sit
     result = cli("restore", "--config", site.lab / "cluster.toml")
     assert result.returncode == 0, result.stderr
     _wait_for_the_stores(site, hosts)
+
+
+def test_one_version_outlasts_a_restore_on_a_wrong_data_root(site: Site) -> None:
+    hosts, config = _publish_and_stop(site, 1), f"--config={site.lab / 'cluster.toml'}"
+    real = HighWaterMark("lab", next(site.data(hosts[0]).glob("store-*"))).seen.head
+    _restart_on_a_wrong_root(site, hosts)
+    _publish(site, 2)
+    assert cli("restore", config).returncode == 0
+
+    def refuses(number: int) -> bool:
+        has_joined = len(site.member_ids(hosts[number])) == len(hosts)
+        return has_joined and "anew" in (_stores(site)[number].reason or "")
+
+    for number, host in enumerate(hosts):
+        _put_right(site, host)
+        wait_until(partial(refuses, number), "its store to refuse the wrong log")
+    result = cli("restore", config)
+    assert result.returncode == 0, result.stderr
+    _wait_for_the_stores(site, hosts)
+    assert real and real.hash in cli("export", "-o", site.folder / "head", config).stdout

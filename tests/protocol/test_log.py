@@ -342,7 +342,6 @@ def test_a_restore_that_found_no_mark_gives_the_same_log_a_new_origin() -> None:
     assert not log_of(4).is_rival_of(restored)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be unconfirmed")
 def test_a_log_of_one_version_outlasts_the_restore_of_another() -> None:
     with pytest.raises(BadLog):
         check_follows(replace(log_of(7), origin=Attempt(1, 1, 99), epoch=5), log_of(1))

@@ -554,8 +554,7 @@ def check_follows(state: LogState, seen: LogState) -> None:
     check_cluster(state, seen.cluster)
     if state.restoring:
         raise BadLog("the log is being restored: wait for `weightrelay restore` to finish")
-    # A log's first commit may have been lost unconfirmed, which a restore mends.
-    if seen.head and seen.head.attempt != seen.origin and state.is_rival_of(seen):
+    if seen.head and state.is_rival_of(seen):
         raise BadLog(
             "the log has been begun anew since this node's data was written: see that every"
             " server has its right --data-root or, to give that data up, empty this node's folder"

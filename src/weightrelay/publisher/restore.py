@@ -11,7 +11,6 @@ import asyncio
 import contextlib
 import math
 import secrets
-from collections import Counter
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -174,13 +173,10 @@ class _Survey:
 
     @property
     def with_rival_logs(self) -> tuple[str, ...]:
-        """Two stores, of which one would lose all its versions. A first commit that one store alone
-        has seen may just have been lost with the log, and so makes no rival."""
+        """Two stores, of which one would lose all its versions. Even a first commit that only one
+        has seen may be published, if the others run without their disks."""
         seen = {store.name: inventory.seen for store, inventory in self.inventories.items()}
-        origins = Counter(it.origin for it in seen.values())
-        names = [
-            name for name, it in sorted(seen.items()) if it.version > 1 or origins[it.origin] > 1
-        ]
+        names = sorted(name for name in seen if seen[name].head)
         pairs = combinations(names, 2)
         return next(((a, b) for a, b in pairs if seen[a].is_rival_of(seen[b])), ())
 
