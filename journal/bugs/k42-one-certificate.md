@@ -13,4 +13,4 @@ A key that a worker makes for itself would only move that to its next empty disk
 That was not built: P80 lets all workers share a folder, and clients would have to check each worker's name, which `worker_tls` doesn't.
 [A patch](../../benchmarks/alternatives/worker_certificates.patch) has a first sketch, which was never run.
 
-**Also open.** A goodbye that names no replica needs no replica's keys, and by reading it still ends the lease of a first host of that name. [A patch](../../benchmarks/alternatives/hostile_nodes.patch) has a fix, whose test passed.
+**Fixed: any worker's goodbye ended a first host's lease.** A goodbye that named no replica needed no replica's keys, and the relay dropped every claim of that name. It now checks the caller against the replica of each claim and row that it would change (`test_a_goodbye_that_names_no_replica_does_not_end_its_first_host_s_lease`).

@@ -1,6 +1,7 @@
 """A relay's routes, when it or one of its workers is stopping, and what it seeds."""
 
 import asyncio
+from operator import itemgetter
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -13,6 +14,7 @@ from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.codec.placement import MAX_PIECES
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig, Unavailable
+from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import (
     PeerList,
@@ -45,14 +47,16 @@ def relay(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Relay:
     node = RegionNode(name="relay", address="relay:1", region="us")
     stores = [StoreNode(name="store", address="store:1")]
     cluster = Cluster(cluster="test", etcd=[], stores=stores, relays=[node], root_dir=str(tmp_path))
-    return Relay(cluster, node, Mock(cluster=cluster, keys=Mock(role_of=lambda role: role)))
+    keys = Mock(role_of=itemgetter("role"), name_of_hosts=lambda _: Role.WORKER.host_name)
+    return Relay(cluster, node, Mock(cluster=cluster, keys=keys))
 
 
 async def call(relay: Relay, path: str, message: object = None, role: str = "worker") -> bytes:
     routes = {route.path: route for routes in relay.routes().values() for route in routes}
     handler: Any = routes[path].handler
     read = AsyncMock(return_value=messages.encode(message))
-    reply = await handler(SimpleNamespace(read=read, query={}, get_extra_info=lambda _: role))
+    connection = {"peercert": {"role": role}}
+    reply = await handler(SimpleNamespace(read=read, query={}, get_extra_info=connection.get))
     return bytes(reply.body or b"")
 
 

@@ -7,15 +7,17 @@ import pytest
 
 from tests.cluster.kit import Trainer, cli
 from tests.conftest import Launch
-from weightrelay.config import load_cluster
+from weightrelay.config import Settings, load_cluster
 from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
 from weightrelay.machine.folders import write_folders
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.election import Candidacy
+from weightrelay.protocol.election import Candidacy, Roster
 from weightrelay.protocol.replica import Host
+from weightrelay.protocol.reports import Condition
+from weightrelay.protocol.signed_head import HeadQuery
 
 
 def test_another_worker_cannot_pose_as_a_replica_s_host(launch: Launch) -> None:
@@ -50,6 +52,34 @@ def test_another_worker_cannot_pose_as_a_replica_s_host(launch: Launch) -> None:
 
     for attempt in (pose(None), pose(other.replica), be_misled()):
         asyncio.run(attempt)
+
+
+def test_a_goodbye_that_names_no_replica_does_not_end_its_first_host_s_lease(
+    launch: Launch,
+) -> None:
+    local = launch(hosts_per_replica=2, settings=Settings(cutoff_s=600))
+    first, relay = local.cluster.workers[0], local.cluster.relays[0]
+    for worker in local.cluster.workers:  # Or it would put things right.
+        local.kill(worker.name)
+    host = Host(first.name, first.address, "1/2")
+    goodbye = Condition(first.name, 0, None, "stopped", None, False, 0)
+
+    async def post(replica: str | None, path: str, message: object) -> bytearray:
+        async with Client(local.cluster, Keyring(local.cluster, Role.WORKER, replica)) as client:
+            return await client.ask(
+                relay.address, "POST", path, messages.encode(message), timeout_s=60
+            )
+
+    async def claimants_after_goodbye(keys_of: str | None) -> list[Host]:
+        await post(None, "/head", HeadQuery(bytes(32), 0, urgent=True))  # for the lease
+        await post(first.replica, "/replica", Candidacy(str(first.replica), host, claims=True))
+        await post(keys_of, "/goodbye", goodbye)
+        spare = Candidacy(str(first.replica), Host("spare", "spare:1", "1/2"), claims=False)
+        return messages.decode(await post(first.replica, "/replica", spare), Roster).claimants
+
+    with Trainer(local).publisher:
+        assert asyncio.run(claimants_after_goodbye(None)) == [host]
+        assert asyncio.run(claimants_after_goodbye(first.replica)) == []
 
 
 def test_only_its_own_folder_has_a_replica_s_keys_and_they_are_rotated(tmp_path: Path) -> None:

@@ -42,7 +42,7 @@ def _tell_relays(cluster: Cluster, node: WorkerNode, state: str) -> list[threadi
 
     async def tell(relay: str) -> None:
         with contextlib.suppress(WeightRelayError):
-            async with Client(cluster, Keyring(cluster, Role.WORKER)) as client:
+            async with Client(cluster, Keyring(cluster, Role.WORKER, node.replica)) as client:
                 body = messages.encode(condition)
                 await client.request(
                     relay, "POST", f"/goodbye?address={node.address}", body, timeout_s=_TIMEOUT_S

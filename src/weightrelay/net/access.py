@@ -41,9 +41,13 @@ def guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handle
     return guard if keys.is_secure and ANYONE not in callers else handler
 
 
+def may_speak_for(keys: Keyring, replica: str | None, names: Collection[str]) -> bool:
+    """Whether a certificate with these host names may speak for a host of that replica."""
+    return keys.name_of_hosts(replica) in (*names, Role.WORKER.host_name)
+
+
 def check_hosts(keys: Keyring, replica: str | None, names: Collection[str]) -> None:
-    """Raises unless a certificate with these host names may speak for a host of that replica."""
-    if keys.name_of_hosts(replica) not in (*names, Role.WORKER.host_name):
+    if not may_speak_for(keys, replica, names):
         raise Forbidden(f"only its own hosts may speak for {replica}: use that replica's keys")
 
 

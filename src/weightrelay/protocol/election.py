@@ -101,10 +101,11 @@ class Claims:
         since_s = now_s - term_s(head_lease_s) * DRIFT_MARGIN
         return {key: claim for key, (claim, at_s) in self._by_address.items() if at_s > since_s}
 
-    def drop(self, name: str) -> None:
-        """That worker has said goodbye."""
-        claims = self._by_address.items()
-        self._by_address = {at: it for at, it in claims if it[0].host.name != name}
+    def drop(self, name: str, may_speak_for: Callable[[str], bool] = lambda _: True) -> None:
+        """That worker has said goodbye, with the keys of the replicas that it may speak for."""
+        for key, (claim, _) in list(self._by_address.items()):
+            if claim.host.name == name and may_speak_for(claim.replica):
+                del self._by_address[key]
 
 
 def first_part(own: Host, others: Iterable[Host], listed: Sequence[Host]) -> str:

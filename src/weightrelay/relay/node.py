@@ -13,7 +13,7 @@ from aiohttp import web
 from weightrelay.codec.piece import Attempt, Item, is_compacted
 from weightrelay.config import Cluster, RegionNode, addresses_of, find_node
 from weightrelay.errors import BadConfig, Corrupt
-from weightrelay.net.access import Routes, check_hosts, names_in
+from weightrelay.net.access import Routes, check_hosts, may_speak_for, names_in
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
@@ -275,7 +275,9 @@ class Relay:
     async def _goodbye(self, request: web.Request) -> web.Response:
         condition = messages.decode(await request.read(), Condition)
         self._check_speaks_for(condition.replica, request)
-        self._registry.take_goodbye(condition, request.query.get("address"))
+        keys, address = self._client.keys, request.query.get("address")
+        names = names_in(request) if keys.is_secure else []
+        self._registry.take_goodbye(condition, address, partial(may_speak_for, keys, names=names))
         return web.Response()
 
     async def _replica(self, request: web.Request) -> web.Response:

@@ -12,7 +12,7 @@ is signed, so a copy is given as hearsay.
 import asyncio
 import contextlib
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -198,22 +198,31 @@ class WorkerRegistry:
             it.is_connected and it.condition.version >= oldest for it in self._entries.values()
         )
 
-    def take_goodbye(self, condition: Condition, address: str | None = None) -> None:
+    def take_goodbye(
+        self,
+        condition: Condition,
+        address: str | None = None,
+        may_speak_for: Callable[[str | None], bool] = lambda _: True,
+    ) -> None:
         """It is taken for the worker last heard from under that name, or of namesakes, for the one
-        at that address. If that is another worker, its next question puts the registry right."""
+        at that address. If that is another worker, its next question puts the registry right.
+
+        A replica that the caller may not speak for is left alone, whatever `condition` says.
+        """
 
         def is_meant(key: tuple[str, str]) -> bool:
             return key[0] == condition.name and (key[1] == address or key not in self._namesakes)
 
-        self._claims.drop(condition.name)
+        self._claims.drop(condition.name, may_speak_for)
         for key, (row, _) in self._copies.items():
-            if is_meant(key):
+            if is_meant(key) and may_speak_for(row.condition.replica):
                 self._copies[key] = replace(row, condition=condition), now_s()
         for key, entry in reversed(self._entries.items()):
-            if is_meant(key):
+            if is_meant(key) and may_speak_for(entry.condition.replica):
                 entry.condition, entry.heard_at_s = condition, now_s()
                 return
-        if condition.state == RESTARTING and not any(map(is_meant, self._copies)):
+        is_known = any(map(is_meant, (*self._copies, *self._entries)))
+        if condition.state == RESTARTING and not is_known:
             with contextlib.suppress(msgspec.ValidationError):  # `run` is starting a new worker.
                 self._take(msgspec.convert(address, Address), Report(condition))
 
