@@ -36,4 +36,14 @@ These are violations in the same campaign, one cluster on one core, four runs si
 
 Fixed waits would slow every failover. The one that we kept costs nothing while etcd answers within 18 ms. Its test is `test_members_that_are_all_slow_are_no_longer_raced`.
 
-**Left to try.** The same for a relay's hedge and a store's question to a second store. And a process needs 1.7 s of a core to start, which is when the refusals come.
+**Most of a client's start was one import.** `ml_dtypes` 0.7.0 takes 1.17, 1.14 and 1.15 s of a core to import, and 0.6.0 takes 0.009, 0.007 and 0.009, alternately. Every trainer, reader and engine pays that.
+`constraints.txt` now names 0.6.0, and the engines' tests keep 0.7.0. It is no cure: one cluster on one core had 20 and 15 violations with 0.7.0, and 33 and 17 with 0.6.0, side by side.
+
+**More patience is no cure either.** A trace on one core showed that up to three in four of a relay's reads are given up during a burst. [A patch](../../benchmarks/alternatives/patient_relays.patch) makes a relay's hedge, and a store's question
+to a second store, wait longer after slow answers. That gave 8 and 7 violations, against 20 and 1 without it, so it was left out. The core is 95 to 97% busy over such a run.
+In a burst each of a store's questions takes 0.15 to 0.35 s, and a relay's read 1 to 2 s, so two reads can outlast a lease of 4 s. A worker must then refuse.
+
+**One failure in CI is unexplained.** In `test_two_are_replaced_at_new_addresses_with_no_restart_and_no_refusal`, two separate clusters refused at the same moment, and one's etcd logged that it was overloaded.
+Nine runs of its cases passed, three at a time on four cores, which is less than CI gives them. In the six that were traced, no read grew older than 3.3 s of the lease's 6.
+
+**Left to try.** All of CI's lanes share one disk, and a stalled `fsync` would hold up every etcd at once. That is a guess: time `fsync` beside a run that fails.
