@@ -420,3 +420,4 @@
 - [x-retire-on-an-empty-log](x-retire-on-an-empty-log.md): `rotate retire` dropped the versions' key if the log was missing too
 - [x-sglang-ignores-a-seed](x-sglang-ignores-a-seed.md): SGLang ignored a request's seed
 - [x-three-leads-about-stores](x-three-leads-about-stores.md): Three leads about the stores (open)
+- [x-two-races-in-tests](x-two-races-in-tests.md): Two tests that raced with the node they watched

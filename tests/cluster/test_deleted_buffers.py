@@ -31,10 +31,11 @@ pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
 
 
 def _delete(folder: Path, pattern: str) -> None:
+    """As `rm -rf` does: the worker may notice the first deletion, and tidy up before the last."""
     paths = list(folder.glob(pattern)) if pattern else [folder]
     assert paths
     for path in paths:
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+        shutil.rmtree(path, ignore_errors=True) if path.is_dir() else path.unlink(missing_ok=True)
 
 
 def _gives_a_whole_pin(local: LocalCluster) -> bool:

@@ -93,7 +93,7 @@ def test_the_real_log_outlasts_one_that_went_further_on_a_wrong_data_root(
     _restart_on_a_wrong_root(site, hosts)
     assert _publish(site, count + 1) == count + 1
     _put_right(site, a)
-    assert "the others have begun a new one" in site.log(a)
+    site.wait_for(a, "the others have begun a new one")
     wait_until(lambda: (it := _stores(site)[0]).state == "up" or "anew" in (it.reason or ""))
     assert _has_version(site, a, count)
     refused = cli("restore", "--config", site.lab / "cluster.toml")
