@@ -13,6 +13,7 @@
 - [h5-retired-key](h5-retired-key.md): H5, a worker could not start after a rotation
 - [h6-rot-during-load](h6-rot-during-load.md): H6, rot during an engine's load deadlocked the worker
 - [h7-file-changes-size](h7-file-changes-size.md): H7, a worker never joined while a small file kept changing size
+- [x-a-small-file-reserved-the-weights](x-a-small-file-reserved-the-weights.md): A pin's small file, kept open, reserved the weights
 - [h8-paused-reader](h8-paused-reader.md): H8, a paused reader kept a restarted worker from serving
 - [h9-one-rank-hangs-the-others](h9-one-rank-hangs-the-others.md): H9, one rank hung the others
 - [h10-forks](h10-forks.md): H10, a forked child kept the publisher's port and memory, and hung in its calls

@@ -6,4 +6,9 @@
 
 **Cause.** Only the process that leaves the block copied what it had kept, and the worker saw no use by the child.
 
-**Not fixed.** Left to try: let the child reserve the buffer until it has its own copy.
+**Fix.** The child inherits a mapping of the pin's own file, for which the worker reserves the buffer. Once the pin has ended, a thread in the child copies the tensors that it still has, and gives that mapping up. Asking for another then raises `PinRevoked`.
+A copy at the fork would be wasted on a child that ends in time, and would miss the tensors that it asks for later.
+
+**Test.** `test_a_child_that_was_forked_in_a_pin_keeps_its_values_and_no_buffer`.
+
+**Cost.** Each child that outlives the block has its own copy. One with no room for that keeps the buffer from the worker. Not measured.

@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 import weightrelay
@@ -164,14 +165,7 @@ def test_a_load_that_outlasts_its_worker_is_told_that_its_pin_was_revoked(
         path.read_bytes()
 
 
-_COUNTS_TOO = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one watch for all files"
-)
-
-
-@pytest.mark.parametrize(
-    "name", ["model.safetensors", ".", pytest.param("config.json", marks=_COUNTS_TOO)]
-)
+@pytest.mark.parametrize("name", ["model.safetensors", ".", "config.json"])
 def test_only_a_use_of_the_weights_reserves_them(tmp_path: Path, name: str) -> None:
     (tmp_path / "a").mkdir()
     for file in ("a.safetensors", "a.pins", "a/config.json"):
@@ -181,3 +175,56 @@ def test_only_a_use_of_the_weights_reserves_them(tmp_path: Path, name: str) -> N
     loans.end(folder, is_sound=True)
     os.close(kept)
     assert is_reserved(path) == (name == "model.safetensors")
+
+
+_FORK_IN_A_PIN = """import contextlib, multiprocessing, sys, weightrelay
+parent, child = multiprocessing.Pipe()
+
+def read_later():
+    own = weights.tensors["b"]
+    child.send("asked")
+    child.recv()
+    try:
+        late = weights.tensors["c"][0]
+    except weightrelay.PinRevoked:
+        late = "refused"
+    child.send(f"{inherited.max()} {own.max()} {late} {config.read()}")
+
+with contextlib.suppress(KeyError), weightrelay.attach(*sys.argv[1:3]).pin() as weights:
+    inherited, config = weights.tensors["a"], open(weights.folder / "config.json")
+    multiprocessing.get_context("fork").Process(target=read_later).start()
+    parent.recv()
+    if sys.argv[3] == "raises":
+        raise KeyError
+print("left", flush=True)
+sys.stdin.read()
+parent.send("read")
+print(parent.recv())
+"""
+
+
+@pytest.mark.parametrize("block", ["ends", "raises"])
+def test_a_child_that_was_forked_in_a_pin_keeps_its_values_and_no_buffer(
+    launch: Launch, block: str
+) -> None:
+    local = launch(settings=PATIENT)
+    command = [sys.executable, "-c", _FORK_IN_A_PIN, str(local.config_path), WORKER, block]
+
+    def publish(number: int) -> None:
+        model = {name: np.full(100_000, number) for name in "abc"}
+        files = {"config.json": b'{"n":%d}' % number}
+        local.wait_for_version(publisher.publish(model, files=files).number)
+
+    def buffers() -> set[Path]:
+        return set(local.cluster.shm_dir(WORKER).glob("*.safetensors"))
+
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publish(1)
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+            assert reader.stdout and reader.stdout.readline() == b"left\n"
+            wait_until(lambda: not any(map(is_reserved, buffers())), "the child's copy")
+            before = buffers()
+            publish(2)
+            publish(3)
+            assert reader.communicate()[0] == b'1 1 refused {"n":1}\n'
+    assert before <= buffers()

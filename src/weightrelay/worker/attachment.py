@@ -3,7 +3,7 @@
 Mapping a buffer is slow, so a process keeps its mappings between pins. But a mapping keeps a
 deleted buffer's memory, which the worker needs for the next buffer, after a restart or for other
 tensors. So a thread unmaps each buffer once its file is gone, even if the program never pins again.
-Tensors that the program has kept are copies by then (see `views` and `handles`).
+Tensors that the program has kept are copies by then (see `views`, `handles` and `forks`).
 """
 
 import contextlib
@@ -38,6 +38,7 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import Header, decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.weights.torch_views import as_torch
+from weightrelay.worker.forks import OpenPin, follow_forks
 from weightrelay.worker.grants import (
     EXACT_SOCKET,
     LOAN_SOCKET,
@@ -161,13 +162,15 @@ class _MappedBuffer:
     # By each pin's link: its views of this mapping, and then those of its private ones.
     pins: dict[socket.socket, list[Views]] = field(default_factory=dict)
     kept: list[Views] = field(default_factory=list)  # that have outlived their pins
+    open_pins: list[OpenPin] = field(default_factory=list)
     copied_version: int | None = None  # whose bytes they keep, so that it can show no other
     copying: threading.Lock = field(default_factory=threading.Lock)
 
     def is_spent(self, is_outdated: bool) -> bool:
         """A worker revokes its pins before it deletes a file, but someone else might not."""
         if is_outdated:
-            return all(map(_has_ended, self.pins))
+            is_inherited = any(it.reservation for it in self.open_pins)
+            return all(map(_has_ended, self.pins)) and not is_inherited
         used = [views for views in self.kept if views.is_in_use]
         self.kept = used or self.kept[:1]  # One stays, so that its copies are freed.
         return self.copied_version is not None and not (self.pins or used)
@@ -217,8 +220,11 @@ class _MappedBuffers:
                         self._start_thread()
                     self._copies.append(Copies([private]))
 
-    def end_views(self, buffer: _MappedBuffer, version: int, link: socket.socket) -> None:
-        """Before the pin is left. If it has been revoked, there is nothing sound to keep."""
+    def end_views(
+        self, buffer: _MappedBuffer, version: int, link: socket.socket, is_reserved: bool = False
+    ) -> None:
+        """Before the pin is left. If it has ended, nothing sound is left, unless the buffer
+        is reserved."""
         for each in (views := buffer.pins[link]):
             each.close()
         if views[0].is_in_use:
@@ -227,7 +233,7 @@ class _MappedBuffers:
                 buffer.kept.append(views[0])
         if any(each.is_in_use for each in views):
             with buffer.copying:
-                if not _has_ended(link):
+                if is_reserved or not _has_ended(link):
                     copy_what_is_kept(views)
 
     def _newest(self) -> dict[Path, _MappedBuffer]:
@@ -256,6 +262,7 @@ class _MappedBuffers:
 
 
 _mapped_buffers = _MappedBuffers()
+follow_forks()  # Only now, so that a child has new locks before its threads start.
 
 
 class Attachment:
@@ -278,12 +285,20 @@ class Attachment:
             raise BadConfig("give both the version and the hash to pin, or only the version")
         if isinstance(version, SupportsIndex):  # such as numpy's
             version = operator.index(version)
-        lent: set[Path] = set()
+        lent, owner = set[Path](), os.getpid()
 
         def end_uses() -> None:
-            if lent and not _has_ended(link):
-                let_go_of(*lent)
-            _mapped_buffers.end_views(buffer, grant.version, link)
+            try:
+                _mapped_buffers.end_views(buffer, grant.version, link)
+            finally:
+                open_pin.close()
+                buffer.open_pins.remove(open_pin)
+                if lent and not _has_ended(link):
+                    let_go_of(*lent)
+
+        def leave() -> bool:
+            """A forked child shares the link, and must not end its parent's pin."""
+            return _left_in_time(link) if os.getpid() == owner else not _has_ended(link)
 
         with socket.socket(socket.AF_UNIX) as link, contextlib.ExitStack() as stack:
             link.settimeout(self._timeout_s)
@@ -305,6 +320,15 @@ class Attachment:
                 raise Stale(
                     f"{self._name} is not answering on this host: start it ({error})"
                 ) from None
+            open_pin = OpenPin(
+                path=lambda: weights.path,
+                has_ended=partial(_has_ended, link),
+                revoke=partial(link.shutdown, socket.SHUT_RD),
+                copy_tensors=partial(
+                    _mapped_buffers.end_views, buffer, grant.version, link, is_reserved=True
+                ),
+            )
+            buffer.open_pins.append(open_pin)
             try:
                 yield weights
             except BaseException as error:
@@ -320,9 +344,11 @@ class Attachment:
                     raise PinRevoked(
                         f"the pin on version {grant.version} has lost its files: take a new pin"
                     ) from error
+                if open_pin.has_forked:  # Closing the link would not end it.
+                    leave()
                 raise
             end_uses()
-            if not _left_in_time(link):
+            if not leave():
                 raise PinRevoked(
                     f"the pin on version {grant.version} was revoked: discard what was made from it"
                 )

@@ -253,7 +253,14 @@ class Buffers:
             self.part,
             whole,
         )
-        if standby and is_placed and self.manifest and standby.can_be_reused():
+        needs_new_files = standby and standby.loans.has_lent_small_files
+        if (
+            standby
+            and is_placed
+            and self.manifest
+            and not needs_new_files
+            and standby.can_be_reused()
+        ):
             return standby
         selection = await self.select(whole)
         if self.manifest is None:
@@ -262,7 +269,7 @@ class Buffers:
             return await self._allocate_standby(selection)
         if standby.layout.weights != selection.layout.weights or not standby.can_be_reused():
             return await self._replace_standby(standby, selection)
-        if standby.layout != selection.layout:
+        if standby.layout != selection.layout or needs_new_files:
             return await self._allocate_standby(selection)
         standby.contents.place_in(selection)
         return standby

@@ -5,7 +5,8 @@ of hard links, which goes with the pin. No name then ever leads to a later versi
 
 Whatever was opened or mapped through that folder keeps the folder alive in the kernel, which ends a
 watch on it only once the last of those has gone. That shows users in any process or container. The
-buffer is reserved (`mapping.set_reserved`) for as long as a sound pin has left any.
+buffer is reserved (`mapping.set_reserved`) for as long as a sound pin has left any of its weights.
+If it has left one of a small file, the buffer only gets new small files.
 See journal/bugs/w43-a-pin-s-path.md.
 """
 
@@ -63,8 +64,9 @@ class Loans:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._running: dict[Path, tuple[int | None, list[str]]] = {}  # each one's watch and files
+        self._running: dict[Path, tuple[int | None, list[str]]] = {}  # watch, and small files
         self._outlived: set[int | None] = set()  # the watches of ended ones that are still in use
+        self.has_lent_small_files = False  # for longer than their pin, so they must not change
 
     @property
     def folders(self) -> list[Path]:
@@ -80,23 +82,17 @@ class Loans:
         except OSError:
             shutil.rmtree(folder, ignore_errors=True)
             raise
-        self._running[folder] = _watches.add(folder), [WEIGHTS_FILE, *small_files]
+        self._running[folder] = _watches.add(folder), list(small_files)
         return folder
 
     def end(self, folder: Path, *, is_sound: bool) -> None:
         """A sound one ends before its pin. Any other's reader knows that the bytes may change."""
-        watch, names = self._running.pop(folder)
-        watches, aside = {watch}, folder.with_suffix(".ended")
-        if is_sound:  # A process may merely be in the folder. Only its files' users follow them.
-            with contextlib.suppress(OSError):
-                aside.mkdir(0o700)
-                watches.add(of_files := _watches.add(aside))
-                for number, name in enumerate(names):
-                    (folder / name).rename(aside / str(number))
-                watches = {of_files}
-        for each in (folder, aside):
-            shutil.rmtree(each, ignore_errors=True)
-        if (in_use := watches & _watches.alive()) and is_sound:
+        watch, small_files = self._running.pop(folder)
+        of_weights = _delete_watched(folder, watch, [WEIGHTS_FILE] if is_sound else [])
+        of_small_files = _delete_watched(folder, watch, small_files if is_sound else [])
+        shutil.rmtree(folder, ignore_errors=True)
+        self.has_lent_small_files |= bool(of_small_files & _watches.alive())
+        if in_use := of_weights & _watches.alive():
             self._outlived |= in_use
             set_reserved(self._path, True)
 
@@ -105,3 +101,19 @@ class Loans:
             self._outlived &= _watches.alive()
             if not self._outlived:
                 set_reserved(self._path, False)
+
+
+def _delete_watched(folder: Path, watch: int | None, names: list[str]) -> set[int | None]:
+    """Returns watches that last while any of these files is in use. The folder's own `watch` lasts
+    for the others' users too, and for a process that is merely in it."""
+    if not names:
+        return set()
+    watches, aside = {watch}, folder.with_suffix(".ended")
+    with contextlib.suppress(OSError):
+        aside.mkdir(0o700)
+        watches.add(of_files := _watches.add(aside))
+        for number, name in enumerate(names):
+            (folder / name).rename(aside / str(number))
+        watches = {of_files}
+    shutil.rmtree(aside, ignore_errors=True)
+    return watches
