@@ -662,7 +662,30 @@ def test_a_wrapper_that_needs_an_image_is_refused_only_if_it_changes_the_logits(
         published(hot)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: it gets only tensors")
+def from_texts(self: Any, texts: list[str], cooling: float = 1.0) -> Any:
+    heat = self.heat * cooling
+    if not all(isinstance(it, str) for it in texts):
+        raise TypeError("give texts")
+    ids, mask = torch.tensor([list(it.encode()) for it in texts]), None
+    logits = self.net(ids, attention_mask=mask).logits
+    return loss_of(logits / heat, ids)
+
+
+def from_files(self: Any, paths: list[Path]) -> Any:
+    scores = []
+    for path in paths:
+        with path.open("rb") as file:
+            scores.append(self.net(torch.load(file)).logits / self.heat)
+    return torch.cat(scores)
+
+
+@pytest.mark.parametrize("forward", [from_texts, from_files])
+def test_a_wrapper_that_takes_no_tensors_is_refused_only_if_it_changes_the_logits(
+    forward: Any,
+) -> None:
+    test_a_wrapper_that_needs_an_image_is_refused_only_if_it_changes_the_logits(forward)
+
+
 def test_a_wrapper_that_reads_a_file_first_is_tried() -> None:
     class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
         def forward(self, path: Path) -> Any:

@@ -9,7 +9,7 @@ import dis
 import re
 import weakref
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import islice, pairwise
@@ -21,6 +21,7 @@ import torch
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.torch.blanks import architecture_of
 from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED, Policy, is_from_transformers
+from weightrelay.publisher.torch.shortcut import from_the_call_on
 from weightrelay.publisher.torch.trial_inputs import SHAPE, Forgiving, trial_inputs
 
 PRODUCTS = {"linear", "matmul", "__matmul__", "__rmatmul__", "mm", "addmm", "bmm", "einsum"}
@@ -177,10 +178,11 @@ def _states_of(model: Any) -> Any:
 
 def _changes_logits(wrapper: Any, name: str, model: Any, size: int) -> bool:
     """False too if it can't be called, or neither returns scores of tokens nor normalises any."""
-    own = _known_logits(size)
-    for given in trial_inputs(wrapper):
+    own, forward = _known_logits(size), type(wrapper).forward
+    calls: list[Callable[[Any], Any]] = [partial(forward, **it) for it in trial_inputs(wrapper)]
+    for call in [*calls, lambda tried: from_the_call_on(forward, name)(tried)]:
         with suppress(Exception):
-            right, *both = _scores_in_a_call(wrapper, name, model, given, own)
+            right, *both = _scores_in_a_call(wrapper, name, model, call, own)
             for scores in both:
                 if (are_others := _are_others(scores, right)) is not None:
                     return are_others
@@ -241,7 +243,7 @@ def _copy_of(value: Any, depth: int = 2) -> Any:
 
 
 def _scores_in_a_call(
-    wrapper: Any, name: str, model: Any, given: dict[str, Any], own: Any
+    wrapper: Any, name: str, model: Any, call: Callable[[Any], Any], own: Any
 ) -> tuple[Any, list[Any], list[Any]]:
     """The model's logits, what the wrapper returns, and what it normalises, as for a loss."""
     from transformers.modeling_outputs import CausalLMOutputWithPast
@@ -278,7 +280,7 @@ def _scores_in_a_call(
         tried._modules[name] = giving(own.clone().requires_grad_())
         whole_calls = tried._modules[name].calls
         with Forgiving(until=lambda: any(it.calls for it in givers)), normalising:
-            made = type(wrapper).forward(tried, **given)
+            made = call(tried)
     right = own if whole_calls else _after_the_head(model, own)
     return right, [it for it in _parts_of(made) if not _is_all(it, own.flip(0))], normalising.scores
 
