@@ -6,4 +6,10 @@
 
 **Cause.** `likeness.py` publishes whatever its trial overlooks or can't call.
 
-**Not fixed.** Nothing has been tried, and there is no test yet.
+**Fix, of three.** The stand-ins have a parameter, so `self.device` works. Code is known as the trainer's by its globals, which `wraps` doesn't copy, and is looked for under a library's wrappers too.
+
+**Still open, and not tried.** Code that uses `lm_head.weight`, hooks on inner layers or `with_kwargs`, hooks and patches on a PEFT model, and a replaced activation.
+
+**Test.** `test_other_code_is_refused_only_if_it_changes_the_logits`, of which three cases are expected to fail.
+
+**Cost.** More models get a trial at their first publish. Not measured.

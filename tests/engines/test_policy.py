@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Callable
-from functools import partial
+from functools import partial, wraps
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +21,7 @@ from tests.engines import models
 from tests.engines.training import seeing_experts, tiny_experts, tiny_model, with_lora
 from tests.publisher.reading import Bits, bits_of, published
 from weightrelay.errors import BadWeights
+from weightrelay.integrations.callback import _files_of
 from weightrelay.publisher.files import read_files
 from weightrelay.publisher.torch import checkpoint
 from weightrelay.publisher.torch.settings import corrector_for
@@ -705,3 +706,46 @@ def test_a_wrapper_that_distils_is_taken_and_keeps_its_baseline() -> None:
     wrapper = Distilling({"net": tiny_model()})
     wrapper.baseline = torch.zeros(())
     assert (published(wrapper), wrapper.baseline) == (published(wrapper.net), 0)
+
+
+def unseen(way: str) -> Any:
+    mark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no trial sees it")
+    return pytest.param(way, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "way", ["device", "wraps", "autocast", *map(unseen, ["weight", "norm", "with_kwargs"])]
+)
+def test_other_code_is_refused_only_if_it_changes_the_logits(way: str) -> None:
+    def heated(heat: float) -> Any:
+        old = (model := tiny_model()).forward
+
+        def scaled(output: Any) -> Any:
+            output.logits = output.logits / heat
+            return output
+
+        def forward(input_ids: Any, **more: Any) -> Any:
+            if way == "weight":
+                return model.model(input_ids)[0] @ model.lm_head.weight.T / heat
+            return scaled(old(input_ids.to(model.device) if way == "device" else input_ids, **more))
+
+        if way == "norm":
+            model.model.norm.register_forward_hook(lambda *call: call[-1] / heat)
+        elif way == "with_kwargs":
+            model.register_forward_hook(lambda _, __, ___, made: scaled(made), with_kwargs=True)
+        else:
+            wrappers: dict[str, Any] = {"wraps": wraps(old), "autocast": torch.autocast("cpu")}
+            model.forward = wrappers[way](forward) if way in wrappers else forward
+        return model
+
+    assert published(heated(1.0))
+    with pytest.raises(BadWeights, match="changes its logits"):
+        published(heated(0.7))
+
+
+def test_a_trainer_s_subclass_goes_under_the_name_that_engines_know() -> None:
+    config = tiny_model().config
+    config.architectures = None
+    model = type("LabPolicy", (transformers.LlamaForCausalLM,), {})(config)
+    settings = json.loads(_files_of(model, None, None, False)["config.json"])
+    assert settings["architectures"] == ["LlamaForCausalLM"]

@@ -19,7 +19,7 @@ from weightrelay.publisher.files import SmallFiles, read_files
 from weightrelay.publisher.fp8.scheme import Quantize
 from weightrelay.publisher.previous import UPDATE_LABEL
 from weightrelay.publisher.ranks.place import ALONE
-from weightrelay.publisher.torch.blanks import writable
+from weightrelay.publisher.torch.blanks import architecture_of, writable
 from weightrelay.publisher.torch.policy import Policy, find_policy
 from weightrelay.publisher.torch.state import head_names
 from weightrelay.runtime.logging import logger
@@ -313,10 +313,24 @@ def _has_own_head(model: Any, merge_lora: bool) -> bool:
     return is_merged_into or head.weight is not embedding.weight
 
 
+def _name_for_engines(model: Any) -> str:
+    """No engine knows a trainer's subclass. But one that the configuration tells of may be an
+    architecture in its own right."""
+    own, base, config = (
+        type(model).__name__.removeprefix("FSDP"),
+        architecture_of(model),
+        model.config,
+    )
+    is_told_of = own in (config.architectures or ()) or hasattr(config, "auto_map")
+    if base and base.can_generate() and type(config) is base.config_class and not is_told_of:
+        return str(base.__name__)
+    return own
+
+
 def _files_of(model: Any, tokenizer: Any, dtype: Any, merge_lora: bool) -> dict[str, bytes]:
     """As `save_pretrained` would write them, but for serving the published weights."""
     config = copy.deepcopy(writable(model.config))
-    config.architectures = [type(model).__name__.removeprefix("FSDP")]
+    config.architectures = [_name_for_engines(model)]
     dtype = (dtype.get("*") if isinstance(dtype, Mapping) else dtype) or model.dtype
     for part in filter(None, [config, *(getattr(config, key) for key in config.sub_configs)]):
         part.dtype = str(dtype).removeprefix("torch.")

@@ -73,13 +73,17 @@ def _trainers_code_in(model: Any, head: Any) -> list[object]:
 
 
 def _trainers_code(function: Any) -> Any:
-    """None if it is a library's."""
+    """None if it is a library's, and so is all that it wraps."""
     while isinstance(function, partial):
         function = function.func
+    wrapped = getattr(function, "__wrapped__", None)
     if not hasattr(function, "__code__"):
         function = type(function).__call__
-    package = (getattr(function, "__module__", None) or "").partition(".")[0]
-    return None if package in _LIBRARIES else getattr(function, "__code__", None)
+    # `functools.wraps` copies another function's `__module__`, but not its globals.
+    package = getattr(function, "__globals__", {}).get("__name__", "").partition(".")[0]
+    if package in _LIBRARIES:
+        return None if wrapped is None else _trainers_code(wrapped)
+    return getattr(function, "__code__", None)
 
 
 def _hooks_of(layer: Any, kind: str = "_forward_hooks") -> list[Any]:
@@ -158,6 +162,8 @@ def _after_the_head(model: Any, logits: Any) -> Any:
 @contextmanager
 def _around(model: Any, logits: Any) -> Iterator[None]:
     own, stand_ins = model._modules, _stand_ins_for(model, logits)
+    for it in stand_ins.values():  # A model's `device` and `dtype` are its first parameter's.
+        it.placed = torch.nn.Parameter(torch.zeros(()))
     try:
         model._modules = stand_ins
         yield
