@@ -226,16 +226,50 @@ def test_a_matrix_that_is_kept_is_listed_as_sglang_looks_it_up(
         ("thinker.visual.blocks.0.attn.q", "thinker.visual.blocks.0.attn.qkv"),
         ("language_model.model.model.layers.1.o_proj", "language_model.model.layers.1.o_proj"),
         ("model.layers.1.mamba.in_proj", "model.layers.1.mixer.in_proj"),
-        pytest.param(
-            *("model.layers.1.self_attn.o_proj", "model.layers.1.o_proj"),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K23: Falcon-H1's"),
-        ),
     ],
 )
 def test_it_is_also_listed_as_vllm_looks_it_up(own: str, vllms: str) -> None:
     shapes: Any = {DOWN: (128, 128), f"{own}.weight": (128, 128)}
     files = with_quantization({"config.json": b"{}"}, layout_from(shapes, how={DOWN: "fp8_block"}))
     assert vllms in json.loads(files["config.json"])["quantization_config"]["ignored_layers"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "own", "vllms"),
+    [
+        ("falcon_h1", "model.layers.1.self_attn.o_proj", "model.layers.1.o_proj"),
+        ("falcon_h1", "model.layers.1.mamba.in_proj", "model.5.mixer.in_proj"),
+        ("zamba2", "model.layers.1.mamba_decoder.mamba.in_proj", "3.mixer.in_proj"),
+        (
+            "zamba2",
+            "model.layers.1.shared_transformer.self_attn.linear_q_adapter_list.0.1",
+            "model.linear_q_adapter.B",
+        ),
+        ("blip-2", "vision_model.encoder.layers.0.mlp.fc1", ".encoder.layers.0.mlp.fc1"),
+        ("minicpm3", "model.layers.1.self_attn.q_a_proj", ""),
+        ("whisper", "model.decoder.layers.1.fc1", ".decoder.layers.1.layers.mlp.fc1"),
+        ("cosmos3_edge", "layers.1.self_attn.to_out", "language_model.model.layers.2.mixer.o_proj"),
+    ],
+)
+def test_a_name_that_only_one_model_has_is_listed_for_it(kind: str, own: str, vllms: str) -> None:
+    shapes: Any = {DOWN: (128, 128), f"{own}.weight": (128, 128)}
+    for model in kind, "llama":
+        config = {"model_type": model, "num_hidden_layers": 4, "hybrid_layer_ids": [1, 3]}
+        files = {"config.json": json.dumps(config).encode()}
+        files = with_quantization(files, layout_from(shapes, how={DOWN: "fp8_block"}))
+        listed = json.loads(files["config.json"])["quantization_config"]["ignored_layers"]
+        assert (vllms in listed) == (model == kind)
+
+
+def test_layers_that_vllm_gives_one_name_are_quantised_alike() -> None:
+    one, other = (f"model.layers.{it}.self_attn.q_a_proj.weight" for it in range(2))
+    shapes: Any = dict.fromkeys([one, other, DOWN], (128, 128))
+    files = {"config.json": b'{"model_type": "minicpm3"}'}
+    advice = {"*.self_attn.*": None, "*": "fp8_block"}
+    with pytest.raises(BadWeights, match=re.escape(f"quantize={advice}")):
+        with_quantization(files, layout_from(shapes, how={one: None, "*": "fp8_block"}))
+    for how in advice, "fp8_block":
+        with_quantization(files, layout_from(shapes, how=how))
 
 
 def test_integers_that_are_no_weights_do_not_pass_for_quantised_ones() -> None:

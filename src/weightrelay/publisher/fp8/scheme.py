@@ -15,6 +15,7 @@ from weightrelay.codec.blocks import BLOCK
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.casting import is_quantised
 from weightrelay.publisher.files import QUANTIZATION_FILES
+from weightrelay.publisher.fp8.respellings import check_are_told_apart, with_respellings
 from weightrelay.weights.adapter import is_adapter
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
@@ -48,18 +49,6 @@ _PARTS_OF = {
     **dict.fromkeys(("qkv", "qkv_proj"), ("q_proj", "k_proj", "v_proj")),
     "gate_up_proj": ("gate_proj", "up_proj"),
 }
-# Some of vLLM's models look a layer up under another name, which may take several of these steps.
-_RESPELLINGS = [
-    (re.compile(pattern), other)
-    for pattern, other in (
-        (r"\.q_proj$", ".qkv_proj"),  # StableLM, and any other that doesn't say what it joins
-        (r"\.gate_proj$", ".gate_up_proj"),  # GLM-4V's tower
-        (r"\.attn\.q$", ".attn.qkv"),  # Qwen2.5-Omni's tower
-        (r"vision_tower\.encoder\.", "vision_tower.vision_model.encoder."),  # Gemma 3, LLaVA
-        (r"^language_model\.model\.model\.", "language_model.model."),  # Qwen2-Audio
-        (r"\.mamba\.(?=\w+_proj$)", ".mixer."),  # Granite 4
-    )
-]
 
 
 def scheme_of(quantize: Quantize) -> Scheme:
@@ -121,18 +110,20 @@ def with_quantization(files: dict[str, bytes], layout: Layout) -> dict[str, byte
     files = {name: data for name, data in files.items() if name not in QUANTIZATION_FILES}
     if "config.json" not in files:
         return files
-    claim = {
+    try:
+        config = json.loads(files["config.json"]) | {}
+    except (ValueError, TypeError) as error:
+        raise BadWeights(f"config.json is not a JSON object ({error}): check it") from None
+    quantised = [it.name.removesuffix(".weight") for it in layout.tensors if it.dtype == FP8]
+    check_are_told_apart(layers, quantised, config)
+    config["quantization_config"] = {
         "quant_method": "fp8",
         "fmt": "e4m3",
         "activation_scheme": "dynamic",
         "weight_block_size": [BLOCK, BLOCK],
-        "ignored_layers": _with_respellings(layers),  # for vLLM and SGLang
+        "ignored_layers": with_respellings(layers, config),  # for vLLM and SGLang
         "modules_to_not_convert": layers,  # for transformers
     }
-    try:
-        config = json.loads(files["config.json"]) | {"quantization_config": claim}
-    except (ValueError, TypeError) as error:
-        raise BadWeights(f"config.json is not a JSON object ({error}): check it") from None
     return files | {"config.json": json.dumps(config, indent=2).encode()}
 
 
@@ -171,13 +162,6 @@ def _unquantized_layers(layout: Layout) -> list[str]:
             )
     # A head that is tied has no tensor, and would be taken for FP8.
     return sorted({"lm_head"}.union(*map(_layer_names, plain)))
-
-
-def _with_respellings(layers: list[str]) -> list[str]:
-    names = set(layers)
-    for pattern, other in _RESPELLINGS:
-        names |= {pattern.sub(other, it) for it in names}
-    return sorted(names)
 
 
 def _layer_names(tensor: Tensor) -> list[str]:
