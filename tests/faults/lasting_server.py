@@ -120,7 +120,7 @@ class FakeVllm:
             await self._copy(Path(args[0]))
         if name == "weightrelay_checksums":
             return [{}]
-        answers = {"weightrelay_begin": os.getpid(), "weightrelay_weights": "loaded"}
+        answers = {"weightrelay_begin": (os.getpid(), -1), "weightrelay_weights": "loaded"}
         return [answers.get(name, "")]
 
     async def handle(self, http: web.BaseRequest) -> web.StreamResponse:

@@ -338,3 +338,16 @@ def test_every_span_is_right_whatever_fails(worker: Worker, seed: int) -> None:
     worker.admission.confirm = confirm
     worker.play(tell)
     assert any(reason == "length" and len(versions) > 2 for reason, versions in ends)
+
+
+def test_an_engine_that_stalls_in_a_load_gets_no_more_requests(tmp_path: Path) -> None:
+    async def stall_in_a_load() -> None:
+        worker.engine.faults.append("hangs")
+        await worker.publish()
+        await asyncio.sleep(15)
+        is_stalled.return_value = True
+        with pytest.raises(Stale, match="no progress"):
+            await worker.ask(max_tokens=1)
+
+    with patch.object(Engine, "is_stalled", is_stalled := Mock(return_value=False), create=True):
+        (worker := Worker(tmp_path, maps_buffer=False)).play(stall_in_a_load)

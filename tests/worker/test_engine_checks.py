@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import subprocess
 import sys
 from pathlib import Path
 from unittest.mock import Mock, patch
@@ -13,7 +14,7 @@ from weightrelay.integrations import reference, scrub
 from weightrelay.integrations.sglang.departures import check_computes_as_configured
 from weightrelay.integrations.sglang.requests import check_gives_own_logprobs
 from weightrelay.integrations.sglang.settings import Settings
-from weightrelay.integrations.vllm import gate
+from weightrelay.integrations.vllm import gate, stepping
 from weightrelay.integrations.vllm.self_check import mismatch
 
 
@@ -85,13 +86,44 @@ def test_a_reload_that_is_only_slightly_wrong_is_refused() -> None:
     assert mismatch([[-1.02], [-1.02]], [[-1.0], [-1.0]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step tells of no progress")
-def test_a_long_step_is_not_taken_for_a_hang() -> None:
-    async def health_after_16_s() -> int:
-        stepping, own = Mock(errored=False, is_paused=asyncio.Event().wait), gate.Gate(Mock())
-        with patch.object(gate, "time", Mock(monotonic=lambda: 0)) as clock:
-            own.health(stepping)
-            clock.monotonic = lambda: 16
-            return own.health(stepping)
+RANK = f"""
+import time, {stepping.__name__} as stepping
+def poll():
+    while True:
+        time.sleep(0.13)
+        time.sleep(0.13)
+def execute_model(work):
+    work()
+print(stepping.start(), flush=True)
+"""
 
-    assert asyncio.run(health_after_16_s()) != gate.STALLED
+
+@pytest.mark.parametrize(
+    ("does", "status"),
+    [
+        ("execute_model(poll)", 200),
+        ("execute_model(lambda: time.sleep(99))", gate.STALLED),  # as if its device hung
+        ("poll()", gate.STALLED),  # It is the core that hangs.
+    ],
+)
+def test_a_long_step_is_not_taken_for_a_hang(does: str, status: int) -> None:
+    async def health_after_a_stall(ranks: dict[int, int]) -> int:
+        engine, own = Mock(errored=False, is_paused=asyncio.Event().wait), gate.Gate(Mock())
+        own._ranks = ranks
+        own.health(engine)
+        await asyncio.sleep(2.1)
+        async with asyncio.timeout(20):  # Its entry into the step was a move.
+            while status == gate.STALLED and own.health(engine) == 200:
+                await asyncio.sleep(0.1)
+        return own.health(engine)
+
+    with (
+        subprocess.Popen([sys.executable, "-c", RANK + does], stdout=subprocess.PIPE) as rank,
+        patch.object(gate, "stall_s", lambda _: 2),
+    ):
+        try:
+            assert rank.stdout
+            ranks = {rank.pid: int(rank.stdout.readline())}
+            assert asyncio.run(health_after_a_stall(ranks)) == status
+        finally:
+            rank.kill()

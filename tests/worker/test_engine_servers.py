@@ -67,8 +67,8 @@ def test_a_swap_does_not_start_the_count_of_a_hung_cores_silence_again(
 def test_a_ranks_death_is_told_before_vllm_knows_of_it() -> None:
     async def run() -> None:
         (engine := vllm()).collective_rpc.side_effect = lambda name, **_: (
-            [rank.pid, 1 << 30] if name == "weightrelay_begin" else [""]  # One is on another host.
-        )
+            [(rank.pid, -1), (1 << 30, -1)] if name == "weightrelay_begin" else [""]
+        )  # One is on another host.
         await (server := gate.Gate(Mock()))._load(engine, "", "a")
         assert server.health(engine) == 200
         rank.kill()
@@ -224,6 +224,7 @@ def test_a_warm_up_that_vllm_refuses_fails_no_load(
     monkeypatch.setattr(vllm_engine.VllmEngine, "_model_of", AsyncMock(return_value=(Mock(), None)))
     engine = vllm_engine.VllmEngine(Setup("worker", "policy", {"self_check": False}, tmp_path))
     server = engine._server = Mock(is_warm=False, session=Mock(post=post))
+    server.call = AsyncMock(return_value={})
     monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
     asyncio.run(engine.load(Mock(token="new")))
     assert server.is_warm

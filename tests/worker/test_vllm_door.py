@@ -249,3 +249,19 @@ async def test_a_model_that_keeps_a_value_from_its_start_is_never_served(lab: La
     for weights, why in ("own", "second start"), ("dummy", "is wrong"), ("own", "last.*is wrong"):
         with pytest.raises(BadConfig, match=why):
             await start_on(lab, weights, is_stale=True)
+
+
+@in_lab
+async def test_a_core_that_froze_in_the_drain_is_told_while_the_load_waits(lab: Lab) -> None:
+    await lab.load(worker := lab.worker())
+    thawed = asyncio.Event()
+    lab.vllm.is_paused = lab.vllm.pause_generation = lambda **_: thawed.wait()
+    with patch.object(gate, "stall_s", lambda _: 0.05):
+        loading = asyncio.create_task(lab.load(worker))
+        try:
+            async with asyncio.timeout(20):
+                while not worker.is_stalled():
+                    await asyncio.sleep(0.01)
+        finally:
+            thawed.set()
+            await loading

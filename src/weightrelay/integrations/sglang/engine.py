@@ -131,7 +131,7 @@ class SglangEngine:
         except Rejected as error:
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
         await self._try(held, plan)
-        self._held = held
+        self._held, self._silence_s = held, 0.0
         self._scrub.begin(partial(self._checksums, held, plan.findings))
 
     async def holds(self, token: str) -> bool:

@@ -36,7 +36,7 @@ from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.door import CHECKSUMS, EPOCH_HEADER, PREPARE
 from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
-from weightrelay.integrations.vllm.gate import LOAD, UNFIT, public_name
+from weightrelay.integrations.vllm.gate import HELD, LOAD, STALLED, UNFIT, public_name
 from weightrelay.integrations.vllm.passing import OTHER_ROUTES, pass_on
 from weightrelay.integrations.vllm.pipeline import (
     OtherStages,
@@ -67,6 +67,7 @@ S = TypeVar("S", bound=Connection)
 _NAME = "vLLM"
 _PREPARE_S = 5.0  # of a version's 30 s, for the ranks to map a buffer that is new to them
 _LOOK_S = 1.0  # for a load's progress
+_ASK_EVERY_S = 1.0
 _LEAST_LOAD_STEP_S = 60.0  # Whoever lowers `step_timeout_s` has short steps of generation in mind.
 
 
@@ -233,7 +234,7 @@ class Vllm(ABC, Generic[S]):
         order |= {"adapter": adapter, "keeps_base": keeps_base, "hash": load.hash}
         order["follows"] = load.follows
         try:
-            loading = _order(server, order, load.version)
+            loading = first_of(_order(server, order, load.version), _watch_for_stalls(server))
             self._conditions = await self._watching(server, load, loading)
         except BadWeights:
             raise
@@ -460,6 +461,18 @@ class VllmEngine(Vllm[Server]):
 
     def _needs_of(self, model: Model) -> tuple[Options, dict[str, bytes], str]:
         return model.server_options(self._options), model.files, model.dtype
+
+
+async def _watch_for_stalls(server: Connection) -> NoReturn:
+    """During a load, which first waits for the last step on the old weights."""
+    try:
+        while True:
+            await asyncio.sleep(_ASK_EVERY_S)
+            with contextlib.suppress(aiohttp.ClientError, OSError):  # The load fails too.
+                async with server.session.get(HELD) as reply:
+                    server.is_stalled = reply.status == STALLED
+    finally:
+        server.is_stalled = False
 
 
 async def _order(server: Connection, order: Json, version: int) -> str:

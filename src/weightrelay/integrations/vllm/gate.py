@@ -21,6 +21,7 @@ from typing import Any
 
 from weightrelay.integrations.asgi import Message, Receive, Send, body_of, reply
 from weightrelay.integrations.streams import stall_s
+from weightrelay.integrations.vllm import stepping
 from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.progress import PROGRESS_HEADER, sending_progress
 from weightrelay.integrations.vllm.routes import ROUTES
@@ -36,7 +37,7 @@ TOKEN_HEADER = "x-weightrelay-load"
 ACROSS_HEADER = "x-weightrelay-across-versions"
 # The load ran to its end and the server is sound, but the weights were not the model's.
 UNFIT = 422
-# It has its load, but a step is taking long. That may be a hang, or a kernel being compiled.
+# It has its load, but a step stands still. That may be a hang, or a kernel being compiled.
 STALLED = 202
 
 _VLLM_ROUTES = frozenset(["/v1/completions", "/v1/chat/completions", *ROUTES])
@@ -64,7 +65,8 @@ class Gate:
         self._ping: asyncio.Task[object] | None = None
         self._pinged_at_s = 0.0
         self._is_pausing = False  # A load is waiting for the last step on the old weights.
-        self._ranks: list[int] = []  # the processes of those on this host, from the first load on
+        # From the first load on, the processes of those on this host, with their `stepping` files.
+        self._ranks: dict[int, int] = {}
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         if scope["path"] in _VLLM_ROUTES:
@@ -78,7 +80,10 @@ class Gate:
             result = await call(_engine(scope), **json.loads(await body_of(receive)))
             await reply(send, 200, json.dumps(result))
         elif scope["path"] == HELD:
-            await reply(send, self.health(_engine(scope)), public_name(self._token))
+            # While the ranks copy, the core owes no answer.
+            is_copying = self._loading.locked() and not self._is_pausing
+            status = 200 if is_copying else self.health(_engine(scope))
+            await reply(send, status, public_name(self._token))
         elif scope["path"] == LOAD:
             order = json.loads(await body_of(receive))
             async with self._loading:
@@ -98,7 +103,8 @@ class Gate:
         silent_s = time.monotonic() - self._pinged_at_s
         if silent_s >= self.step_timeout_s:
             return 503
-        return STALLED if silent_s >= stall_s(self.step_timeout_s) else 200
+        still_s = min(silent_s, time.monotonic() - stepping.moved_at_s(self._ranks))
+        return STALLED if still_s >= stall_s(self.step_timeout_s) else 200
 
     def _has_died(self, engine: Any) -> bool:
         """vLLM tells of a rank's death only once it has stopped the others, some 10 s later."""
@@ -180,8 +186,8 @@ class Gate:
             if self.generations:
                 await self.generations.forget_old_version()
             if not self._ranks:
-                pids = await engine.collective_rpc("weightrelay_begin")
-                self._ranks = list(filter(_lives_in_our_group, pids))
+                ranks = await engine.collective_rpc("weightrelay_begin")
+                self._ranks = {pid: fd for pid, fd in ranks if _lives_in_our_group(pid)}
             faults = await engine.collective_rpc("weightrelay_load", args=(path,), kwargs=more)
             if fault := next(filter(None, faults), None):
                 return UNFIT, fault

@@ -38,7 +38,7 @@ from vllm.utils.torch_utils import set_default_torch_dtype, set_random_seed
 
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, fit_of
-from weightrelay.integrations.vllm import heartbeat
+from weightrelay.integrations.vllm import heartbeat, stepping
 from weightrelay.integrations.vllm.adapter import NO_PLACE
 from weightrelay.integrations.vllm.adapter_rank import (
     Unfit,
@@ -89,7 +89,8 @@ class Rank:
 
     weightrelay_reloader: "_Reloader | None" = None
     weightrelay_start: Unmoved | None = None  # if that was on real weights
-    weightrelay_is_broken = weightrelay_has_begun = False
+    weightrelay_progress_fd: int | None = None  # once it has begun
+    weightrelay_is_broken = False
 
     def weightrelay_weights(self: Any) -> str:
         """For `Description.weights`."""
@@ -127,18 +128,18 @@ class Rank:
             return ""
         return f"{quantization or ''} {kind.__name__} in vLLM {vllm.__version__}".lstrip()
 
-    def weightrelay_begin(self: Any) -> int:
-        """Before its first load. Returns its process's number."""
-        if not self.weightrelay_has_begun:
+    def weightrelay_begin(self: Any) -> tuple[int, int]:
+        """Before its first load. Returns its process's number, and its file for `stepping`."""
+        if self.weightrelay_progress_fd is None:
             unmask_logprobs(self.model_runner)
-        self.weightrelay_has_begun = True
+            self.weightrelay_progress_fd = stepping.start()
         if heartbeat.FOLDER in os.environ:
             heartbeat.start()
         # A later stage makes the buffers for its inputs as it warms up. An eager server on a CPU
         # skips that, and would die at its first request.
         if current_platform.is_cpu() and not get_pp_group().is_first_rank:
             self.execute_dummy_batch()
-        return os.getpid()
+        return os.getpid(), self.weightrelay_progress_fd
 
     def weightrelay_conditions(self) -> str:
         """Of the last load, in JSON."""

@@ -112,6 +112,7 @@ class Server(Connection):
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._log_path = self._folder / "server.log"
         self._heartbeats = self._folder / "ranks"
+        self._ticks: dict[str, tuple[int, float]] = {}  # for `heartbeat`
         self._logged_bytes = 0  # by earlier servers
         # A socket's name may have only 107 bytes. The server inherits this descriptor.
         self._folder_fd = os.open(self._folder, os.O_PATH)
@@ -162,7 +163,7 @@ class Server(Connection):
 
     def silent_rank(self) -> str | None:
         timeout_s = self._options.step_timeout_s
-        return heartbeat.fault(self._heartbeats, timeout_s) if self.running else None
+        return heartbeat.fault(self._heartbeats, timeout_s, self._ticks) if self.running else None
 
     async def has_failed(self) -> bool:
         """It waits for a busy server's own answer: a load would wait far longer on a hung one."""
@@ -180,8 +181,7 @@ class Server(Connection):
         """The processor time of its main thread."""
         if self._process is None or not self.running:
             return 0
-        stat = Path(f"/proc/{self._process.pid}/task/{self._process.pid}/stat").read_bytes()
-        return sum(map(int, stat.rpartition(b")")[2].split()[11:13]))  # utime and stime
+        return heartbeat.ticks_of(Path(f"/proc/{self._process.pid}/task/{self._process.pid}"))
 
     def kill(self) -> None:
         if self._process is not None and not self._killed:

@@ -99,7 +99,8 @@ class Loader:
         self._loaded_from = WeakKeyDictionary[Buffer, Manifest]()
         self.pace = Pace()
         self._closed_at_s: float | None = -math.inf  # None while the door is open
-        self._is_suspect = self._is_stalled = False
+        self._is_suspect = False
+        self._stalling = engine if isinstance(engine, StallingEngine) else None
         self._load_s = 0.0
         self._pinned_drain_s = 0.0  # the last drain, if the engine kept its buffer meanwhile
         self._trouble: str | None = "starting: the engine is loading its first version"
@@ -179,7 +180,7 @@ class Loader:
     def _engine_trouble(self) -> str | None:
         if self._trouble:
             return self._trouble
-        if self._is_stalled:
+        if self._stalling and self._stalling.is_stalled():
             return "the engine is making no progress, and may hang: try another worker"
         if self._closed_at_s and (closed_s := now_s() - self._closed_at_s) > self._settings.wait_s:
             return f"the engine has been changing its weights for {closed_s:.0f} s"
@@ -341,7 +342,6 @@ class Loader:
             self.swap_pause_s = now_s() - self._closed_at_s
         say = logger.info if self._trouble else logger.debug
         self.last, self._trouble, self._closed_at_s = load, None, None
-        self._is_stalled = False
         if self._pause_limit:
             self._pause_limit.cancel()
         for turn in self._turns:
@@ -457,7 +457,7 @@ class Loader:
 
     async def _watch(self, held: _Held, is_drained: asyncio.Event) -> None:
         """Ends once the engine has lost it, or has said after the drain that it has not."""
-        engine, load, is_last = self._engine, held.load, False
+        load, is_last = held.load, False
         while not is_last:
             await self._changes.until(lambda: self._is_suspect or is_drained.is_set(), _ASK_EVERY_S)
             is_last = is_drained.is_set()
@@ -465,9 +465,6 @@ class Loader:
             try:
                 async with asyncio.timeout(min(_ANSWER_S, self._settings.load_timeout_s)):
                     if await held.stages.hold():
-                        self._is_stalled = (
-                            isinstance(engine, StallingEngine) and engine.is_stalled()
-                        )
                         continue
             except Exception as error:
                 why = describe(error)
