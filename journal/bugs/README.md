@@ -404,7 +404,7 @@
 - [j10-cut-copies-and-narrowed-parameters](j10-cut-copies-and-narrowed-parameters.md): J10, vLLM's load could drop or round part of a tensor unseen
 - [j12-apertus-in-fp32](j12-apertus-in-fp32.md): J12, Apertus was off by 1e-3 in FP32
 - [j6-gemma-3-on-amx](j6-gemma-3-on-amx.md): J6, SGLang's path for AMX dropped Gemma 3's rotary scaling
-- [k23-names-of-unquantised-layers](k23-names-of-unquantised-layers.md): K23, engines took unquantised layers for FP8 (partly fixed)
+- [k23-names-of-unquantised-layers](k23-names-of-unquantised-layers.md): K23, engines took unquantised layers for FP8
 - [k24-short-blocks-in-transformers](k24-short-blocks-in-transformers.md): K24, transformers alone misreads short blocks of FP8 (open)
 - [k26-the-self-check-saw-no-image](k26-the-self-check-saw-no-image.md): K26, the self-check passed a reload that was wrong only for images
 - [x-long-context-scaling](x-long-context-scaling.md): Ministral 3 and Llama 4 were another policy in a long context
@@ -422,3 +422,5 @@
 - [x-sglang-ignores-a-seed](x-sglang-ignores-a-seed.md): SGLang ignored a request's seed
 - [x-three-leads-about-stores](x-three-leads-about-stores.md): Three leads about the stores (open)
 - [x-two-races-in-tests](x-two-races-in-tests.md): Two tests that raced with the node they watched
+- [x-sglang-s-options](x-sglang-s-options.md): Three options meant something else on SGLang
+- [x-long-steps-and-frozen-ranks](x-long-steps-and-frozen-ranks.md): vLLM's long steps were taken for hangs, and two kinds of freeze were told late

@@ -738,11 +738,45 @@ class TestSglang(Contract):
         sample(other)  # A first load makes draws of its own.
         assert sample(one) == sample(one) != sample(other)
 
+    def test_a_repetition_penalty_counts_the_prompt_as_a_trainers_does(
+        self, driver: Driver
+    ) -> None:
+        load, prompt = driver.load(version := driver.subject.versions[0]), list(range(200))
+        right = transformers.AutoModelForCausalLM.from_pretrained(version).generate(
+            torch.tensor([prompt]), do_sample=False, repetition_penalty=2.0, max_new_tokens=12
+        )
+        made = driver.ask(
+            load, prompt=prompt, repetition_penalty=2, max_tokens=12, ignore_eos=False
+        )
+        assert ids(made) == right[0, len(prompt) :].tolist()
+
+    def test_ignore_eos_leaves_a_requests_own_stop_tokens(self, driver: Driver) -> None:
+        made = ids(driver.ask(load := driver.load(driver.subject.versions[0])))
+        stopped = driver.ask(load, ignore_eos=True, stop_token_ids=[made[2]])
+        assert ids(stopped) == made[: made.index(made[2]) + 1]
+
+    @pytest.mark.parametrize(
+        ("options", "count", "kept"),
+        [
+            ({"stop": "A"}, 1, 0),
+            ({"stop": "A", "min_tokens": 5}, 5, 4),
+            ({"stop": ["AAA", "A"], "min_tokens": 5}, 5, 2),
+            ({"stop": "AA", "min_tokens": 5, "no_stop_trim": True}, 5, 5),
+        ],
+    )
+    def test_a_stop_string_counts_only_from_min_tokens_on(
+        self, driver: Driver, options: Json, count: int, kept: int
+    ) -> None:
+        load = driver.load(version := driver.subject.versions[0])
+        [token] = transformers.AutoTokenizer.from_pretrained(version).encode("A")
+        [choice] = driver.ask(load, logit_bias={str(token): 100}, **options)[0]["choices"]
+        assert (choice["token_ids"], choice["text"]) == ([token] * count, "A" * kept)
+
     def test_a_seed_repeats_a_rollout(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])
 
         def draw(**options: Any) -> list[tuple[int, ...]]:
-            reply = driver.ask(load, temperature=1, max_tokens=12, ignore_eos=True, **options)
+            reply = driver.ask(load, temperature=1, max_tokens=24, ignore_eos=True, **options)
             return [tuple(it["token_ids"]) for it in reply[0]["choices"]]
 
         three = draw(seed=7, n=3)

@@ -57,6 +57,11 @@ def llama(seed: int = 1) -> Any:
     return base_model("llama", seed, attention_bias=True)
 
 
+def misplace(tensors: dict[str, Any]) -> None:
+    for name in [it for it in tensors if "layers.1.mlp.up_proj.lora_" in it]:
+        tensors[name.replace("layers.1", "layers.7")] = tensors.pop(name)
+
+
 class TestApart:
     @pytest.fixture(scope="class")
     @classmethod
@@ -138,14 +143,19 @@ class TestApart:
         assert update_in(tmp_path / "given" / ADAPTER_FILE).allclose(3 * update_in(load.path))
 
     def test_factors_that_it_would_skip_are_refused(self, driver: Driver, tmp_path: Path) -> None:
-        def misplace(tensors: dict[str, Any]) -> None:
-            for name in [it for it in tensors if "layers.1.mlp.up_proj.lora_" in it]:
-                tensors[name.replace("layers.1", "layers.7")] = tensors.pop(name)
-
         whole = version_of(model := with_lora(llama()), tmp_path / "m")
         with pytest.raises(BadWeights, match=r"no LoRA on model\.layers\.7"):
             driver.load(models.edited(whole, tmp_path / "odd", misplace))
         assert error_of(driver, driver.load(whole), model) < 1e-3
+
+    @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a load shows it")
+    def test_factors_with_no_place_are_told_before_a_load(
+        self, driver: Driver, tmp_path: Path
+    ) -> None:
+        driver.load(whole := version_of(with_lora(llama()), tmp_path / "m"))
+        load = driver.offer(models.edited(whole, tmp_path / "odd", misplace))
+        with pytest.raises(BadWeights):
+            driver.run(driver.engine.check(load))  # type: ignore[attr-defined]
 
     def test_dora_is_refused_before_a_load(self, driver: Driver, tmp_path: Path) -> None:
         load = driver.offer(version_of(with_lora(llama(), use_dora=True), tmp_path / "m"))

@@ -200,6 +200,27 @@ def test_a_request_that_only_seemed_short_keeps_its_first_tokens(worker: Worker)
     assert versions[0] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="T40: a swap waits 8 s at most")
+def test_every_cut_reply_comes_though_making_them_all_takes_long(worker: Worker) -> None:
+    make, one_at_a_time = worker.engine.generate, asyncio.Lock()
+
+    async def make_slowly(request: Any) -> Any:
+        async for answer in make(request):
+            async with one_at_a_time:
+                await asyncio.sleep(1)
+            yield answer
+
+    async def cut_twelve() -> None:
+        asking = [asyncio.create_task(worker.ask(**LONG)) for _ in range(12)]
+        await asyncio.sleep(5)
+        await worker.publish()
+        await asyncio.gather(*asking, return_exceptions=True)
+        assert all(end_of(it.result()) == ("abort", [1]) for it in asking)
+
+    with patch.object(worker.engine, "generate", make_slowly):
+        worker.play(cut_twelve)
+
+
 @story
 async def test_nor_does_the_swap_wait_for_it_once_the_others_have_ended(worker: Worker) -> None:
     draining = await worker.begin(max_tokens=600, token_interval_s=0.01)

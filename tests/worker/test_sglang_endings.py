@@ -35,9 +35,11 @@ def heeded(choice: Json, ids: list[int], body: Json) -> Json:
         ([0, 2], {"stop": ["c", "B"]}, ("a", "stop")),
         ([0, 2], {"stop": ["x", "B"], "no_stop_trim": True}, ("aB", "stop")),
         ([0], {"stop": "B"}, ("a", "abort")),
+        ([1, 0], {"stop": "B", "min_tokens": 2}, ("Ba", "abort")),
+        ([1, 0, 2], {"stop": "B", "min_tokens": 3}, ("Ba", "stop")),
         ([0, 3], {"stop_token_ids": [3]}, ("a", "stop")),
         ([0, 3], {"stop_token_ids": [3], "no_stop_trim": True}, ("a.", "stop")),
-        ([0, 3], {"stop_token_ids": [3], "ignore_eos": True}, ("a.", "abort")),
+        ([0, 3], {"stop_token_ids": [3], "ignore_eos": True}, ("a", "stop")),
         ([0, 3], {"stop_token_ids": [1]}, ("a.", "abort")),
         ([0, 4], {}, ("a", "stop")),
         ([0, 0], {"max_tokens": 2}, ("aa", "length")),
@@ -97,3 +99,8 @@ def test_a_reply_without_logprobs_is_not_taken_for_sound() -> None:
 
 def test_an_echos_prompt_is_no_draw() -> None:
     check_draws({"logprobs": {"token_logprobs": [None, EVEN, -1.0]}}, 1, 300)
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="its last step had several tokens")
+def test_a_cut_choice_that_speculation_took_past_its_end_is_trimmed() -> None:
+    assert heeded({"text": "aa"}, [0, 3, 0], {"stop_token_ids": [3]})["token_ids"] == [0, 3]

@@ -8,6 +8,7 @@ from collections.abc import Collection
 
 from weightrelay.errors import Unavailable
 from weightrelay.integrations.sglang.server import Server
+from weightrelay.integrations.sglang.stops import first_stop
 from weightrelay.worker.engine import UNFINISHED, Json
 
 
@@ -18,22 +19,26 @@ async def heed_endings(
     cut = [it for it in choices if it["finish_reason"] == UNFINISHED and it["token_ids"]]
     if not cut:
         return
-    ends = () if body.get("ignore_eos") else {*ends, *(body.get("stop_token_ids") or ())}
-    parts = [part for it in cut for part in (it["token_ids"], it["token_ids"][-1:])]
+    ends = {*(() if body.get("ignore_eos") else ends), *(body.get("stop_token_ids") or ())}
+    too_few = max(0, (body.get("min_tokens") or 0) - 1)
+    made = [it["token_ids"] for it in cut]
+    parts = [part for ids in made for part in (ids, ids[:too_few], ids[-1:])]
     texts = await server.texts_of(parts, skips_special=False)
-    for choice, said, last in zip(cut, texts[::2], texts[1::2], strict=True):
-        _heed(choice, body, ends, said, last)
+    for choice, said, early, last in zip(cut, texts[::3], texts[1::3], texts[2::3], strict=True):
+        _heed(choice, body, ends, said, early, last)
 
 
-def _heed(choice: Json, body: Json, ends: Collection[int | str], said: str, last: str) -> None:
+def _heed(
+    choice: Json, body: Json, ends: Collection[int | str], said: str, early: str, last: str
+) -> None:
     ids, stops = choice["token_ids"], body.get("stop") or ()
     most = body.get("max_completion_tokens") or body.get("max_tokens") or len(ids) + 1
     # A step of speculative decoding has several tokens.
     if len(ids) > most or any(it in ends for it in ids[:-1]):
         raise Unavailable("SGLang went past the end of a reply as it was cut: ask again")
-    if found := [it for it in ([stops] if isinstance(stops, str) else stops) if it and it in said]:
-        stop = min(found, key=said.index)
-        _stop(choice, body, stop, stop, said.partition(stop)[2])
+    if found := first_stop(said, early, [stops] if isinstance(stops, str) else stops):
+        start, stop = found
+        _stop(choice, body, stop, stop, said[start + len(stop) :])
     elif ids[-1] in ends or last in ends:
         _stop(choice, body, ids[-1], last, "")
     elif len(ids) == most:

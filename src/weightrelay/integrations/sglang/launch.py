@@ -15,7 +15,15 @@ from sglang.srt.plugins import load_plugins
 from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 from sglang.utils import TypeBasedDispatcher
 
-from weightrelay.integrations.sglang import corrections, door, draws, sampling, seeds
+from weightrelay.integrations.sglang import (
+    corrections,
+    door,
+    draws,
+    options,
+    sampling,
+    seeds,
+    stops,
+)
 from weightrelay.integrations.sglang.settings import PROTOCOL, PROTOCOL_KEY
 
 
@@ -42,8 +50,10 @@ _HOOKS: dict[str, Callable[..., Any]] = {
     **corrections.HOOKS,
     **door.HOOKS,
     **draws.HOOKS,
+    **options.HOOKS,
     **sampling.HOOKS,
     **seeds.HOOKS,
+    **stops.HOOKS,
 }
 
 

@@ -1,0 +1,15 @@
+# Three options meant something else on SGLang
+
+**Found by** an independent test of the clients.
+
+**How it showed.** With a `repetition_penalty` of 2, TRL by itself repeated none of the prompt's tokens in 60, and through SGLang 11.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Its `repetition_penalty` counts only the reply. | Our launcher counts the prompt too (`sglang/options.py`). | `test_a_repetition_penalty_counts_the_prompt_as_a_trainers_does` |
+| Its `ignore_eos` turns off `stop_token_ids`. | The launcher looks for those itself. | `test_ignore_eos_leaves_a_requests_own_stop_tokens` |
+| It ends at a `stop` string before `min_tokens`. | The launcher looks for stop strings itself, and tells the detokenizer which match to cut at (`sglang/stops.py`). | `test_a_stop_string_counts_only_from_min_tokens_on` |
+
+That search also looks back by a stop string's bytes. SGLang's own went by the tokens that its tokenizer spells it in, and a model may use more.
+
+**Not taken.** Refusing `min_tokens` beside `stop` came first, and turned away an ordinary request.

@@ -1,0 +1,61 @@
+"""Runs in SGLang, and ends a reply at the stop string at which the other engines end it.
+
+SGLang would end at one before `min_tokens`, and prefers the first in the request's list to the
+first to end. It misses one that the model spells in more tokens than the tokenizer does.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Any
+
+# In a reason to finish, from the scheduler to the detokenizer: how much text follows the match.
+_AFTER = "weightrelay_characters_after"
+
+
+def first_stop(text: str, passed: str, stops: Iterable[str]) -> tuple[int, str] | None:
+    """Where it begins in `text`, and which it is. One that ends within `passed`, the text of fewer
+    tokens, doesn't count."""
+    settled = len(passed.rstrip("\ufffd"))  # A later token may complete that character.
+    found = [(text.find(it, max(0, settled - len(it) + 1)), it) for it in stops if it]
+    return min((it for it in found if it[0] >= 0), key=lambda it: it[0] + len(it[1]), default=None)
+
+
+def _has_stop_string(check: Callable[..., bool], request: Any, new_count: int = 1) -> bool:
+    from sglang.srt.managers.schedule_batch import FINISH_MATCHED_STR
+
+    options, ids = request.sampling_params, request.output_ids
+    if not options.stop_strs or options.stop_regex_strs:
+        return check(request, new_count)
+    # Each token has a byte or more. A tokenizer may drop a space from the first that it decodes.
+    window = max(len(it.encode()) for it in options.stop_strs) + 1
+    for count in range(max(len(ids) - new_count + 1, options.min_new_tokens), len(ids) + 1):
+        tail = ids[max(0, count - window) : count]
+        text = request.tokenizer.decode(tail)
+        if any(it in text for it in options.stop_strs) and (
+            found := first_stop(text, request.tokenizer.decode(tail[:-1]), options.stop_strs)
+        ):
+            start, stop = found
+            request.finished_reason, request.finished_len = FINISH_MATCHED_STR(stop), count
+            setattr(request.finished_reason, _AFTER, len(text) - start - len(stop))
+            return True
+    return False
+
+
+def _tell_place(to_json: Callable[[Any], dict[str, Any]], reason: Any) -> dict[str, Any]:
+    return to_json(reason) | ({_AFTER: getattr(reason, _AFTER)} if hasattr(reason, _AFTER) else {})
+
+
+def _trim(trim: Callable[..., Any], detokenizer: Any, text: Any, reason: Any, keeps: bool) -> Any:
+    """It would cut the text at the first match, which may have come before `min_tokens`."""
+    if not isinstance(text, str) or _AFTER not in (reason or ()):
+        return trim(detokenizer, text, reason, keeps)
+    stop = reason["matched"]
+    start = text.find(stop, max(0, len(text) - reason.pop(_AFTER) - len(stop)))
+    # The text lacks a stop string that is a special token.
+    return text if start < 0 else text[: start + (len(stop) if keeps else 0)]
+
+
+HOOKS: dict[str, Callable[..., Any]] = {
+    "managers.schedule_batch.Req._check_str_based_finish": _has_stop_string,
+    "managers.schedule_batch.FINISH_MATCHED_STR.to_json": _tell_place,
+    "managers.detokenizer_manager.DetokenizerManager.trim_matched_stop": _trim,
+}
