@@ -424,3 +424,4 @@
 - [x-two-races-in-tests](x-two-races-in-tests.md): Two tests that raced with the node they watched
 - [x-sglang-s-options](x-sglang-s-options.md): Three options meant something else on SGLang
 - [x-long-steps-and-frozen-ranks](x-long-steps-and-frozen-ranks.md): vLLM's long steps were taken for hangs, and two kinds of freeze were told late
+- [x-gaps-in-trusting-a-key-again](x-gaps-in-trusting-a-key-again.md): Four gaps in retiring a key, and in trusting it again

@@ -20,3 +20,5 @@
 **Tests.** `test_no_key_is_retired_while_the_log_is_missing_too`, `test_a_key_that_was_retired_too_soon_can_be_trusted_again`, `test_no_later_retire_drops_an_endorsement` and `test_the_workers_shared_key_is_retired_too`.
 
 **Cost.** `retire` asks the fleet once more. `trainer.pub` keeps 193 bytes for each manifest that was ever endorsed.
+
+A review of this fix found [four gaps in it](x-gaps-in-trusting-a-key-again.md).

@@ -7,10 +7,10 @@ import pytest
 from tests.cluster.kit import cli
 from tests.machine.test_folders import HOSTS, run_init
 from weightrelay.cli import rotate
-from weightrelay.config import load_cluster
+from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig, Corrupt
-from weightrelay.net.authority import RETIRED_TRAINER_KEYS, Authority
-from weightrelay.net.keyring import SHARED_KEYS, Keyring, Role
+from weightrelay.net.authority import Authority
+from weightrelay.net.keyring import RETIRED_TRAINER_KEYS, SHARED_KEYS, Keyring, Role
 
 
 def test_the_old_keys_are_retired_only_once_the_relays_have_reconnected() -> None:
@@ -82,19 +82,52 @@ def test_no_later_retire_drops_an_endorsement(tmp_path: Path) -> None:
         Keyring(cluster, Role.STORE).verify_trainer(*signed)
 
 
-def test_a_key_that_was_retired_too_soon_can_be_trusted_again(tmp_path: Path) -> None:
-    run_init(tmp_path, *HOSTS)
-    authority = Authority(cluster := load_cluster(tmp_path / "cluster.toml"))
+def _trust_again(folder: Path) -> tuple[Cluster, tuple[bytes, bytes]]:
+    """As the manual says. Returns a message too, with the signature of the retired key."""
+    run_init(folder, *HOSTS)
+    authority = Authority(cluster := load_cluster(folder / "cluster.toml"))
     signed = bytes(32), Keyring(cluster, Role.TRAINER).sign(bytes(32))
     for stage in (authority.add_generation, authority.issue, authority.retire) * 2:
         stage()
-    trusted = tmp_path / "keys/trust/trainer.pub"
-    retired = tmp_path / "keys/authority" / RETIRED_TRAINER_KEYS
+    with pytest.raises(Corrupt, match=RETIRED_TRAINER_KEYS):
+        Keyring(cluster, Role.STORE).verify_trainer(*signed)
+    trusted = folder / "keys/trust/trainer.pub"
+    retired = folder / "keys/authority" / RETIRED_TRAINER_KEYS
     trusted.write_text(retired.read_text() + trusted.read_text())
+    return cluster, signed
+
+
+def test_a_key_that_was_retired_too_soon_can_be_trusted_again(tmp_path: Path) -> None:
+    cluster, signed = _trust_again(tmp_path)
     Keyring(cluster, Role.STORE).verify_trainer(*signed)
+    Authority(cluster).retire()
+    with pytest.raises(Corrupt):
+        Keyring(cluster, Role.STORE).verify_trainer(*signed)
+
+
+def test_only_retire_drops_a_key_that_was_trusted_again(tmp_path: Path) -> None:
+    cluster, signed = _trust_again(tmp_path)
+    authority = Authority(cluster)
+    for stage in (authority.add_generation, authority.issue):
+        stage()
+        Keyring(cluster, Role.STORE).verify_trainer(*signed)
     authority.retire()
     with pytest.raises(Corrupt):
         Keyring(cluster, Role.STORE).verify_trainer(*signed)
+
+
+def test_a_key_that_is_trusted_again_leaves_all_roles_at_one_stage(tmp_path: Path) -> None:
+    """Or `wait`, with the trainer's keys, would say that every node lacks them."""
+    cluster, _ = _trust_again(tmp_path)
+    assert len({Keyring(cluster, role).tag for role in Role if role is not Role.ETCD}) == 1
+
+
+def test_an_update_brings_a_key_that_is_trusted_again_to_the_machines(tmp_path: Path) -> None:
+    _trust_again(tmp_path)
+    trusted = (tmp_path / "keys/trust/trainer.pub").read_text()
+    run_init(tmp_path, "--update")
+    copies = tmp_path.glob("machines/*/keys/trust/trainer.pub")
+    assert {it.read_text() for it in copies} == {trusted}
 
 
 def test_the_workers_shared_key_is_retired_too(tmp_path: Path) -> None:

@@ -12,6 +12,7 @@ from tests.waiting import wait_until
 from weightrelay.cli.rotate import _check_chain
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.net.authority import Authority
 from weightrelay.publisher.restore import restore
 from weightrelay.storage.export import export
@@ -72,6 +73,27 @@ def test_no_key_is_retired_while_the_log_is_missing_too(launch: Launch, train: T
         local.start(name, wait=False)
     wait_until(lambda: all(local.probe(name).answers("/readyz") for name in STORES))
     with pytest.raises(BadConfig, match="version 1 that the log lacks"):
+        asyncio.run(_check_chain(local.cluster, Authority(local.cluster)))
+
+    # After a power cut no node has a version, and only the workers' disks know of one.
+    workers = [it.name for it in local.cluster.workers]
+    for name in (*RELAYS, *workers):
+        local.stop(name)
+    for name in (*RELAYS, *workers):
+        local.start(name, wait=False)
+    _assert_retire_heeds(local, "gone backwards")
+
+    train(local, size_bytes=1_000_000).publish(2)  # The other log has now gone further.
+    _assert_retire_heeds(local, "begun anew")
+
+
+def _assert_retire_heeds(local: LocalCluster, refusal: str) -> None:
+    def is_refused() -> bool:
+        workers = asyncio.run(read_fleet_status(local.cluster)).workers
+        return all(refusal in str(it.reason) for it in workers)
+
+    wait_until(is_refused, refusal)
+    with pytest.raises(BadConfig, match="another log"):
         asyncio.run(_check_chain(local.cluster, Authority(local.cluster)))
 
 

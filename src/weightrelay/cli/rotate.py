@@ -29,6 +29,8 @@ _NOTICE_S = 1.5
 _REPORTED_S = 8.0  # By then a worker has noticed its new files, and its relay has heard of that.
 # A piece may take this long. But a relay in the wrong hands must not keep its keys by staying.
 _MOST_WAIT_S = 30.0
+# How a node says that the log does not follow from what it has seen: see `check_follows`.
+_REFUSALS_OF_THE_LOG = ("the log has gone backwards", "the log has been begun anew")
 
 
 class Stage(StrEnum):
@@ -130,14 +132,22 @@ async def until_relays_have_reconnected(client: Client) -> None:
 
 
 def _check_is_the_fleet_s(state: LogState, fleet: FleetStatus) -> None:
-    """Servers that run without their data have a log that names none of the fleet's versions."""
+    """Servers that run without their data have a log that names none of the fleet's versions.
+
+    A node's version doesn't show that once it has restarted, or the other log has gone further.
+    """
     for node in (*fleet.relays, *fleet.workers):
         is_other = state.head is not None and node.hash not in (None, state.head.hash)
         if node.version > state.version or (node.version == state.version and is_other):
-            raise BadConfig(
-                f"{node.name} has seen a version {node.version} that the log lacks, which may need"
-                " the old key: bring back the servers' data or, if it is lost, give --force"
-            )
+            seen = f"a version {node.version} that the log lacks, which"
+        elif node.state != "stopped" and any(it in str(node.reason) for it in _REFUSALS_OF_THE_LOG):
+            seen = "another log, whose versions"
+        else:
+            continue
+        raise BadConfig(
+            f"{node.name} has seen {seen} may need the old key:"
+            " bring back the servers' data or, if it is lost, give --force"
+        )
 
 
 async def _check_chain(cluster: Cluster, authority: Authority, force: bool = False) -> list[bytes]:

@@ -27,6 +27,7 @@ from weightrelay.config import Cluster, split_address
 from weightrelay.errors import BadConfig
 from weightrelay.net.keyring import (
     KEYED_REPLICAS,
+    RETIRED_TRAINER_KEYS,
     SHARED_KEYS,
     SIGNERS,
     Role,
@@ -47,7 +48,6 @@ _VALID_FOR = datetime.timedelta(days=3650)
 _OF_ETCD = "etcd-ca.pem"
 _AUTHORITIES = ("ca.pem", _OF_ETCD)
 _RETIRED = "retired-etcd.pem"  # a certificate by which to see that etcd admits the old keys no more
-RETIRED_TRAINER_KEYS = "retired-trainer.pub"
 
 
 class Authority:
@@ -77,7 +77,7 @@ class Authority:
         for name in (*(f"{signer}.key" for signer in SIGNERS), "api-key"):
             write_text(draft / name, secrets.token_hex(32) + "\n")
         generations.append(draft.rename(self._secrets / str(number)))
-        self._write_trust(generations)
+        self._write_trust(generations, self._trusted_again())
 
     def issue(self) -> None:
         """Gives every role credentials of the newest generation, for the hosts now configured."""
@@ -155,7 +155,7 @@ class Authority:
             path = self._secrets / RETIRED_TRAINER_KEYS
             keys = (_public_key(it, Role.TRAINER).public_bytes_raw() for it in retired)
             write_text(path, "".join(_hex_lines([*_keys_if_any(path), *keys])))
-        self._write_trust([newest], endorsed)
+        self._write_trust([newest], endorsed=endorsed)
         self._write_shared_keys()
         for replica in keyed_replicas(self._folder):
             self._copy_shared_keys_to(replica)
@@ -225,7 +225,14 @@ class Authority:
             return [each.public_bytes(pem).decode() for each in held if each not in own]
         return []
 
-    def _write_trust(self, generations: list[Path], endorsed: Sequence[bytes] = ()) -> None:
+    def _trusted_again(self) -> list[bytes]:
+        """Retired keys that the operator has put back. Only `retire` checks that they can go."""
+        trusted = _keys_if_any(self._folder / "trust" / f"{Role.TRAINER}.pub")
+        return [key for key in _keys_if_any(self._secrets / RETIRED_TRAINER_KEYS) if key in trusted]
+
+    def _write_trust(
+        self, generations: list[Path], retired: Sequence[bytes] = (), endorsed: Sequence[bytes] = ()
+    ) -> None:
         """No endorsement is dropped, since it couldn't be made again once its key is retired."""
         before = _keys_if_any(self._folder / "trust" / f"{Role.TRAINER}.pub")
         endorsed = [*filter(is_endorsement, before), *endorsed]
@@ -238,7 +245,7 @@ class Authority:
             publish(name, own + (self._added_by_the_operator(name) if name == _OF_ETCD else []))
         for signer in SIGNERS:
             keys = (_public_key(each, signer).public_bytes_raw() for each in generations)
-            lines = (*keys, *(endorsed if signer is Role.TRAINER else ()))
+            lines = (*retired, *keys, *endorsed) if signer is Role.TRAINER else keys
             publish(f"{signer}.pub", _hex_lines(lines))
         api_keys = ((each / "api-key").read_text().strip() for each in generations)
         publish("api-keys.sha256", (hash_api_key(key).hex() + "\n" for key in api_keys))

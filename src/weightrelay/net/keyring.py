@@ -50,6 +50,8 @@ SIGNERS = (Role.TRAINER, Role.STORE)  # These two are also the only ones that ma
 
 KEYED_REPLICAS = "trust/replicas"  # the names of those whose hosts have a certificate of their own
 SHARED_KEYS = "shared.key"  # which every worker has, and no client
+RETIRED_TRAINER_KEYS = "retired-trainer.pub"  # in `authority/`
+_RETIRED_ADVICE = f" (if that key was retired too soon, see {RETIRED_TRAINER_KEYS} in the manual)"
 
 
 def keyed_replicas(folder: Path) -> list[str]:
@@ -112,8 +114,9 @@ class _Loaded:
         parts = [issuer.public_bytes(), *sorted(self.channel.authorities | self.api_key_hashes)]
         parts += [key.public_bytes_raw() for signer in SIGNERS for key in self.public_keys[signer]]
         if self.signing_key:
-            names = (it.subject for it in x509.load_pem_x509_certificates(authorities.read_bytes()))
-            generations = zip(names, self.public_keys[role], strict=False)
+            names = [it.subject for it in x509.load_pem_x509_certificates(authorities.read_bytes())]
+            # From the newest, since a retired key that is trusted again has no authority.
+            generations = zip(reversed(names), reversed(self.public_keys[role]), strict=False)
             if (issuer, self.signing_key.public_key()) not in generations:
                 parts.append(b"its signing key is not of its certificate's generation")
         return zlib.crc32(b"".join(parts))
@@ -276,7 +279,8 @@ class Keyring:
     def _verify(self, signer: Role, message: bytes, signature: bytes) -> None:
         loaded = self._loaded
         if loaded and not is_signed_by(loaded.public_keys[signer], message, signature):
-            raise Corrupt(f"it is not signed by a {signer} key that this node trusts")
+            advice = _RETIRED_ADVICE if signer is Role.TRAINER else ""
+            raise Corrupt(f"it is not signed by a {signer} key that this node trusts{advice}")
 
     def _reload(self, folder: Path) -> None:
         files = [
