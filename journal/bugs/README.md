@@ -425,3 +425,5 @@
 - [x-sglang-s-options](x-sglang-s-options.md): Three options meant something else on SGLang
 - [x-long-steps-and-frozen-ranks](x-long-steps-and-frozen-ranks.md): vLLM's long steps were taken for hangs, and two kinds of freeze were told late
 - [x-gaps-in-trusting-a-key-again](x-gaps-in-trusting-a-key-again.md): Four gaps in retiring a key, and in trusting it again
+- [x-the-page-s-traffic](x-the-page-s-traffic.md): The monitor's page made an idle link busy
+- [x-three-tests-for-known-issues](x-three-tests-for-known-issues.md): Three known issues that had no test (open)

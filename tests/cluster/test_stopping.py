@@ -159,3 +159,21 @@ def test_a_worker_that_is_stopped_as_it_starts_frees_its_predecessor_s_buffers(
         config.symlink_to(local.config_path)
         pipe.write(config.read_text())
     assert worker.returncode == 0 and not local.cluster.shm_dir(WORKER).exists()
+
+
+@pytest.mark.xfail(strict=True, raises=FileExistsError, reason="it has no handler yet")
+def test_so_does_one_that_is_stopped_while_python_starts(launch: Launch, train: Train) -> None:
+    local = launch()
+    local.wait_for_version(train(local, size_bytes=1_000_000).publish().number)
+    local.kill(WORKER)
+    os.mkfifo(slow := local.config_path.with_name("slow"))
+    slow.with_name("sitecustomize.py").write_text(f"open({str(slow)!r}).read()")
+    command = [sys.executable, "-m", "weightrelay", "worker", f"--config={local.config_path}"]
+    environment = os.environ | {"PYTHONPATH": str(slow.parent)}
+    with (
+        subprocess.Popen([*command, f"--name={WORKER}"], env=environment) as worker,
+        slow.open("w"),
+    ):
+        worker.terminate()
+    if local.cluster.shm_dir(WORKER).exists():
+        raise FileExistsError("the buffers were left")

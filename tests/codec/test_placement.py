@@ -100,3 +100,9 @@ def test_tiny_experts_take_no_more_ranges_than_their_bytes_need() -> None:
     names = (f"model.layers.{n // 768}.mlp.experts.{n % 768}.weight" for n in range(20_000))
     layout = Layout(Tensor(name, DTYPES["BF16"], (1024,)) for name in names)
     assert len(plan_delta_pieces(layout)) <= 64
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R6: small experts share pieces")
+def test_a_host_of_small_experts_fetches_little_more_than_those() -> None:
+    layout = Layout(expert_tensors(layers=12, experts=64, hidden=512, inner=256))
+    assert fetched_share(layout, experts_part(range(8)), plan_delta_pieces(layout)) <= 1.2

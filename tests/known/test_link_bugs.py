@@ -12,8 +12,10 @@ from tests.simulation.test_link import (
     _LOST_S,
     _SHAPE,
     _USUAL,
+    _keyframe_follows_a_delta_that_never_comes,
     _relays_are_parted,
     _started,
+    outcome_of,
 )
 from tests.simulation.test_returning_relays import _apart
 from tests.simulation.test_slow_relay import _HEADERS
@@ -106,3 +108,9 @@ def test_a_version_is_in_time_during_a_cold_start_of_unlisted_workers() -> None:
     assert ideal_s <= 30, "it would be excused"
     if lag_s > 30:
         raise BugShows(f"it took {lag_s:.1f} s")
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="a lost delta holds the link until a stall")
+def test_a_keyframe_does_not_wait_at_all_for_a_lost_delta() -> None:
+    if (late_s := outcome_of(_keyframe_follows_a_delta_that_never_comes).beyond_ideal_s) > _LOST_S:
+        raise BugShows(f"it was {late_s:.1f} s late")

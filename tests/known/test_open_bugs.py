@@ -37,6 +37,7 @@ BUGS = [
     pytest.param("deltas_cross_a_very_slow_link_twice --300", marks=NEEDS_ROOT),
     pytest.param("a_full_link_makes_reads_of_the_head_too_slow", marks=NEEDS_ROOT),
     bug("T30", "a_full_link_makes_reads_of_the_head_too_slow --short-lease", needs_root=True),
+    pytest.param("a_page_in_view_makes_an_idle_link_busy", marks=NEEDS_ROOT),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
 ]
 

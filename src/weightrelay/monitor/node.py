@@ -5,6 +5,7 @@ A version spreads in seconds, so it asks often, but only while a page is asking.
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Iterable
 
 import msgspec
@@ -27,8 +28,10 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.waiting import Notifier
 
-_COLLECT_PAUSE_S = 0.25
-_HISTORY_PAUSE_S = 2.0
+# Of the 5 KB/s that D17 allows a relay, its own traffic takes up to 1.7, and the history about 1.
+_SURVEYS_BYTES_PER_S = 1700
+_SURVEY_BYTES, _WORKER_BYTES = 1000, 15  # what one costs a relay's link, and for each worker
+_HISTORY_PAUSE_S = 3.0
 _UNWATCHED_PAUSE_S = 5.0
 _HOLD_S = 1.0  # the longest that a page waits for a new status
 _VERSIONS_SHOWN = 60
@@ -40,6 +43,12 @@ async def run_monitor(cluster: Cluster, address: str) -> None:
         REGISTRIES[Role.OPERATOR].register(monitor)
         async with serving(cluster, Node(name="monitor", address=address), client.keys, monitor):
             await monitor.run()
+
+
+def survey_pause_s(found: FleetStatus) -> float:
+    """One relay may have all the workers of the largest region."""
+    workers = max(Counter(it.region for it in found.workers).values(), default=0)
+    return min((_SURVEY_BYTES + _WORKER_BYTES * workers) / _SURVEYS_BYTES_PER_S, _UNWATCHED_PAUSE_S)
 
 
 class Monitor:
@@ -75,7 +84,7 @@ class Monitor:
         began_at_s = now_s()
         self.found, self._collected_at_s = await self._collector.collect(), began_at_s
         self._changes.announce()
-        await self._rest(_COLLECT_PAUSE_S)
+        await self._rest(survey_pause_s(self.found))
 
     async def _read_history(self) -> None:
         self.history = await self._collector.history(_VERSIONS_SHOWN)

@@ -1,0 +1,9 @@
+# Three known issues that had no test
+
+Each was listed from reading the code, or from one run. All are still open, and no fix was tried.
+
+| Issue | What its expected failure shows | Cause |
+|---|---|---|
+| A keyframe after a delta that every store has lost | 15.4 s late on virtual time, and 0.2 s if the delta is not lost: `test_a_keyframe_does_not_wait_at_all_for_a_lost_delta` | A relay fetches versions in order, and gives one up only after a stall. |
+| Small experts | A host of 8 of 64 experts, of 0.3 GB in all, fetches 1.75 times its part: `test_a_host_of_small_experts_fetches_little_more_than_those` | A range holds several experts. |
+| SIGTERM while Python starts | The predecessor's buffers stay: `test_so_does_one_that_is_stopped_while_python_starts` | No handler is in place yet. Only a launcher that blocks the signal before Python starts could help. |
