@@ -45,7 +45,7 @@ class Worker:
     async def post(self, route: str, body: Json, cast_to: object) -> Json:
         self.asked.append((route, body))
         assert body.get("min_weights_version", 0) <= self._version
-        if route == self._refuses:
+        if re.fullmatch(self._refuses, route):
             raise RefusalError
         tag = {"weights_version": self._version, "weights_hash": "", "weights_files_hash": "files"}
         tag |= {"weights_step": 10 + self._version, "weights_run": 7}
@@ -55,22 +55,23 @@ class Worker:
 
     def _generate(self, body: Json) -> Json:
         at = len(body["prompt"]) - len(PROMPT) if isinstance(body.get("prompt"), list) else 0
+        at += len(resumed := body.get("token_ids", []))
         stop, ids, text, reason = body.get("stop"), list[int](), "", None
         stops = [stop] if isinstance(stop, str) else stop or []
-        if stop and text_of(self._script[:at]).endswith("\ufffd"):
+        if stop and not resumed and text_of(self._script[:at]).endswith("\ufffd"):
             raise RefusalError
         while reason is None:
             if self._cuts[:1] == [at + len(ids)]:
                 self._cuts, self._version, reason = self._cuts[1:], self._version + 1, "abort"
                 break
             ids.append(self._script[at + len(ids)])
-            text = text_of(ids)
+            text = text_of(resumed + ids)
             found = sorted(
                 (it for it in stops if it in text), key=lambda it: text.index(it) + len(it)
             )
             if ids[-1] == END or found:
                 text, reason = text.partition(found[0] if found else "\0")[0], "stop"
-            elif len(ids) == body["max_tokens"]:
+            elif len(resumed + ids) == body["max_tokens"]:
                 reason = "length"
         choice = said(body, text if body.get("return_text", True) else "")
         is_call = reason == "stop" and choice.get("message", {}).get("tool_calls")
@@ -173,30 +174,52 @@ def test_a_chat_goes_on_as_a_completion_of_its_token_ids() -> None:
         {"tools": TOOLS, "tool_choice": "required"},
         {"tools": TOOLS, "parallel_tool_calls": False},
         {"presence_penalty": 0.1},
-        {"extra_body": {"repetition_penalty": 1.1}},
         {"bad_words": ["ab"]},
         {"stop": "c", "min_tokens": 2},
         {"stop": ["never", "\ufffd"]},
         {"an_option_of_next_year": True},
-        {"return_token_ids": False},
         {"messages": [{"role": "user", "content": [{"type": "image_url", "text": None}]}]},
         {"messages": [{"role": "user", "content": [{"image_url": {"url": "data:"}}]}]},
     ],
     ids=lambda it: str(it)[-40:],
 )
-def test_what_token_ids_do_not_hold_ends_a_rollout_at_its_first_cut(options: Json) -> None:
-    rollout = (worker := Worker(b"abc", cuts=[0, 1])).chat(**options)
+def test_what_token_ids_do_not_hold_is_resumed_or_ends_at_its_first_cut(options: Json) -> None:
+    rollout = (worker := Worker(b"abde", cuts=[0, 1, 1, 3])).chat(seed=1, **options)
+    assert outcome(rollout) == outcome(Worker(b"abde").chat(**options))
+    assert [(it.version, it.text) for it in rollout.segments] == [(2, "a"), (4, "bd"), (5, "e")]
+    route, body = worker.asked[-1]
+    assert (route, body["token_ids"]) == ("/chat/completions/resume", [*b"abd"])
+    assert body.items() >= options.items() and body["seed"] != 1
+    assert not worker.continuations()
+    rollout = (worker := Worker(b"abc", cuts=[0, 1], refuses=".*/resume")).chat(**options)
+    assert (rollout.text, rollout.finish_reason, len(worker.asked)) == ("a", "abort", 3)
+
+
+def test_a_rollout_without_token_ids_ends_at_its_first_cut() -> None:
+    rollout = (worker := Worker(b"abc", cuts=[0, 1])).chat(return_token_ids=False)
     assert (rollout.text, rollout.finish_reason, len(worker.asked)) == ("a", "abort", 2)
+
+
+def test_a_repetition_penalty_is_carried() -> None:
+    (worker := Worker(b"abc", cuts=[1])).chat(extra_body={"repetition_penalty": 1.1})
+    assert [it["repetition_penalty"] for it in worker.continuations()] == [1.1]
+
+
+def test_a_rollout_that_never_gets_past_its_resumed_tokens_ends() -> None:
+    rollout = (worker := Worker(b"abc", cuts=[1] * 50)).chat(presence_penalty=1)
+    assert (rollout.text, rollout.finish_reason, len(worker.asked)) == ("a", "abort", 4)
 
 
 @pytest.mark.parametrize("route", ["/chat/completions/decode", "/completions"])
 def test_a_rollout_keeps_what_it_has_if_the_worker_refuses_to_go_on(route: str) -> None:
-    rollout = Worker(b"abc", cuts=[1], refuses=route).chat()
+    assert Worker(b"abc", cuts=[1], refuses=route).chat().text == "abc"
+    rollout = Worker(b"abc", cuts=[1], refuses=f"{route}|.*/resume").chat()
     assert (rollout.text, rollout.token_ids, rollout.finish_reason) == ("a", [*b"a"], "abort")
 
 
 def test_a_stop_string_that_a_parser_takes_for_markup_is_not_guessed_at() -> None:
-    assert Worker(b"a<f>b", cuts=[3]).chat(tools=TOOLS, stop="f>").finish_reason == "abort"
+    worker = Worker(b"a<f>b", cuts=[3], refuses=".*/resume")
+    assert worker.chat(tools=TOOLS, stop="f>").finish_reason == "abort"
 
 
 def test_stop_strings_on_which_engines_differ_are_not_guessed_at() -> None:
@@ -209,7 +232,7 @@ def test_stop_strings_on_which_engines_differ_are_not_guessed_at() -> None:
             return reply | {"choices": [choice | {"text": choice["text"].replace("W", "word")}]}
 
     for stop, outcome in (["word", "or"], ("a", "abort")), (["or", "word"], ("aw", "stop")):
-        rollout = WithLongToken(b"aWb", cuts=[1]).complete(stop=stop)
+        rollout = WithLongToken(b"aWb", cuts=[1], refuses=".*/resume").complete(stop=stop)
         assert (rollout.text, rollout.finish_reason) == outcome
 
 

@@ -16,4 +16,6 @@ No way of making the second draw changes that. One promise must go, and the firs
 | Go on across versions | The client has asked for one tag. |
 | Give both draws the same seed | It has no bias only while both versions pick the same tokens. A seed also ties a request's prompts to each other. |
 
-A client avoids it with `across_versions`.
+**Fixed for `Workers`.** A request that asks for progress, or resumes, comes from a client that goes on from a cut reply. So it gets that reply, and its rollout is still whole (`test_a_client_that_can_go_on_gets_the_first_tokens_of_such_a_one`).
+
+Any other client avoids it with `across_versions`, where the engine can pause.

@@ -148,15 +148,23 @@ def test_a_wrong_model_is_told_though_a_later_host_is_never_asked(
         workers.generate(["a"], min_version=1, max_tokens=2, model="neither")
 
 
-@pytest.mark.parametrize("end", [LocalCluster.stop, LocalCluster.kill])
+@pytest.mark.parametrize(
+    ("end", "options"),
+    [
+        (LocalCluster.stop, {}),
+        (LocalCluster.kill, {}),
+        (LocalCluster.kill, {"presence_penalty": 1}),
+    ],
+    ids=["stop", "kill", "kill, with a penalty"],
+)
 def test_a_rollout_keeps_the_tokens_that_it_had_when_its_worker_ended(
-    launch: Launch, train: Train, end: Any
+    launch: Launch, train: Train, end: Any, options: dict[str, Any]
 ) -> None:
     """Drawing it again would favour short replies. Its first tokens are known by their version."""
     local = launch(engine=STANDIN, settings=Settings(stop_timeout_s=3))
     local.wait_for_version((trainer := train(local)).publish().number)
     workers = Workers(local.config_path, patience_s=120)
-    slow: dict[str, Any] = {"max_tokens": 150, "token_interval_s": 0.1}
+    slow: dict[str, Any] = {"max_tokens": 150, "token_interval_s": 0.1} | options
     with ThreadPoolExecutor() as pool:
         batch = pool.submit(workers.generate, ["a"], min_version=1, **slow)
         wait_for_a_rollout(local)

@@ -37,6 +37,7 @@ from weightrelay.worker.engine import (
     Request,
     Route,
 )
+from weightrelay.worker.serving.resuming import without_resumed
 
 MODEL = "policy"
 TOKENS = 8
@@ -58,6 +59,7 @@ class Subject:
     incomplete: Path | None = None  # a version that lacks a tensor, if the engine can tell
     kill: Callable[[Any], None] | None = None  # is given the engine, and ends its server
     has_logprobs: bool = True
+    grammars: tuple[Json, ...] = ()  # options that force over four tokens, and no "A" first
     streams_at_once: bool = False  # whether it answers a stream with one whole reply
 
 
@@ -109,6 +111,16 @@ class Driver:
 
     def ask(self, load: Load, route: Route = "completions", **options: object) -> list[Json]:
         return self.run(self.collect(self.request(load, route, **options)))
+
+    def resume(self, request: Request, made: list[int]) -> list[Json]:
+        """Its progress, and then its reply, as the worker passes them on."""
+        request = replace(request, resumed_ids=tuple(made), wants_progress=True)
+
+        async def collect() -> list[Json]:
+            answers = without_resumed(self.engine.generate(request), request.resumed_ids)
+            return [it async for it in answers]
+
+        return self.run(collect())
 
     def cut(self, request: Request, after_s: float) -> list[Json]:
         async def collect_and_cut() -> list[Json]:
@@ -197,6 +209,10 @@ def logprobs_of(chunks: list[Json], index: int = 0) -> list[float]:
 
 def ids(chunks: list[Json], index: int = 0) -> list[int]:
     return [token for choice in choices(chunks, index) for token in choice.get("token_ids") or []]
+
+
+def told_ids(chunks: list[Json]) -> list[int]:
+    return [token for it in chunks if PROGRESS in it for token in it[PROGRESS]["ids"]]
 
 
 def prompt_ids(chunks: list[Json]) -> list[int]:
@@ -342,8 +358,8 @@ class Contract:
                 assert own == subject.expected(version, prompt_ids(reply) + before, len(own))
 
     def test_progress_has_the_reply_s_own_tokens_and_versions(self, driver: Driver) -> None:
-        if driver.subject.streams_at_once:
-            pytest.skip("this engine has no tokens before a reply's end")
+        if not isinstance(driver.engine, PausingEngine):
+            pytest.skip("this engine can't pause")
         first, second = driver.subject.versions
         asked: list[Json] = [
             {"logprobs": 0},
@@ -363,6 +379,41 @@ class Contract:
             assert tokens[-1][0] == loads[-1].token
             assert logprobs == logprobs_of([whole])[: len(tokens)]
             assert told[0]["prompt_ids"] == prompt_ids([whole])
+
+    def test_a_reply_goes_on_from_the_tokens_that_it_resumes(self, driver: Driver) -> None:
+        load, resumed = driver.load(version := driver.subject.versions[0]), [70, 71, 72]
+        *steps, whole = driver.resume(driver.request(load, logprobs=0), resumed)
+        right = driver.subject.expected(version, driver.subject.prompt + resumed, TOKENS - 3)
+        assert ids([whole]) == right
+        told = [it[PROGRESS] for it in steps]
+        assert told_ids(steps) == right[: len(told_ids(steps))]
+        scores = [logprob for it in told for logprob in it["logprobs"]]
+        assert scores == logprobs_of([whole])[: len(told_ids(steps))]
+        assert all(it["prompt_ids"] == driver.subject.prompt for it in told[:1])
+
+    def test_a_resumed_reply_keeps_what_its_options_have_counted(self, driver: Driver) -> None:
+        if not driver.subject.has_logprobs:
+            pytest.skip("this engine has no logits")
+        load, steered = driver.load(driver.subject.versions[0]), {"32": 60, "33": 59, "34": 55}
+        for options in (
+            {"frequency_penalty": 2, "logit_bias": steered},
+            {"presence_penalty": 2, "logit_bias": steered},
+            {"repetition_penalty": 1.5, "logit_bias": steered},
+            {"min_tokens": 6, "stop_token_ids": [32], "logit_bias": steered},
+            {"min_tokens": 6, "stop": "A", "logit_bias": {"32": 100}},
+            *driver.subject.grammars,
+        ):
+            chat: Json = {"messages": HI, "logprobs": True, "ignore_eos": False} | options
+            whole = driver.ask(load, "chat/completions", **chat)
+            request = driver.request(load, "chat/completions", **chat)
+            rest = driver.resume(request, ids(whole)[:4])[-1:]
+            assert (ids(rest), text_of(rest)) == (ids(whole)[4:], text_of(whole)), options
+            assert logprobs_of(rest) == pytest.approx(logprobs_of(whole)[4:], abs=0.05)
+        for grammar in driver.subject.grammars:
+            with pytest.raises(Rejected):
+                driver.resume(driver.request(load, **grammar), [32])
+        with pytest.raises(Rejected, match="can't go on"):
+            driver.resume(driver.request(load), [1 << 30])
 
     def test_a_cut_ends_each_of_several_choices(self, driver: Driver) -> None:
         [reply] = driver.cut_midway(driver.subject.versions[0], "completions", n=3, temperature=1)

@@ -36,6 +36,7 @@ from tests.engines.contract import (
     logprobs_of,
     prompt_ids,
     text_of,
+    told_ids,
 )
 from tests.engines.models import EOS, edited, greedy, save, tiny_model
 from tests.engines.rot import assert_rot_is_found
@@ -47,7 +48,7 @@ from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import SglangEngine, draws
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.adapter import CONFIG_TENSOR, padded
-from weightrelay.worker.engine import CheckingEngine, Json, Load, Setup
+from weightrelay.worker.engine import PROGRESS, CheckingEngine, Json, Load, Setup
 from weightrelay.worker.passing import Call
 
 HELLO = [{"role": "user", "content": "hello"}]
@@ -174,6 +175,7 @@ class TestSglang(Contract):
             incomplete=edited(root / "1", root / "less", lambda tensors: tensors.pop(name)),
             kill=restart,
             streams_at_once=True,
+            grammars=({"regex": "abc[d-f]gh"},),
         )
 
     def test_logprobs_are_a_fresh_models_after_each_swap(self, driver: Driver) -> None:
@@ -771,6 +773,21 @@ class TestSglang(Contract):
         [token] = transformers.AutoTokenizer.from_pretrained(version).encode("A")
         [choice] = driver.ask(load, logit_bias={str(token): 100}, **options)[0]["choices"]
         assert (choice["token_ids"], choice["text"]) == ([token] * count, "A" * kept)
+
+    @pytest.mark.parametrize("route", ["completions", "chat/completions"])
+    def test_its_tokens_go_ahead_of_a_reply_and_leave_that_as_it_was(
+        self, driver: Driver, route: Any
+    ) -> None:
+        """Its text has parts of characters, which SGLang would repeat if it decoded in steps."""
+        load = driver.load(driver.subject.versions[0])
+        asked: Json = {"messages": HELLO, "logprobs": True} if "chat" in route else {"logprobs": 0}
+        request = driver.request(load, route, logit_bias={"299": 100}, **asked)
+        *steps, whole = driver.run(driver.collect(replace(request, wants_progress=True)))
+        [plain], told = driver.run(driver.collect(request)), [it[PROGRESS] for it in steps]
+        assert (text_of([whole]), ids([whole])) == (text_of([plain]), ids([plain]))
+        assert told_ids(steps) == ids([whole])[:-1]
+        assert [it for step in told for it in step["logprobs"]] == logprobs_of([whole])[:-1]
+        assert (told[0]["token"], told[0]["prompt_ids"]) == (load.token, prompt_ids([whole]))
 
     def test_a_seed_repeats_a_rollout(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])

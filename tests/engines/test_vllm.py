@@ -72,6 +72,7 @@ def subject_in(folder: Path, options: Json, **model: Any) -> Subject:
         models.greedy,
         incomplete=without(second, K_PROJ),
         kill=lambda _: kill("api"),
+        grammars=({"structured_outputs": {"regex": "abc[d-f]gh"}},),
     )
 
 
@@ -668,6 +669,8 @@ def test_a_rollout_whose_image_was_cached_goes_on_across_versions(tmp_path: Path
             (tmp_path / "lose_media").touch()
             assert len(ids(driver.ask(second, stream=stream, **chat))) == 8
             assert not (tmp_path / "lose_media").exists()
+        made = ids(driver.ask(second, **chat))
+        assert ids(driver.resume(driver.request(second, **chat), made[:3])) == made[3:]
         assert_a_rendered_image_is_the_chats(driver, version, chat["messages"])
         assert_the_self_check_sees_an_image_encoder(driver, version)
 

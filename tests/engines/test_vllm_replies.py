@@ -152,7 +152,7 @@ class TestReplies:
             assert len(whole.segments) == 1 < len(cut.segments)
             assert outcome(cut) == outcome(whole)
 
-    def test_a_rollout_with_a_grammar_a_penalty_or_a_servers_limit_ends_at_its_cut(
+    def test_a_rollout_with_a_grammar_a_penalty_or_a_servers_limit_is_resumed_after_its_cut(
         self, lab: Lab
     ) -> None:
         grammar = {"regex": "x{1400}"}
@@ -164,8 +164,8 @@ class TestReplies:
         wholes, cuts = lab.run(*calls), lab.run(*calls, swapping=True)
         assert wholes[0].text == "x" * 1400
         for whole, cut in zip(wholes, cuts, strict=True):
-            assert whole.finish_reason != cut.finish_reason == "abort"
-            assert len(cut.segments) == 1 and whole.text.startswith(cut.text)
+            assert len(whole.segments) == 1 < len(cut.segments)
+            assert outcome(cut) == outcome(whole)
 
     def test_a_pause_keeps_stop_strings_grammars_penalties_and_tool_calls(self, lab: Lab) -> None:
         paused = partial(rollout, across_versions=None)  # as `segments` asks by itself

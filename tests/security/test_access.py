@@ -184,6 +184,7 @@ def test_only_an_api_key_reaches_an_engine(launch: Launch) -> None:
     Authority(foreign(local.cluster)).create()
     rollouts = ["POST /v1/completions", "POST /v1/chat/completions", "GET /v1/models"]
     rollouts += ["POST /v1/completions/decode", "POST /v1/chat/completions/decode"]
+    rollouts += ["POST /v1/completions/resume", "POST /v1/chat/completions/resume"]
     address, routes = local.address("us-worker-1"), [*rollouts, *READS, *WRITES]
     admitted = {(it, route) for it in CALLERS for route in reached(local, address, it, routes)}
     assert admitted == grant(rollouts, "api key") | grant([CHUNK], "worker")

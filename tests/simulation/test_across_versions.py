@@ -15,6 +15,7 @@ import pytest
 from tests.faults.reference import text_of
 from tests.simulation.loop import Loop
 from tests.simulation.world import World
+from weightrelay.client.progress import LINES
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import Rejected, Stale, Unavailable
 from weightrelay.weights.dtypes import DTYPES
@@ -22,8 +23,9 @@ from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.engine import Json, Load
 from weightrelay.worker.serving import gateway
-from weightrelay.worker.serving.asked import parse
+from weightrelay.worker.serving.asked import parse, take_resumed
 from weightrelay.worker.serving.loader import Loader
+from weightrelay.worker.serving.replies import Progressing
 from weightrelay.worker.standin import generate
 from weightrelay.worker.standin_engine import StandinEngine
 from weightrelay.worker.timeline import Timeline
@@ -183,6 +185,40 @@ async def test_a_request_that_only_seemed_short_is_run_again_and_not_cut(worker:
     await asyncio.sleep(1)
     assert end_of(await worker.ask(max_tokens=8, token_interval_s=2)) == ("length", [2])
     assert (await draining)["took_s"] == pytest.approx(5 + DRAIN_S, abs=0.25)
+
+
+@story
+async def test_a_client_that_can_go_on_gets_the_first_tokens_of_such_a_one(worker: Worker) -> None:
+    draining = await worker.begin(**LONG)
+    await worker.publish()
+    await asyncio.sleep(1)
+    sent = b'{"prompt": "hi", "max_tokens": 8, "token_interval_s": 2, "return_token_ids": true}'
+    reply: Any
+    with patch.object(Progressing, "_flush", AsyncMock()):
+        http = Mock(headers={"Accept": LINES})
+        reply, _ = await worker.gateway._answer(http, "completions", *parse(sent), None)
+    [choice] = (whole := json.loads(reply._body))["choices"]
+    assert (choice["finish_reason"], whole["weights_version"]) == ("abort", 1)
+    assert choice["token_ids"]
+    await draining
+
+
+@story
+async def test_a_resumed_reply_has_tags_only_for_its_new_tokens(worker: Worker) -> None:
+    asked = {"prompt": "hi", "max_tokens": 7, "token_interval_s": 2, "across_versions": True}
+    body, read = parse(json.dumps(asked | {"token_ids": [*b"abc"]}).encode())
+    resumed = take_resumed("completions", body, read)
+    answering: Any = worker.gateway._answer(
+        Mock(headers={}), "completions", body, read, None, resumed
+    )
+    answering = asyncio.create_task(answering)
+    await asyncio.sleep(3)
+    await worker.publish()
+    [choice] = json.loads((await answering)[0].response.body)["choices"]
+    spans = [(it["version"], it["start"], it["end"]) for it in choice["weights_spans"]]
+    assert spans == [(1, 0, 1), (2, 1, 4)]
+    assert choice["token_ids"][0] == next(generate(weights_of(1), "hiabc"))
+    assert choice["text"] == "abc" + text_of(choice["token_ids"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="J7: it is drawn again")

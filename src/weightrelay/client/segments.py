@@ -8,7 +8,8 @@ A rollout is still cut if its engine can't pause, a load fails, or its worker st
 
 Only token ids can be joined: a character, a stop string or a tool call may lie across a cut. So a
 cut rollout goes on as a completion of its ids, and gets its text from one decoding of them all.
-Where that would not be the rollout that was asked for, it ends with `abort` instead.
+Where that would not be the rollout that was asked for, as under a grammar, the engine resumes the
+request itself, which may take longer. If it can't, the rollout ends with `abort`.
 Waiting out refusals is left to the client's `max_retries`.
 """
 
@@ -26,8 +27,9 @@ _UNFINISHED = "abort"
 _ACROSS = "across_versions"
 _CEILINGS = frozenset({"weights_version", "max_weights_version"})
 _MOST_CUTS = 100
-# A rollout goes on only if each of its options is in one of these three. To the engine it is then a
-# new request, so a grammar or a penalty, which depend on the tokens so far, would start again.
+_MOST_FRUITLESS_CUTS = 3  # in a row. An engine may need longer to resume than a version lasts.
+# A completion of its ids goes on with a rollout only if each of its options is in one of these
+# three. A grammar or a penalty that depends on the reply so far would start again.
 # These shape the prompt, which its token ids already hold.
 _PROMPT_OPTIONS = frozenset(
     {"prompt", "messages", "tools", "documents", "chat_template", "chat_template_kwargs"}
@@ -38,6 +40,7 @@ _PROMPT_OPTIONS = frozenset(
 _CARRIED_OPTIONS = frozenset(
     {"model", "temperature", "top_p", "top_k", "min_p", "seed", "logit_bias", "allowed_token_ids"}
     | {"min_tokens", "stop", "stop_token_ids", "ignore_eos", "skip_special_tokens"}
+    | {"repetition_penalty"}  # It counts the prompt's tokens too.
     | {"logprobs", "top_logprobs", "return_token_ids", "return_tokens_as_token_ids"}
     | {"min_weights_version", "user", "priority", "cache_salt", "token_interval_s", _ACROSS}
     | _CEILINGS
@@ -146,6 +149,10 @@ async def _roll_out(
             while rollout.finish_reason == _UNFINISHED and tries_left:
                 rollout = await continuation.decode(await continuation.extend(rollout))
                 tries_left -= 1
+    with contextlib.suppress(_CannotGoOnError):
+        while rollout.finish_reason == _UNFINISHED and tries_left:
+            rollout = await continuation.resume(rollout)
+            tries_left -= 1
     return await continuation.divide_text(rollout) if asked.get(_ACROSS) else rollout
 
 
@@ -156,10 +163,7 @@ def is_optional(route: str, body: _Json) -> bool:
 
 def can_use_progress(route: str, body: _Json) -> bool:
     """Whether the rollout could go on from a part of this request's reply."""
-    own = ("max_tokens", "return_text", "weights_files_hash")
-    asked = {name: value for name, value in body.items() if name not in own}
-    is_generation = not route.endswith("/decode")
-    return is_generation and bool(body.get("return_token_ids")) and _can_go_on(asked)
+    return not route.endswith("/decode") and bool(body.get("return_token_ids"))
 
 
 def _with_client_options(client: "AsyncOpenAI", asked: _Json) -> "AsyncOpenAI":
@@ -181,8 +185,9 @@ def _give_up_pausing(asked: _Json) -> bool:
     return not asked.keys() & _CEILINGS and bool(asked.pop(_ACROSS, False))
 
 
-def _is_refusal(error: Exception) -> bool:
-    return getattr(error, "status_code", None) == 400
+def _is_refusal(error: Exception, route: str = "") -> bool:
+    statuses = (400, 404) if route.endswith("/resume") else (400,)  # An older worker lacks that.
+    return getattr(error, "status_code", None) in statuses
 
 
 def _route(asked: _Json) -> str:
@@ -282,6 +287,20 @@ class _Continuation:
                 return rollout
             rollout = replace(rollout, finish_reason=_UNFINISHED)
 
+    async def resume(self, rollout: Rollout) -> Rollout:
+        """Adds token ids, and has the engine's own text of them all."""
+        made = rollout.token_ids
+        body = _reseeded(self._asked, made) | {"token_ids": made, "max_tokens": self._max_tokens}
+        for _ in range(_MOST_FRUITLESS_CUTS):
+            reply = await self._post(rollout, f"{_route(body)}/resume", body)
+            if (choice := reply["choices"][0]).get("token_ids"):
+                text, reasoning, calls = _said(choice)
+                count = len(made) + len(choice["token_ids"])
+                segments = _share_out(_joined(rollout.segments, reply), count, text)
+                reason = _finish_reason(choice, self._max_tokens - len(made))
+                return Rollout(segments, rollout.prompt_token_ids, reason, reasoning, calls)
+        raise _CannotGoOnError
+
     async def decode(self, rollout: Rollout) -> Rollout:
         """Gives it the text of its ids, and ends it at its first stop string."""
         ids, reason = rollout.token_ids, rollout.finish_reason
@@ -322,21 +341,13 @@ class _Continuation:
 
     async def _ask(self, rollout: Rollout, count: int, options: _Json) -> Rollout:
         made = rollout.token_ids
-        body: _Json = options | {"prompt": rollout.prompt_token_ids + made, "max_tokens": count}
-        if "seed" in body:  # The same draws again would not be a fair sample.
-            body["seed"] = hash((body["seed"], len(made))) % (1 << 31)
+        body = _reseeded(options, made)
+        body |= {"prompt": rollout.prompt_token_ids + made, "max_tokens": count}
         if "min_tokens" in body:
             body["min_tokens"] = max(0, body["min_tokens"] - len(made))
         reply = await self._post(rollout, "/completions", body | {"return_text": False})
-        segments = list(rollout.segments)
-        for new in _as_segments(reply):
-            if new.version == (last := segments[-1]).version:
-                ids, logprobs = last.token_ids + new.token_ids, last.logprobs + new.logprobs
-                segments[-1] = replace(last, token_ids=ids, logprobs=logprobs)
-            elif new.token_ids:
-                segments.append(new)
         reason = _finish_reason(reply["choices"][0], count)
-        return replace(rollout, segments=segments, finish_reason=reason)
+        return replace(rollout, segments=_joined(rollout.segments, reply), finish_reason=reason)
 
     async def _find_stop(self, rollout: Rollout) -> tuple[int, str]:
         """The fewest tokens whose text has a stop string, and that text from the string on."""
@@ -376,10 +387,27 @@ class _Continuation:
         try:
             reply: Any = await self._client.post(route, body=body, cast_to=object)
         except Exception as error:
-            if _is_refusal(error):
+            if _is_refusal(error, route):
                 raise _CannotGoOnError from None
             raise
         return dict(reply)
+
+
+def _reseeded(options: _Json, made: list[int]) -> _Json:
+    """The same draws again would not be a fair sample."""
+    seed = options.get("seed")
+    return options | ({} if seed is None else {"seed": hash((seed, len(made))) % (1 << 31)})
+
+
+def _joined(earlier: list[Segment], reply: _Json) -> list[Segment]:
+    segments = list(earlier)
+    for new in _as_segments(reply):
+        if new.version == (last := segments[-1]).version:
+            ids, logprobs = last.token_ids + new.token_ids, last.logprobs + new.logprobs
+            segments[-1] = replace(last, token_ids=ids, logprobs=logprobs)
+        elif new.token_ids:
+            segments.append(new)
+    return segments
 
 
 def _common_start(one: str, other: str) -> str:

@@ -89,6 +89,9 @@ class Request:
     cut: asyncio.Event = field(default_factory=asyncio.Event)
     across_versions: bool = False  # Only a `PausingEngine` gets such a request.
     wants_progress: bool = False  # See `progress_of`. An engine may ignore it.
+    # The reply, and its progress, must begin with these tokens, as if the engine had just drawn
+    # them. Their logprobs may be anything. The worker refuses a reply that begins otherwise.
+    resumed_ids: tuple[int, ...] = ()
 
     @property
     def is_chat(self) -> bool:

@@ -98,7 +98,8 @@ class StandinEngine:
         if len(prompt_ids) > _MOST_PROMPT_TOKENS:
             raise Rejected(f"send a prompt of at most {_MOST_PROMPT_TOKENS} tokens")
         count, choices = asked.max_completion_tokens or asked.max_tokens or 16, asked.n or 1
-        envelope, made, makers = request.new_envelope(), list[int](), list[str]()
+        envelope, made = request.new_envelope(), list(request.resumed_ids)
+        makers = [load.token] * len(made)
 
         def answer(ids: list[int], finish_reason: str | None) -> Json:
             is_first = len(ids) == len(made)
@@ -112,15 +113,20 @@ class StandinEngine:
                     (reply if request.is_chat else choice)["prompt_token_ids"] = prompt_ids
             return reply | {"choices": [{"index": index, **choice} for index in range(choices)]}
 
-        tokens = await self._read_prompt(request, load, prompt_ids, count)
+        async def next_tokens(load: Load) -> Iterator[int]:
+            past, skipped = ([], len(made)) if asked.replay else (made, 0)
+            tokens = await self._read_prompt(request, load, prompt_ids + past, count)
+            return itertools.islice(tokens, skipped, None)
+
+        if made and request.wants_progress:
+            yield progress_of(load.token, prompt_ids, list(made), [])
+        tokens = await next_tokens(load)
         while len(made) < count and await self._pace(request, asked.token_interval_s):
             while self._must_move_on(request, load) and not request.cut.is_set():
                 await first_of(self._is_running.wait(), request.cut.wait())
                 if self._is_running.is_set():
                     load = self._load_for(self._load.token if self._load else "")
-                    past, skipped = ([], len(made)) if asked.replay else (made, 0)
-                    tokens = await self._read_prompt(request, load, prompt_ids + past, count)
-                    tokens = itertools.islice(tokens, skipped, None)
+                    tokens = await next_tokens(load)
             if request.cut.is_set():
                 break
             made.append(next(tokens))

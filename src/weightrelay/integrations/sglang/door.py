@@ -11,11 +11,14 @@ import hashlib
 import json
 import secrets
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, Literal
 
 import msgspec
 
 from weightrelay.integrations.asgi import Message, Receive, Send, again, body_of, reply
+from weightrelay.integrations.progress_lines import PROGRESS_HEADER
+from weightrelay.integrations.sglang.progress import with_progress
 
 NAME_PREFIX = "weightrelay-"
 BEFORE_HASH = "+folder-"  # in a label, between the secret and the hash of the server's folder
@@ -76,7 +79,9 @@ class Door:
         self._changing = asyncio.Lock()
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan" or scope["path"] in _HARMLESS:
+        if scope.get("path") in _HARMLESS and PROGRESS_HEADER.encode() in dict(scope["headers"]):
+            await with_progress(partial(self._app, scope, receive), send)
+        elif scope["type"] == "lifespan" or scope["path"] in _HARMLESS:
             await self._app(scope, receive, send)
         elif scope["type"] != "http":
             await send({"type": "websocket.close"})

@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import sys
 from collections import defaultdict
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -32,7 +32,9 @@ from weightrelay.integrations.sglang.fitness import Fitness
 from weightrelay.integrations.sglang.folder import Folder, check_unchanged
 from weightrelay.integrations.sglang.native import OTHER_ROUTES, Generate, choice_of
 from weightrelay.integrations.sglang.probe import Findings, Probe, checksums_of, kind_of
+from weightrelay.integrations.sglang.progress import TELLS_STEPS
 from weightrelay.integrations.sglang.requests import check_gives_own_logprobs, check_request
+from weightrelay.integrations.sglang.resuming import RESUMED
 from weightrelay.integrations.sglang.scratch import scratch_in, write_part
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.integrations.sglang.settings import SANITIZE, Settings
@@ -42,7 +44,7 @@ from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import base_hash, base_hash_of_data, base_of
 from weightrelay.weights.layout import Layout
-from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.engine import Json, Load, Request, Setup, progress_of
 from weightrelay.worker.passing import Call, Event
 
 _IDLE_WAIT_S = 30
@@ -148,11 +150,17 @@ class SglangEngine:
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         held = self._holding(request.token)
         wanted = request.body.get("logprobs")
-        if wanted if request.is_chat else wanted is not None:
+        if wants_logprobs := bool(wanted) if request.is_chat else wanted is not None:
             check_gives_own_logprobs(request.body, held.settings)
         await self._check_request(held, request)
-        async with aborting(request, self._abort_all):
-            reply = await self._ask(held, request)
+        async with (
+            aborting(request, self._abort_all),
+            contextlib.aclosing(self._ask(held, request)) as answers,
+        ):
+            async for reply in answers:
+                if "choices" not in reply:
+                    scores = reply["logprobs"] if wants_logprobs else []
+                    yield progress_of(held.token, reply["prompt_ids"], reply["ids"], scores)
         self._scrub.check()
         yield _with_ids_as_asked(reply, request)
 
@@ -302,7 +310,8 @@ class SglangEngine:
         try:
             # Another server dies of logits that are NaN, or fails the request.
             if held.settings.is_on(SANITIZE):
-                await self._ask(held, Request(held.token, "completions", _TRIAL))
+                async for _ in self._ask(held, Request(held.token, "completions", _TRIAL)):
+                    pass
             if self._options.self_check:
                 await self._compare_with_transformers(replace(held, adapter=None), plan)
         except logprobs.NoTokenToPick:
@@ -347,18 +356,30 @@ class SglangEngine:
         await decoding.check_prompts_end_whole(self._server, request)
         await decoding.check_no_prompt_is_empty(self._server, request)
 
-    async def _ask(self, held: _Held, request: Request) -> Json:
+    async def _ask(self, held: _Held, request: Request) -> AsyncGenerator[Json, None]:
+        """Gives any steps of its progress, and then the reply."""
         route, body = request.route, request.body
         asked = logprobs.with_likeliest(route, body) | _WHOLE
         asked.pop("model", None)  # SGLang would take what follows a colon in it for an adapter.
-        reply: Json = await self._post(held, f"/v1/{route}", asked)
+        ours: Json = {TELLS_STEPS: True} if request.wants_progress else {}
+        if ours := ours | ({RESUMED: request.resumed_ids} if request.resumed_ids else {}):
+            asked["custom_params"] = (body.get("custom_params") or {}) | ours
+        asked["lora_path"] = held.adapter
+        answers = self._server.generate(f"/v1/{route}", asked, request.wants_progress)
+        with _blaming(held):
+            async with contextlib.aclosing(answers):
+                async for reply in answers:
+                    if "choices" not in reply:
+                        _check_label(reply["label"], held)
+                        logprobs.check_step(reply, held.vocabulary_size)
+                        yield reply
         _check_label(reply.pop("metadata")["weight_version"], held)
         for choice in reply["choices"]:
             ids = choice.setdefault("token_ids", choice.get("response_token_ids"))
             logprobs.check_draws(choice, len(ids), held.vocabulary_size)
             logprobs.drop_unasked(choice, len(ids), route, body)
         await heed_endings(self._server, reply["choices"], body, held.ends)
-        return reply | {"model": body.get("model")}
+        yield reply | {"model": body.get("model")}
 
     async def _score(self, held: _Held, tokens: list[int]) -> list[float]:
         """The logprob of each after the first."""
@@ -374,20 +395,26 @@ class SglangEngine:
         return found
 
     async def _post(self, held: _Held, path: str, body: Json) -> Any:
-        try:
+        with _blaming(held):
             return await self._server.post(path, body | {"lora_path": held.adapter})
-        except (Rejected, Unavailable) as error:
-            if "Grammar" in str(error):  # SGLang takes a dead end for a fault of its own.
-                raise Rejected(str(error)) from None
-            if held.adapter and held.adapter in str(error):
-                raise Unavailable("SGLang has lost that version's adapter") from None
-            raise
 
     async def _abort_all(self) -> None:
         """A cut reaches every request at once, and they share one call."""
         if self._abort is None or self._abort.done():
             self._abort = asyncio.create_task(self._server.abort_all())
         await asyncio.shield(self._abort)
+
+
+@contextlib.contextmanager
+def _blaming(held: _Held) -> Iterator[None]:
+    try:
+        yield
+    except (Rejected, Unavailable) as error:
+        if "Grammar" in str(error):  # SGLang takes a dead end for a fault of its own.
+            raise Rejected(str(error)) from None
+        if held.adapter and held.adapter in str(error):
+            raise Unavailable("SGLang has lost that version's adapter") from None
+        raise
 
 
 def _check_label(label: str, held: _Held) -> None:

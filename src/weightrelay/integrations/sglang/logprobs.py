@@ -38,6 +38,13 @@ def check_draws(choice: Json, count: int, vocabulary_size: float) -> None:
         raise NoTokenToPick
 
 
+def check_step(step: Json, vocabulary_size: float) -> None:
+    """Of a request's `progress`."""
+    for own, tops in zip_longest(step["logprobs"], step["tops"]):
+        if _is_even(own, [it for it in tops or () if it is not None], vocabulary_size):
+            raise NoTokenToPick
+
+
 def drop_unasked(choice: Json, count: int, route: Route, body: Json) -> None:
     if _wants_likeliest(route, body):
         return

@@ -1,18 +1,48 @@
-"""Runs in SGLang's schedulers, and gives options the meaning that the other engines give them."""
+"""Runs in SGLang's schedulers, and gives options the meaning that the other engines give them.
 
-from collections.abc import Callable
+Its penalties and `min_tokens` would count from nothing again after a request has been retracted
+for lack of memory, or resumed.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
 from typing import Any
 
 
-def _penalize_prompts(prepare: Callable[[Any], None], penalizer: Any) -> None:
+def _count_repeats(prepare: Callable[[Any], None], penalizer: Any) -> None:
     """Its `repetition_penalty` counts only a reply's tokens, and a trainer's the prompt's too."""
     prepare(penalizer)
+    for row, request, penalty in _requests_with("repetition_penalty", 1, penalizer):
+        # An image's places have numbers beyond the vocabulary.
+        size = penalizer.orchestrator.vocab_size
+        tokens = [it for it in {*request.origin_input_ids, *request.output_ids} if 0 <= it < size]
+        penalizer.cumulated_repetition_penalties[row, tokens] = penalty
+
+
+def _count_presence(prepare: Callable[[Any], None], penalizer: Any) -> None:
+    prepare(penalizer)
+    for row, request, penalty in _requests_with("presence_penalty", 0, penalizer):
+        penalizer.cumulated_presence_penalties[row, list(set(request.output_ids))] = penalty
+
+
+def _count_frequency(prepare: Callable[[Any], None], penalizer: Any) -> None:
+    prepare(penalizer)
+    penalties = penalizer.cumulated_frequency_penalties
+    for row, request, penalty in _requests_with("frequency_penalty", 0, penalizer):
+        counts = Counter(request.output_ids)
+        penalties[row, list(counts)] = penalties.new_tensor(list(counts.values())) * penalty
+
+
+def _count_length(prepare: Callable[[Any], None], penalizer: Any) -> None:
+    prepare(penalizer)
+    for row, request, _ in _requests_with("min_new_tokens", 0, penalizer):
+        penalizer.len_output_tokens[row] = len(request.output_ids)
+
+
+def _requests_with(option: str, idle: int, penalizer: Any) -> Iterator[tuple[int, Any, float]]:
     for row, request in enumerate(penalizer.orchestrator.reqs()):
-        if (penalty := request.sampling_params.repetition_penalty) != 1:
-            # An image's places have numbers beyond the vocabulary.
-            size = penalizer.orchestrator.vocab_size
-            tokens = [it for it in set(request.origin_input_ids) if 0 <= it < size]
-            penalizer.cumulated_repetition_penalties[row, tokens] = penalty
+        if (value := getattr(request.sampling_params, option)) != idle:
+            yield row, request, value
 
 
 def _has_stop_token(check: Callable[..., bool], request: Any, new: list[int]) -> bool:
@@ -29,6 +59,9 @@ def _has_stop_token(check: Callable[..., bool], request: Any, new: list[int]) ->
 
 
 HOOKS: dict[str, Callable[..., Any]] = {
-    "sampling.penaltylib.repetition_penalty.BatchedRepetitionPenalizer._prepare": _penalize_prompts,
+    "sampling.penaltylib.repetition_penalty.BatchedRepetitionPenalizer._prepare": _count_repeats,
+    "sampling.penaltylib.presence_penalty.BatchedPresencePenalizer._prepare": _count_presence,
+    "sampling.penaltylib.frequency_penalty.BatchedFrequencyPenalizer._prepare": _count_frequency,
+    "sampling.penaltylib.min_new_tokens.BatchedMinNewTokensPenalizer._prepare": _count_length,
     "managers.schedule_batch.Req._check_token_based_finish": _has_stop_token,
 }

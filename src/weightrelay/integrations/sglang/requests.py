@@ -8,6 +8,8 @@ import msgspec
 
 from weightrelay.errors import Rejected
 from weightrelay.integrations.request_fields import check_are_heeded
+from weightrelay.integrations.sglang.progress import TELLS_STEPS
+from weightrelay.integrations.sglang.resuming import RESUMED
 from weightrelay.integrations.sglang.settings import MEDIA_CACHE, SANITIZE, Settings
 from weightrelay.integrations.streams import check_sizes
 from weightrelay.worker.engine import Json
@@ -36,6 +38,7 @@ class _Numbers(msgspec.Struct):
     """SGLang would take these as strings too, and puts them unchecked into tensors of 32 bits."""
 
     prompt: str | list[Any] | None = None
+    custom_params: dict[str, Any] | None = None
     echo: bool | None = None
     input_ids: list[int] | None = None
     stop_token_ids: list[int] | None = None
@@ -61,6 +64,8 @@ def check_request(body: Json, settings: Settings, vocabulary_size: float, sees: 
         raise Rejected(f"with {used[0]} a request could stop everyone's: leave it out")
     if body.get("custom_logit_processor") is not None:
         raise Rejected("SGLang would run custom_logit_processor as code: leave it out")
+    if isinstance(own := body.get("custom_params"), dict) and own.keys() & {RESUMED, TELLS_STEPS}:
+        raise Rejected("those custom_params are the worker's own: leave them out")
     if body.get("prompt_embeds") is not None:
         raise Rejected("SGLang would ignore prompt_embeds: give text or token ids")
     if has_media(body) and not sees:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncGenerator
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,7 @@ import aiohttp
 import msgspec
 
 from weightrelay.errors import BadConfig, WeightRelayError
+from weightrelay.integrations.progress_lines import PROGRESS_HEADER, read_steps
 from weightrelay.integrations.streams import (
     KEEP_ALIVE_S,
     broken_as_unavailable,
@@ -66,6 +68,17 @@ class Server:
         async with posting(_NAME, self._session, route, body, self._headers) as reply:
             data = await reply.read()
             return msgspec.json.decode(data) if reply.content_type == "application/json" else None
+
+    async def generate(
+        self, route: str, body: Json, wants_steps: bool
+    ) -> AsyncGenerator[Any, None]:
+        """Gives any steps of `progress`, and then the reply. It has no time limit either."""
+        headers = self._headers | ({PROGRESS_HEADER: "1"} if wants_steps else {})
+        async with posting(_NAME, self._session, route, body, headers) as reply:
+            async for step in read_steps(_NAME, reply):
+                yield step
+            whole = msgspec.json.decode(await reply.read())
+        yield whole
 
     async def is_open(self) -> bool:
         """Whether it answers a caller that has no key."""

@@ -45,6 +45,7 @@ class Reply:
     ) -> None:
         self.asked, self.vocabulary = asked, vocabulary
         self.is_wanted = True
+        self.resumed_ids = request.resumed_ids
         self.stops = [asked.stop] if isinstance(asked.stop, str) else asked.stop
         self.stop_ids = {*asked.stop_token_ids, *(() if asked.ignore_eos else vocabulary.eos_ids)}
         self._request, self._envelope = request, request.new_envelope()

@@ -15,7 +15,10 @@ def sample(logits: torch.Tensor, choice: Choice) -> tuple[Token, list[Token]]:
     """Also the likeliest tokens. Logprobs are the model's own, before any option, as in vLLM."""
     asked, logprobs = choice.reply.asked, logits.log_softmax(-1)
     scores = _adjust(logits, choice)
-    if asked.temperature < _GREEDY_BELOW:
+    resumed = choice.reply.resumed_ids[len(choice.ids) : len(choice.ids) + 1]
+    if resumed and resumed[0] < len(scores):
+        picked = resumed[0]
+    elif asked.temperature < _GREEDY_BELOW:
         picked = int(scores.argmax())
     else:
         # Less the greatest, which then can't overflow, even if `min_tokens` has barred every token.

@@ -10,8 +10,9 @@ import aiohttp
 import msgspec
 
 from weightrelay.errors import Rejected, Unavailable
+from weightrelay.integrations.progress_lines import PROGRESS_HEADER, read_steps
 from weightrelay.integrations.request_fields import check_are_heeded
-from weightrelay.integrations.streams import aborting, check_sizes, error_of, posting, read_chunks
+from weightrelay.integrations.streams import aborting, check_sizes, posting, read_chunks
 from weightrelay.integrations.vllm.gate import (
     ABORT,
     ACROSS_HEADER,
@@ -26,7 +27,7 @@ from weightrelay.integrations.vllm.limits import (
     prompt_logprob_count,
     read_limited,
 )
-from weightrelay.integrations.vllm.progress import LINES, PROGRESS_HEADER
+from weightrelay.integrations.vllm.resuming import with_resumed
 from weightrelay.integrations.vllm.spans import NOTED
 from weightrelay.runtime.tasks import first_of
 from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request
@@ -34,7 +35,6 @@ from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request
 _NAME = "vLLM"
 _DEFAULT_MAX_TOKENS = 16  # A rendered request may leave out an option that has its default.
 _MOST_LOGPROBS = 1 << 20  # of prompts, in one reply
-_LINE_BYTES = 64 << 20  # The first line of progress has the prompt's token ids.
 _GRAMMARS = ("structured_outputs", "response_format", "tools")
 # All that it says when its scheduler ends one request. A server that dies has other words.
 _REQUEST_FAILED = f"{_NAME}: Internal server error"
@@ -108,22 +108,18 @@ class Exchange:
             yield await first_of(search, self._fail_at_cut())
             return
         headers = self._headers | ({PROGRESS_HEADER: "1"} if self._request.wants_progress else {})
+        body = with_resumed(self._body, self._request.resumed_ids)
         async with (
             aborting(self._request, self._abort),
-            posting(_NAME, self._session, self._route, self._body, headers) as reply,
+            posting(_NAME, self._session, self._route, body, headers) as reply,
         ):
             if reply.content_type == "text/event-stream":
                 async for chunk in read_chunks(_NAME, reply):
                     if "choices" in self._place_spans(chunk):
                         yield chunk
                 return
-            while reply.content_type == LINES:
-                said = msgspec.json.decode(await reply.content.readuntil(max_size=_LINE_BYTES))
-                if said == 200:
-                    break
-                if isinstance(said, int):
-                    raise await error_of(_NAME, said, reply)
-                yield said
+            async for step in read_steps(_NAME, reply):
+                yield step
             whole = msgspec.json.decode(await reply.read())
         if self._request.cut.is_set():
             await self._mark_unfinished_calls(whole["choices"])

@@ -20,10 +20,11 @@ from pathlib import Path
 from typing import Any
 
 from weightrelay.integrations.asgi import Message, Receive, Send, body_of, reply
+from weightrelay.integrations.progress_lines import PROGRESS_HEADER
 from weightrelay.integrations.streams import stall_s
 from weightrelay.integrations.vllm import stepping
 from weightrelay.integrations.vllm.generations import Generations
-from weightrelay.integrations.vllm.progress import PROGRESS_HEADER, sending_progress
+from weightrelay.integrations.vllm.progress import sending_progress
 from weightrelay.integrations.vllm.routes import ROUTES
 from weightrelay.integrations.vllm.spans import has_spans, sending_spans
 

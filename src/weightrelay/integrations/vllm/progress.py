@@ -1,21 +1,14 @@
-"""Brings the tokens of a whole reply from vLLM's API server to the worker, as they are made.
-
-The first of them begins a reply of the type LINES, with a line for each step. Then come a line with
-the status of vLLM's own reply, and its body. A request that has no progress gets just that reply.
-"""
+"""Runs in vLLM's API server, and sends the tokens of a whole reply ahead of it."""
 
 import contextlib
 from collections.abc import AsyncGenerator, Iterator
 from contextvars import ContextVar
 from typing import Any
 
-import msgspec
-
-from weightrelay.integrations.asgi import Message, Send
+from weightrelay.integrations.asgi import Send
+from weightrelay.integrations.progress_lines import Lines
 from weightrelay.worker.engine import progress_of
 
-PROGRESS_HEADER = "x-weightrelay-progress"
-LINES = "application/jsonl"
 _LEAST_LOGPROB = -9999.0  # as in vLLM's replies
 
 _reply: ContextVar["_Reply | None"] = ContextVar("reply", default=None)
@@ -26,7 +19,7 @@ def sending_progress(send: Send) -> Iterator[Send]:
     """Gives what the request that is handled in the block must send its reply through."""
     before = _reply.set(reply := _Reply(send))
     try:
-        yield reply.send
+        yield reply.lines.send
     finally:
         _reply.reset(before)
 
@@ -38,7 +31,7 @@ def reply_with_progress() -> "_Reply | None":
 
 class _Reply:
     def __init__(self, send: Send) -> None:
-        self._send = send
+        self.lines = Lines(send)
         self._sent_count = 0  # of tokens
 
     async def follow(
@@ -56,26 +49,13 @@ class _Reply:
 
     async def _tell(self, token: str, output: Any, end: int) -> None:
         [choice], start, self._sent_count = output.outputs, self._sent_count, end
-        if not start:
-            headers = [(b"content-type", LINES.encode())]
-            await self._send({"type": "http.response.start", "status": 200, "headers": headers})
         ids = list(choice.token_ids[start:end])
         logprobs = [
             max(choice.logprobs[at][it].logprob, _LEAST_LOGPROB)
             for at, it in enumerate(ids if choice.logprobs else (), start)
         ]
         prompt_ids = [] if start else output.prompt_token_ids
-        await self._send_line(progress_of(token, prompt_ids, ids, logprobs))
-
-    async def send(self, message: Message) -> None:
-        if self._sent_count and "status" in message:
-            await self._send_line(message["status"])
-        else:
-            await self._send(message)
-
-    async def _send_line(self, said: object) -> None:
-        line = msgspec.json.encode(said) + b"\n"
-        await self._send({"type": "http.response.body", "body": line, "more_body": True})
+        await self.lines.tell(progress_of(token, prompt_ids, ids, logprobs))
 
 
 def _span_ends(engine: Any, output: Any) -> list[tuple[str, int]]:

@@ -64,6 +64,7 @@ from weightrelay.integrations.vllm.packing import (
     restore_freed_projections,
 )
 from weightrelay.integrations.vllm.reads import Reads, Watch
+from weightrelay.integrations.vllm.resuming import force_resumed
 from weightrelay.integrations.vllm.server import AS_STARTED, HALVED, OWN_FOLDER, START_ON
 from weightrelay.integrations.vllm.share import SHARE, Share
 from weightrelay.weights.difference import some_of
@@ -132,6 +133,7 @@ class Rank:
         """Before its first load. Returns its process's number, and its file for `stepping`."""
         if self.weightrelay_progress_fd is None:
             unmask_logprobs(self.model_runner)
+            force_resumed(self.model_runner)
             self.weightrelay_progress_fd = stepping.start()
         if heartbeat.FOLDER in os.environ:
             heartbeat.start()

@@ -55,6 +55,10 @@ class Decoding(msgspec.Struct):
     token_ids: _Ids
 
 
+class _Resuming(msgspec.Struct):
+    token_ids: _Ids
+
+
 async def read(http: web.Request, take_room: Callable[[int], None]) -> bytes:
     try:
         return await read_body(http, _BODY_BYTES, take_room=take_room)
@@ -116,6 +120,19 @@ def take_decoding(route: Route, body: Json) -> Decoding:
     if route == "completions":
         body["prompt"] = decoding.prompt_token_ids
     return decoding
+
+
+def take_resumed(route: Route, body: Json, asked: Asked) -> tuple[int, ...]:
+    """Leaves in the body the request that those tokens begin to answer."""
+    ids = _convert(body, _Resuming).token_ids
+    others = map(body.get, ("stream", "echo", "use_beam_search"))
+    if any(others) or count_choices(route, body, asked) != 1:
+        raise Rejected("resume one choice, with no stream, echo or beam search")
+    if len(ids) >= max_tokens_of(route, body):
+        raise Rejected("max_tokens counts token_ids too: raise it")
+    del body["token_ids"]
+    body["return_token_ids"] = True
+    return tuple(ids)
 
 
 def max_tokens_of(route: Route, body: Json) -> float:

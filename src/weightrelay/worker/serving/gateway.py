@@ -45,10 +45,12 @@ from weightrelay.worker.serving.asked import (
     parsing_bytes,
     read,
     take_decoding,
+    take_resumed,
     versions_of,
 )
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.replies import Passed, Progressing, Reply, Stream, Whole, tag_of
+from weightrelay.worker.serving.resuming import without_resumed
 from weightrelay.worker.serving.turns import LEAST_CUT_S, Demand, Turn
 
 _ALL_BODIES_BYTES = 1 << 30
@@ -76,11 +78,11 @@ class Gateway:
         return [
             *(
                 web.post(
-                    f"/v1/{route}{'/decode' * decodes}",
-                    open_requests.counted(partial(self._complete, route, decodes)),
+                    f"/v1/{route}{suffix}",
+                    open_requests.counted(partial(self._complete, route, suffix)),
                 )
                 for route in get_args(Route)
-                for decodes in (False, True)
+                for suffix in ("", "/decode", "/resume")
             ),
             *(
                 web.get(path, partial(self._tell_state, path))
@@ -130,11 +132,12 @@ class Gateway:
         if name and name != self._settings.model:
             raise Missing(f"there is no model {name[:80]!r}: ask for {self._settings.model!r}")
 
-    async def _complete(self, route: Route, decodes: bool, http: web.Request) -> web.StreamResponse:
+    async def _complete(self, route: Route, suffix: str, http: web.Request) -> web.StreamResponse:
         with self._room() as take_room:
             body, asked = await self._take_body(http, take_room)
-            decoding = take_decoding(route, body) if decodes else None
-            reply, failure = await self._answer(http, route, body, asked, decoding)
+            decoding = take_decoding(route, body) if suffix == "/decode" else None
+            resumed = take_resumed(route, body, asked) if suffix == "/resume" else ()
+            reply, failure = await self._answer(http, route, body, asked, decoding, resumed)
             return await _end(http, reply, failure)
 
     async def _call(self, path: str, kind: Kind, http: web.Request) -> web.StreamResponse:
@@ -190,7 +193,13 @@ class Gateway:
         return body, asked
 
     async def _answer(
-        self, http: web.Request, route: Route, body: Json, asked: Asked, decoding: Decoding | None
+        self,
+        http: web.Request,
+        route: Route,
+        body: Json,
+        asked: Asked,
+        decoding: Decoding | None,
+        resumed: tuple[int, ...] = (),
     ) -> _Outcome:
         choice_count = count_choices(route, body, asked)
         body["model"] = self._settings.model
@@ -198,17 +207,21 @@ class Gateway:
         wants_progress = is_one_whole and http.headers.get("Accept") == LINES
 
         async def run(turn: Turn) -> _Outcome:
+            # Such a client goes on from a cut reply. A second draw would favour short ones.
+            turn.began_in_drain &= not (wants_progress or resumed)
             request = Request(
                 *(turn.load.token, route, body, asked.return_text is not False),
                 across_versions=turn.across_versions,
-                wants_progress=wants_progress and not turn.began_in_drain,  # That may run again.
+                wants_progress=wants_progress,
+                resumed_ids=resumed,
             )
             reply, began_s = _reply_to(http, turn, request, asked, choice_count), now_s()
             answers = (
                 self._decode(request, decoding) if decoding else self._engine.generate(request)
             )
+            answers = without_resumed(answers, resumed) if resumed else answers
             failure = await self._pass_on(turn, request, answers, reply)
-            if not (failure or decoding):
+            if not (failure or decoding or resumed):
                 self._loader.pace.note(reply.token_count / choice_count, now_s() - began_s)
             return reply, failure
 
