@@ -13,6 +13,7 @@ from weightrelay.cli.rotate import _check_chain
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.monitor.collector import read_fleet_status
+from weightrelay.monitor.settling import Awaited
 from weightrelay.net.authority import Authority
 from weightrelay.publisher.restore import restore
 from weightrelay.storage.export import export
@@ -82,6 +83,9 @@ def test_no_key_is_retired_while_the_log_is_missing_too(launch: Launch, train: T
     for name in (*RELAYS, *workers):
         local.start(name, wait=False)
     _assert_retire_heeds(local, "gone backwards")
+    found = asyncio.run(read_fleet_status(local.cluster))
+    assert any("refusing the log" in risk.detail for risk in found.risks)
+    assert any("gone backwards" in it for it in Awaited(lost_workers=0).reasons(found, waited_s=0))
 
     train(local, size_bytes=1_000_000).publish(2)  # The other log has now gone further.
     _assert_retire_heeds(local, "begun anew")

@@ -29,8 +29,6 @@ _NOTICE_S = 1.5
 _REPORTED_S = 8.0  # By then a worker has noticed its new files, and its relay has heard of that.
 # A piece may take this long. But a relay in the wrong hands must not keep its keys by staying.
 _MOST_WAIT_S = 30.0
-# How a node says that the log does not follow from what it has seen: see `check_follows`.
-_REFUSALS_OF_THE_LOG = ("the log has gone backwards", "the log has been begun anew")
 
 
 class Stage(StrEnum):
@@ -140,7 +138,7 @@ def _check_is_the_fleet_s(state: LogState, fleet: FleetStatus) -> None:
         is_other = state.head is not None and node.hash not in (None, state.head.hash)
         if node.version > state.version or (node.version == state.version and is_other):
             seen = f"a version {node.version} that the log lacks, which"
-        elif node.state != "stopped" and any(it in str(node.reason) for it in _REFUSALS_OF_THE_LOG):
+        elif node.refuses_the_log:
             seen = "another log, whose versions"
         else:
             continue

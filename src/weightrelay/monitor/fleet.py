@@ -21,6 +21,8 @@ JOINING_S = 90.0  # for one that has just started, or come back
 LONGEST_START_S = 1800.0  # No share of missing workers excuses a start that takes longer.
 DISK_WARNING_SHARE = 0.75
 _SETTLING_S = 5.0  # Two machines vouch for a version before its commit, and say so a little after.
+# How a node says that the log does not follow from what it has seen: see `check_follows`.
+_REFUSALS_OF_THE_LOG = ("the log has gone backwards", "the log has been begun anew")
 
 # `stopped` has said goodbye. `unknown` has not joined yet, or has no relay to speak for it.
 WORKER_STATES = ("serving", "starting", "stale", "draining", "stopped", "unreachable", "unknown")
@@ -45,6 +47,12 @@ class NodeReport(msgspec.Struct, kw_only=True):
     members_tag: int | None = None  # of the cluster.toml that it goes by
     keys_tag: int | None = None  # of its stage in a rotation
     has_outdated_keys: bool = False  # It can't load its files, and goes by those from before.
+
+    @property
+    def refuses_the_log(self) -> bool:
+        """A worker that has restarted has no version, so only this shows that it has seen one."""
+        is_refusal = any(it in (self.reason or "") for it in _REFUSALS_OF_THE_LOG)
+        return is_refusal and self.state != "stopped"
 
 
 class DiskReport(NodeReport, kw_only=True):
@@ -339,8 +347,10 @@ def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
     if is_unserved(fleet_status) and not is_first_spreading:
         yield Risk("timely", "no worker serves")
     counted = [worker for worker in fleet_status.workers if not worker.is_excused]
+    starting = (worker for worker in counted if worker.state == "starting")
     troubles: list[tuple[Promise, str, Iterable[WorkerReport]]] = [
         ("fresh", "stale, and refusing", (w for w in counted if w.state == "stale")),
+        ("fresh", "refusing the log", (w for w in starting if w.refuses_the_log)),
         ("timely", "not answering", (w for w in counted if w.state == "unreachable")),
         ("timely", "late", (w for w in counted if w.is_late)),
     ]

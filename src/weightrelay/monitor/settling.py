@@ -96,7 +96,9 @@ def _is_on_its_way(worker: WorkerReport, has_version: bool) -> bool:
     if worker.state == "unreachable":
         was_starting = worker.last_state == "starting" and has_version and not worker.is_excused
         return was_starting or worker.last_state == RESTARTING
-    return worker.state in ("stale", "draining") or (worker.state == "starting" and has_version)
+    if worker.state == "starting":
+        return has_version or worker.refuses_the_log
+    return worker.state in ("stale", "draining")
 
 
 def unaware(
