@@ -26,5 +26,11 @@ Meanwhile the relay sends each store a small request every 2 s.
 
 **A relay that loses its disk during the split** knew of no predecessor, and could give a second lease if it won the vote. So [the stores' copy of the relays' rows](k33-silent-workers-forgotten.md) now has replicas' hosts too (`test_a_relay_that_restarts_in_a_split_remembers_the_first_host`).
 
-**What is left** is the same case if no relay had yet told the stores of the first host (`test_no_second_replica_forms_though_the_stores_never_heard_of_the_first`, expected to fail).
-Making every renewal need the vote would close that, but then a split, or one hostile relay, would stop running replicas that have no spare at all.
+**The same, before any relay had told the stores.** The first host took itself to be on record, and renewed at one relay alone, though that record could still be lost.
+Now a relay tells a host that it is on record only once two of the three stores have that row, so that any two which a relay recalls from include one. Until then the host needs all the relays or the vote, and so gives way when the other side wins that.
+A relay also recalls once it has the vote, even if its disk takes no row. No message has changed.
+The tests are `test_no_second_replica_forms_though_the_stores_never_heard_of_the_first`, which was expected to fail, `test_a_first_host_is_backed_up_once_…` and `test_a_relay_that_can_save_nothing_…`. It was shown and checked in simulation only.
+
+Making every renewal need the vote would have closed it too. But then a split, or one hostile relay, would stop running replicas that have no spare at all.
+
+**Its cost.** In simulation a first host was on record after 18.0, 18.25 and 18.0 s, both before and after, since it waits for a term anyway. By reading, one that a relay can't save or back up stays dependent on the vote while a relay is out of reach.

@@ -358,3 +358,31 @@ def test_the_stores_are_told_of_an_unlisted_worker(part: str | None) -> None:
         for _ in range(3):
             asyncio.run(backup.keep_up())
     assert [it.args[1] for it in client.request.call_args_list] == ["GET", "GET", "PUT", "PUT"]
+
+
+def _keep_up(registry: Mock, reached: str) -> Mock:
+    """Beside the stores a, b and c. Returns the relay's requests."""
+    cluster = Mock(workers=[], stores=[StoreNode(name=it, address=it + ":1") for it in "abc"])
+    request = AsyncMock(return_value=b"")
+    client = Mock(cluster=cluster, request=request)
+    backup = RegistryBackup(registry, "eu", client, lambda it: it if it[0] in reached else None)
+    with patch("weightrelay.relay.registry_backup._LOOK_EVERY_S", 0):
+        for _ in range(2):
+            asyncio.run(backup.keep_up())
+    return request
+
+
+@pytest.mark.parametrize(("reached", "firsts"), [("a", set()), ("ac", {("w", "w:1")})])
+def test_a_first_host_is_backed_up_once_any_two_stores_would_tell_of_it(
+    reached: str, firsts: set[tuple[str, str]]
+) -> None:
+    condition = replace(served("w", 3, 0).condition, part="1/2", is_first=True)
+    _keep_up(registry := Mock(saved=[Row(condition, "w:1", 0, None, None)]), reached)
+    assert registry.backed_up_firsts == firsts
+
+
+@pytest.mark.parametrize("held_s", [None, 0.0])
+def test_a_relay_that_can_save_nothing_recalls_the_first_hosts_once_it_has_the_vote(
+    held_s: float | None,
+) -> None:
+    assert _keep_up(Mock(saved=[], vote=Mock(held_s=held_s)), "abc").called == (held_s is not None)

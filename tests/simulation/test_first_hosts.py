@@ -264,7 +264,6 @@ def test_a_relay_that_restarts_in_a_split_remembers_the_first_host(lost: str) ->
     _apart(_start_beyond_a_split, lost)
 
 
-@pytest.mark.xfail(strict=True, raises=_TwoFirstHostsError, reason="W33: its record is lost")
 def test_no_second_replica_forms_though_the_stores_never_heard_of_the_first() -> None:
     with patch.object(RegistryBackup, "_tell", return_value=0):  # Its next copy is not yet due.
         _apart(_start_beyond_a_split, "its disk")

@@ -7,7 +7,8 @@ claims back. Of two that do so at once, one is sure to see the other. The relays
 Two relays have no majority, and a host can't tell a dead one from one across a split. So it takes
 the lease only from all the relays, or from the one that has the region's *casting vote*, which a
 majority of the stores lend to one relay at a time. It renews the lease in the same way, until all
-the relays have it on record as the first host.
+the relays have it on record as the first host, and have told the stores, as they may lose their
+disks.
 
 From then on any one relay is enough. So a host that might *succeed* another, which has not been
 heard to resign, needs the word of all the relays that its lease has run out.

@@ -117,6 +117,7 @@ class WorkerRegistry:
         self._missed_a_sibling_at_s = self._began_at_s
         self._claims = Claims()
         self.vote = CastingVote()
+        self.backed_up_firsts: set[tuple[str, str]] = set()  # that would outlast this disk
         # Times here are on this relay's clock, since its idea of when the commit was may improve.
         # Those in the history's copies count from the commit.
         self._open = Recent[int, Spread](HISTORY_VERSIONS)
@@ -270,7 +271,9 @@ class WorkerRegistry:
                 with contextlib.suppress(Corrupt):
                     host = Host(said.name, row.address, said.part)
                     (there if now_s() - heard_at_s < _VOUCHED_S else silent).append(host)
-                    leading += [host] if said.is_first else []
+                    # The asker takes its own place here to mean that no relay can forget it.
+                    is_on_record = host != asked.host or _key(row) in self.backed_up_firsts
+                    leading += [host] if said.is_first and is_on_record else []
         if (last := asked.last_first) and (last.name, last.address) not in rows:
             silent.insert(0, last)  # This relay may have lost its disk.
         return there[:MAX_PARTS], leading[:MAX_PARTS], silent[:MAX_PARTS]

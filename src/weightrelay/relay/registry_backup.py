@@ -7,6 +7,7 @@ Those of listed replicas' hosts are kept too, since they say which is the first.
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Callable
 from urllib.parse import urlencode
 
@@ -55,12 +56,20 @@ class RegistryBackup:
         listed, sent_bytes = {worker.name for worker in self._client.cluster.workers}, 0
         saved = self._registry.saved
         rows = [it for it in saved if it.condition.name not in listed or it.condition.part]
-        if rows and len(self._recalled) < COPIES:
+        has_vote = self._registry.vote.held_s is not None  # It may soon give a lease by itself.
+        if (rows or has_vote) and len(self._recalled) < COPIES:
             await self._recalling.join(None, self._recall)
         elif rows or self._told:
             stores = addresses_of(self._client.cluster.stores)
             sent_bytes = sum(await asyncio.gather(*(self._tell(it, rows) for it in stores)))
+            self._registry.backed_up_firsts = self._firsts_on(stores)
         await asyncio.sleep(max(_LOOK_EVERY_S, sent_bytes / _BYTES_PER_S))
+
+    def _firsts_on(self, stores: list[str]) -> set[tuple[str, str]]:
+        """The first hosts that so many stores have been told of that any recall must find them."""
+        told = (row for it in stores if it in self._told for row in self._told[it][1])
+        counts = Counter((it.condition.name, it.address) for it in told if it.condition.is_first)
+        return {key for key, count in counts.items() if count > len(stores) - COPIES}
 
     async def _recall(self) -> None:
         """Only the newest copy counts. An older one would bring back workers that have left."""
