@@ -428,3 +428,4 @@
 - [x-the-page-s-traffic](x-the-page-s-traffic.md): The monitor's page made an idle link busy
 - [x-three-tests-for-known-issues](x-three-tests-for-known-issues.md): Three known issues that had no test (open)
 - [x-ok-beside-a-lost-log](x-ok-beside-a-lost-log.md): `status` and `wait` passed beside a lost log, though a worker reported it
+- [x-wait-and-an-empty-relay](x-wait-and-an-empty-relay.md): `wait` returned while a replaced relay held none of the head

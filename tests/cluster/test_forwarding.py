@@ -73,3 +73,21 @@ def test_a_region_whose_relays_lost_their_disks_is_sent_only_what_is_new(
     local.start("us-worker-1")
     trainer.assert_served(trainer.publish().number)
     assert local.network.link_bytes("us").down - before_bytes < 1_000_000
+
+
+def test_a_replaced_relay_says_that_it_is_filling_until_it_has_the_head(
+    launch: Launch, train: Train
+) -> None:
+    local = launch()
+    trainer = train(local, size_bytes=30_000_000)
+    trainer.assert_served((version := trainer.publish()).number)
+
+    def has_filled(relay: str) -> bool:
+        status = local.status(relay)
+        return status["version"] == version.number and not status["is_filling"]
+
+    wait_until(lambda: all(map(has_filled, RELAYS)))
+    local.wipe(RELAYS[0])
+    local.start(RELAYS[0])
+    wait_until(lambda: has_filled(RELAYS[0]))
+    assert local.status(RELAYS[0])["disk_bytes"] >= 0.99 * version.size_bytes

@@ -47,6 +47,7 @@ def reasons(name: str, lost_workers: int = 0, **changes: Any) -> list[str]:
         ("etcd", {"state": "unknown"}, "is unknown"),
         ("store", {"needs_a_second": True}, "can't yet vouch"),
         ("store", {"is_rotting": True}, "has found damage"),
+        ("relay", {"is_filling": True}, "is still copying"),
         ("worker", {"state": "starting", "members_tag": 6}, "goes by"),
         ("worker", {"state": "unreachable", "members_tag": 6}, "is silent"),
         ("worker", {"state": "unknown", "members_tag": None}, "is silent"),

@@ -88,6 +88,7 @@ class StoreReport(DiskReport, kw_only=True):
 
 class RelayReport(DiskReport, kw_only=True):
     workers: int = 0  # that are asking it for the head
+    is_filling: bool = False  # It has started, and is copying what the other relays have.
 
 
 class WorkerReport(NodeReport, kw_only=True):

@@ -56,6 +56,7 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
             store.bucket_version < version or store.bucket_oldest > oldest
         ):
             yield f"{store.name} has not yet found every version in the bucket"
+    yield from (f"{it.name} is still copying" for it in fleet_status.relays if it.is_filling)
     yield from unsafe_keeps(fleet_status)
     serving = [worker for worker in fleet_status.workers if worker.state == "serving"]
     yield from (f"{it.name} lacks version {version}" for it in serving if it.version < version)

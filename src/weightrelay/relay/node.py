@@ -152,6 +152,7 @@ class Relay:
             "state": "up" if ready else "unready",
             "region": self._node.region,
             "version": self._watcher.state.version,
+            "is_filling": self._prefetcher.is_filling,
             "disk_bytes": self._cache.blobs.files.used_bytes,
             "disk_free_bytes": self._cache.blobs.files.free_bytes(),
             "members_tag": self._client.cluster.members_tag,

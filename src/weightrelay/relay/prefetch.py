@@ -83,6 +83,7 @@ class Prefetcher:
         self._lost_version = 0  # the newest that another relay held whole when it failed
         # The head when it last had all the deltas that it wants.
         self._caught_up: Entry | None = None
+        self._untried = {self._fetch_deltas, self._fetch_keyframe}  # to the end, since its start
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._ended = EndedChain(link.fetcher, cache.held, lambda: self._caught_up, stall_s)
 
@@ -96,6 +97,11 @@ class Prefetcher:
                 partial(self._ended.watch, lambda: self._watcher.state, self._watcher.changes),
             ),
         )
+
+    @property
+    def is_filling(self) -> bool:
+        """Whether it has yet to copy what the other relays had as it started."""
+        return self._watcher.state.head is not None and bool(self._untried)
 
     def kept_state(self) -> LogState:
         """Without the chains that have ended, unless workers may still be on their way to one."""
@@ -176,7 +182,10 @@ class Prefetcher:
         await self._link.fetcher.changes.until(self._link.knows_siblings)
         state = self._watcher.state
         if state.head is not None:
-            await work(state)
+            try:
+                await work(state)
+            finally:
+                self._untried.discard(work)
         await self._watcher.changes.until(lambda: self._watcher.state.is_after(state), again_s)
 
     # Deltas.
