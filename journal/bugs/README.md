@@ -339,6 +339,7 @@
 - [x-logits-changed-unseen](x-logits-changed-unseen.md): Some ordinary ways to change the logits pass the trial (open)
 - [x-a-subclass-as-architecture](x-a-subclass-as-architecture.md): The callback names a subclass that vLLM can't start (open)
 - [x-a-fork-inside-a-pin](x-a-fork-inside-a-pin.md): A child that was forked inside a pin read later versions
+- [x-outages-added-up](x-outages-added-up.md): A rollout that kept gaining tokens ended its batch
 - [x-a-second-failure-ends-a-batch](x-a-second-failure-ends-a-batch.md): A long rollout's second failure ended its batch
 - [x-rollouts-drawn-again](x-rollouts-drawn-again.md): A rollout that started again favoured short replies
 - [x-sglang-refused-models](x-sglang-refused-models.md): SGLang was refused for OLMo 3, for dynamic rotary scaling, and for Llama in FP8 (K99)

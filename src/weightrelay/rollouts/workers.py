@@ -83,6 +83,7 @@ class _Requests:
         self.worker: str | None = None  # the last one, which has the tokens in its cache
         self.failure, self.deadline_s = "", now_s() + patience_s
         self.placed_at_s = 0.0  # when it got that worker
+        self._most_tokens = 0  # that it has had at a failure
 
     def with_options(self, **_: object) -> None:
         raise BadConfig("Workers takes no timeout, extra_query or extra_headers: leave them out")
@@ -90,13 +91,14 @@ class _Requests:
     async def post(self, route: str, *, body: object, cast_to: object) -> object:
         return await self._send(self, route, body)
 
-    def note_failure(self, failure: str) -> None:
-        """Patience begins anew at the first, which may come late in a long rollout. A long run
-        between two failures uses up only a share of it, so that endless ones still end."""
-        if self.failure:
+    def note_failure(self, failure: str, token_count: int = 0) -> None:
+        """Patience begins anew at the first, which may come late in a long rollout, and whenever
+        the rollout has got further than before. Any other long run between two failures uses up
+        only a share of it, so that endless ones still end."""
+        if self.failure and token_count <= self._most_tokens:
             self.deadline_s += max(0, now_s() - self.placed_at_s - _RUN_SHARE * self._patience_s)
         else:
-            self.deadline_s = now_s() + self._patience_s
+            self.deadline_s, self._most_tokens = now_s() + self._patience_s, token_count
         self.failure, self.worker = failure, None
 
 
@@ -181,7 +183,7 @@ class _Batch:
                     raise
                 if is_misconfigured and self._is_hopeless():
                     raise BadConfig(f"{worker}: {error}") from None
-                requests.note_failure(f"{worker}: {error}")
+                requests.note_failure(f"{worker}: {error}", progress.length)
                 if progress.length:
                     return progress.as_cut_reply()
             finally:
