@@ -336,7 +336,7 @@
 - [x-real-log-erased](x-real-log-erased.md): `run` erased the real log to join an empty one
 - [x-replicas-publish-half-of-the-experts](x-replicas-publish-half-of-the-experts.md): Ranks that were each other's replicas published half of the experts
 - [x-restore-with-a-machine-off](x-restore-with-a-machine-off.md): Under `run`, `restore` could not work with one machine off
-- [x-logits-changed-unseen](x-logits-changed-unseen.md): Some ordinary ways to change the logits pass the trial (open)
+- [x-logits-changed-unseen](x-logits-changed-unseen.md): Ordinary ways to change the logits passed the trial (in part open)
 - [x-a-subclass-as-architecture](x-a-subclass-as-architecture.md): The callback names a subclass that vLLM can't start (open)
 - [x-a-fork-inside-a-pin](x-a-fork-inside-a-pin.md): A child that was forked inside a pin read later versions
 - [x-outages-added-up](x-outages-added-up.md): A rollout that kept gaining tokens ended its batch

@@ -1,15 +1,32 @@
-# Some ordinary ways to change the logits pass the trial (open)
+# Ordinary ways to change the logits passed the trial
 
 **Found by** an independent test of the clients.
 
-**How it shows.** Eleven such models were published, and served as another policy. Among them are code that uses `self.device` or `lm_head.weight`, a patch under `functools.wraps` or under `Trainer`'s BF16, and hooks on a PEFT model.
+**How it showed.** Eleven models were published, and served with logprobs off by 0.5 to 2.3. Among them were code that uses `self.device` or `lm_head.weight`, a patch under `functools.wraps` or under `Trainer`'s BF16, hooks on a PEFT model or an inner layer, and `nn.GELU` in every MLP.
 
-**Cause.** `likeness.py` publishes whatever its trial overlooks or can't call.
+**Cause.** The trial looked for the trainer's code in a few places, and called it around stand-ins that had few of a model's attributes. It took an exception for "unchanged", and never tried a model twice.
 
-**Fix, of three.** The stand-ins have a parameter, so `self.device` works. Code is known as the trainer's by its globals, which `wraps` doesn't copy, and is looked for under a library's wrappers too.
+**Fix.** One rule: a twin of the model, with all of the trainer's code, must give the logits of the model that engines build, when both have the same made-up weights.
 
-**Still open, and not tried.** Code that uses `lm_head.weight`, hooks on inner layers or `with_kwargs`, hooks and patches on a PEFT model, and a replaced activation.
+| File | Its part |
+|---|---|
+| `own_code.py` | Code is the trainer's by its globals, in any layer, hook or class. A model with none, and no replaced layer, gets no trial. |
+| `twins.py` | It copies the layers and what that code reaches, closures and globals too. Libraries' sharding, compiling and autocast are left out. A part that raises is replaced by the plain one and logged, so it hides no other. A trial is repeated if any value that was copied has changed. |
+| `made_up.py` | Weights are views of 127 repeated numbers, so a product costs little at any width. The trial is in FP32 on a CPU, with copies of outside tensors, and no collectives. |
+| `reference.py` | If transformers itself was patched, the model's file is read again. |
 
-**Test.** `test_other_code_is_refused_only_if_it_changes_the_logits`, of which three cases are expected to fail.
+| Other designs | Why not |
+|---|---|
+| More attributes on the stand-ins | Tried. It mended three of the eleven, and can't see inner layers. |
+| A pass with the real weights | It enters FSDP's collectives and changes its state, and BF16's noise hides small changes. |
+| A narrow model | A steering vector has the real width. |
+| Comparing the operations | A fused layer has other ones, and computes the same. |
+| Refusing what raises | That refuses every sound kernel for a GPU. |
 
-**Cost.** More models get a trial at their first publish. Not measured.
+Two wrong guesses: with 509 numbers, DeepSeek-V3's first trial took 50 s. And states from the weights' own sequence gave one token a logit so large that all other chances vanished.
+
+**Still open.** Code that can't run on a CPU, or acts only on texts that the trial doesn't have, such as long ones. Code inside a LoRA layer, as the twin has no adapter. A wrapper's changes to the model's inputs are not judged.
+
+**Tests.** `tests/engines/test_likeness.py`, and `test_other_code_is_refused_only_if_it_changes_the_logits`.
+
+**Cost.** COSTS

@@ -708,14 +708,7 @@ def test_a_wrapper_that_distils_is_taken_and_keeps_its_baseline() -> None:
     assert (published(wrapper), wrapper.baseline) == (published(wrapper.net), 0)
 
 
-def unseen(way: str) -> Any:
-    mark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no trial sees it")
-    return pytest.param(way, marks=mark)
-
-
-@pytest.mark.parametrize(
-    "way", ["device", "wraps", "autocast", *map(unseen, ["weight", "norm", "with_kwargs"])]
-)
+@pytest.mark.parametrize("way", ["device", "wraps", "autocast", "weight", "norm", "with_kwargs"])
 def test_other_code_is_refused_only_if_it_changes_the_logits(way: str) -> None:
     def heated(heat: float) -> Any:
         old = (model := tiny_model()).forward

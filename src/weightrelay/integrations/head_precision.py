@@ -13,8 +13,7 @@ from typing import Any, Self
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from weightrelay.publisher.torch.likeness import PRODUCTS
-
+PRODUCTS = {"linear", "matmul", "__matmul__", "__rmatmul__", "mm", "addmm", "bmm", "einsum"}
 _COPIES = {"to", "type", "bfloat16", "half", "contiguous", "clone"}
 # An older torch would stop compiling while it is watched.
 _SEES_COMPILED_CODE = hasattr(TorchDispatchMode, "ignore_compile_internals")

@@ -1,306 +1,300 @@
 """Whether the trainer's own code changes the logits, which no engine would do.
 
-A wrapper, a subclass or a hook needs no tensor to scale, cap or mask them. So such code is called
-once, on a copy of its module, around stand-ins that give known logits. It never sees the weights.
+The rule: a twin of the model, with all such code in it, must give the logits of the model that
+engines build, when both have the same made-up weights. Code that can't be called with token ids
+alone, as a wrapper's, is tried around layers that ignore their inputs. No trial sees the weights.
+See journal/bugs/x-logits-changed-unseen.md.
 """
 
-import copy
-import dis
-import re
+import json
+import threading
+import warnings
 import weakref
-from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from functools import partial
-from itertools import islice, pairwise
-from types import ModuleType
+from functools import lru_cache, partial
 from typing import Any
 
 import torch
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.torch.blanks import architecture_of
-from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED, Policy, is_from_transformers
+from weightrelay.publisher.torch.blanks import settings_of
+from weightrelay.publisher.torch.made_up import apart, made_up_states
+from weightrelay.publisher.torch.own_code import HOOKS, has_own_parts, is_own, own_methods
+from weightrelay.publisher.torch.policy import Policy, is_from_transformers
+from weightrelay.publisher.torch.reference import (
+    own_attention,
+    patches_of,
+    reference_of,
+    served_class,
+)
+from weightrelay.publisher.torch.settings import heeded_settings
 from weightrelay.publisher.torch.shortcut import from_the_call_on
 from weightrelay.publisher.torch.trial_inputs import SHAPE, Forgiving, trial_inputs
+from weightrelay.publisher.torch.twins import Twins, counterparts, is_replaced
+from weightrelay.runtime.logging import logger
 
-PRODUCTS = {"linear", "matmul", "__matmul__", "__rmatmul__", "mm", "addmm", "bmm", "einsum"}
-# Their hooks and layers shard, move or quantise, and may enter collectives.
-_LIBRARIES = {"torch", "transformers", "accelerate", "deepspeed", "peft", "trl", "liger_kernel"}
-_LIBRARIES |= {"bitsandbytes", "compressed_tensors", "torchao", "tokenizers"}
-# Modules that were not seen to change the logits, and the trainer's code that was in them.
-_TRIED = weakref.WeakKeyDictionary[Any, list[object]]()
-_IN_PLACE = re.compile(r"STORE_SUBSCR |STORE_ATTR logits|BINARY_OP .+=|LOAD_\w+ .*\b[a-z]\w*_\b.*")
-_LIKELY, _NEGLIGIBLE = -12, -40  # logprobs
-_ROUNDING = 0.5  # A wrapper may cast logprobs, which reach -90 here, to BF16.
+_PASSED = weakref.WeakKeyDictionary[Any, list[object]]()  # each module's `Twins.facts`
+_TOKENS = 2, 4  # texts, and the length of each
+_TOLERANCE = 0.1  # of logprobs that span 60 or more
+_NEGLIGIBLE, _UNDERFLOW = -12, -104  # logprobs
 _NORMALISERS = {"softmax", "log_softmax", "logsumexp", "cross_entropy"}
 
 
 def check_keeps_the_logits(root: Any, policy: Policy) -> None:
-    names, model = policy.path.split(".") if policy.path else [], policy.model
-    if not (size := getattr(model.config.get_text_config(), "vocab_size", None)):
-        return
-    for depth, name in enumerate(names):
-        wrapper = root.get_submodule(".".join(names[:depth]))
-        if wrapper in _TRIED or name in WRAPPED or isinstance(wrapper, PARALLEL):
-            continue
-        if _changes_logits(wrapper, name, model, size):
-            raise BadWeights(
-                f"this {type(wrapper).__name__} changes the logits of the model in it, and no"
-                " engine would: if your requests make up for that, publish that model itself"
-                " (PublishCallback takes it as policy=)"
-            )
-        _TRIED[wrapper] = []
-    head = model.get_output_embeddings()
-    if head is None or (code := _trainers_code_in(model, head)) == _TRIED.get(model, []):
-        return
-    if _changes_its_logits(model, head, size):
-        raise BadWeights(
-            f"a subclass, a hook or the head of this {type(model).__name__} changes its logits, and"
-            " no engine would: do that in the loss, or if your requests make up for it, publish"
-            " the state_dict()"
-        )
-    _TRIED[model] = code
+    try:
+        _check(root, policy)
+    except BadWeights:
+        raise
+    except Exception as error:  # A model may hold anything, and not all of it can be copied.
+        _say_untried(root, error)
 
 
-def _trainers_code_in(model: Any, head: Any) -> list[object]:
-    hooks = (*_hooks_of(head), *_hooks_of(model), *_hooks_of(head, "_forward_pre_hooks"))
-    return list(
-        filter(
-            None, map(_trainers_code, (model.forward, type(model).forward, head.forward, *hooks))
-        )
+def _say_untried(module: Any, error: Exception) -> None:
+    """A refusal would stop every sound model that has a kernel for a GPU."""
+    logger.warning(
+        "can't tell whether code in this %s changes the logits, as its trial raised %r",
+        type(module).__name__,
+        error,
     )
 
 
-def _trainers_code(function: Any) -> Any:
-    """None if it is a library's, and so is all that it wraps."""
-    while isinstance(function, partial):
-        function = function.func
-    wrapped = getattr(function, "__wrapped__", None)
-    if not hasattr(function, "__code__"):
-        function = type(function).__call__
-    # `functools.wraps` copies another function's `__module__`, but not its globals.
-    package = getattr(function, "__globals__", {}).get("__name__", "").partition(".")[0]
-    if package in _LIBRARIES:
-        return None if wrapped is None else _trainers_code(wrapped)
-    return getattr(function, "__code__", None)
+def _check(root: Any, policy: Policy) -> None:
+    model = policy.model
+    if not getattr(model.config.get_text_config(), "vocab_size", None):
+        return
+    kind = served_class(model)
+    patches = patches_of(kind)
+    reference_for = partial(reference_of, kind, is_patched=bool(patches))
+    patches = [*filter(is_own, patches), *own_attention(model.config.get_text_config())]
+    reference = reference_for(settings_of(model))
+    path = next(path for path, it in root.named_modules() if it is model).split(".")
+    around = {root.get_submodule(".".join(path[:n])): it for n, it in enumerate(path) if it}
+    is_usual = model.get_output_embeddings() is None or not (
+        patches or _has_own_code(model, reference)
+    )
+    for module in (*[model] * (not is_usual), *around):
+        is_outside = module is not model and module not in policy.module.modules()
+        if not (module is model or _is_worth_a_trial(module, is_outside)):
+            continue
+        trial = partial(_Trial, module, around.get(module), model, not is_outside)
+        (twins := Twins(module, model, reference)).of(patches)
+        if twins.facts == _PASSED.get(module):
+            continue
+        # Layers may not have heeded an edit of the configuration, and then no engine is told of it.
+        if trial(reference).differs() and (
+            (heeded := heeded_settings(model)) == json.loads(settings_of(model))
+            or trial(reference_for(json.dumps(heeded))).differs()
+        ):
+            raise _refusal(module, is_outside)
+        _PASSED[module] = twins.facts
 
 
-def _hooks_of(layer: Any, kind: str = "_forward_hooks") -> list[Any]:
-    """Those that may change a value. One that only adds to a record is left alone."""
+def _has_own_code(model: Any, reference: Any) -> bool:
+    layers = list(model.modules())
+    return (
+        any(map(own_methods, set(map(type, layers))))
+        or any(map(has_own_parts, layers))
+        or any(is_replaced(*pair) for pair in counterparts(model, reference).items())
+    )
 
-    def may_change(code: Any) -> bool:
-        steps = list(dis.get_instructions(code))
-        # A record is in a closure, a global or a leading argument, and a value in another local.
-        values = code.co_varnames[max(code.co_argcount - 1, 0) :]
-        starts = {_start_of(it) for it in steps if "LOAD_FAST" in it.opname and it.argval in values}
-        return any(
-            (b.opname == "RETURN_VALUE" and a.opname != "LOAD_CONST")
-            or (_IN_PLACE.fullmatch(f"{b.opname} {b.argrepr}") and _start_of(b) in starts)
-            for a, b in pairwise(steps)
+
+def _is_worth_a_trial(wrapper: Any, is_outside: bool) -> bool:
+    home = next(it for it in type(wrapper).__mro__ if "forward" in vars(it)).__module__
+    computes = is_outside and not home.startswith(("torch.", "peft."))
+    return computes or has_own_parts(wrapper) or "forward" in own_methods(type(wrapper))
+
+
+def _refusal(module: Any, is_outside: bool) -> BadWeights:
+    if is_outside:
+        return BadWeights(
+            f"this {type(module).__name__} changes the logits of the model in it, and no engine"
+            " would: if your requests make up for that, publish that model itself"
+            " (PublishCallback takes it as policy=)"
         )
-
-    hooks = getattr(layer, kind).values()
-    return [it for it in hooks if (code := _trainers_code(it)) and may_change(code)]
-
-
-def _start_of(step: dis.Instruction) -> object:
-    """Where its expression begins in the source."""
-    return step.positions and (step.positions.lineno, step.positions.col_offset)
+    return BadWeights(
+        f"a subclass, a hook, a patch or a replaced layer of this {type(module).__name__} changes"
+        " its logits, and no engine would: do that in the loss, or if your requests make up for"
+        " it, publish the state_dict()"
+    )
 
 
-def _in_eval(layer: Any) -> Any:
-    """What happens only in training, as dropout does, is no part of the policy."""
-    (layer := _copy_of(layer)).training = False
-    return layer
+class _Trial:
+    """Of a module that is the model, or holds it in its part of that name."""
 
+    def __init__(
+        self, module: Any, part: str | None, model: Any, takes_ids: bool, reference: Any
+    ) -> None:
+        self._module, self._part, self._model, self._takes_ids = module, part, model, takes_ids
+        self._reference = reference
+        self._failures: list[Exception] = []
 
-def _changes_its_logits(model: Any, head: Any, size: int) -> bool:
-    """Compared with its class in transformers, which may scale or cap them as engines do too."""
-    ids, known = torch.ones(SHAPE, dtype=torch.long), _known_logits(size)
+    def differs(self) -> bool:
+        verdict = None
+        with _without_the_real(self._module), warnings.catch_warnings(action="ignore"):
+            if self._takes_ids:
+                verdict = self._with_every_layer()
+            if verdict is None:
+                verdict = self._with_the_head_alone()
+        if not verdict and self._failures:
+            _say_untried(self._module, self._failures[0])
+        return bool(verdict)
 
-    def hooked(layer: Any, given: Any, made: Any) -> Any:
-        for hook in _hooks_of(layer):
-            made = made if (new := hook(_in_eval(layer), (given,), made)) is None else new
-        return made
+    def _twins(self) -> Twins:
+        return Twins(self._module, self._model, self._reference)
 
-    with suppress(Exception), _apart():  # It is anyone's code.
-        states, logits = _states_of(model), known.repeat(*SHAPE, 1)
-        for hook in _hooks_of(head, "_forward_pre_hooks"):
-            states = (
-                states if (new := hook(_in_eval(head), (states,))) is None else _parts_of(new)[0]
-            )
-        if not (states == 1).all():
-            return True
-        if _trainers_code(head.forward) and {*dict(head.named_parameters())} <= {"weight", "bias"}:
-            with _Multiplying(logits, getattr(head, "bias", None)):
-                logits = head.forward(states)
-        # A patched `forward` is bound to the model itself, so no copy would do.
-        tried = model if _trainers_code(vars(model).get("forward")) else _in_eval(model)
-        forward = model.forward if tried is model else partial(type(model).forward, tried)
-        logits = hooked(head, states, logits)
-        for given in islice(trial_inputs(model), 1 if tried is model else None):
-            with suppress(Exception):
-                forgiving = Forgiving(until=partial(_has_called_a_part, tried))
-                with _around(tried, logits.clone()), forgiving:
-                    made = hooked(model, ids, forward(**given))
-                return _are_others(_parts_of(made), _after_the_head(model, known)) is True
-    return False
+    def _with_every_layer(self) -> bool | None:
+        config, verdicts = self._model.config.get_text_config(), list[bool | None]()
+        ids = _ids_for(config.vocab_size)
+        if (right := self._attempt(partial(_logits_of, self._reference))) is None:
+            return None
 
+        def verdict_on(call: Callable[[Twins], Any]) -> bool | None:
+            made = self._attempt(partial(call, twins := self._twins()), [])
+            self._failures += twins.failures
+            found = [it for it in _parts_of(made) if getattr(it, "shape", None) == right.shape]
+            # In each text, since a rounding may send one token to another expert.
+            texts = ([_agree(*it) for it in zip(one, right, strict=True)] for one in found)
+            return not any(map(any, texts)) if found else None
 
-def _has_called_a_part(model: Any) -> bool:
-    return any(it.calls for it in model._modules.values())
+        usual = {"input_ids": ids, "attention_mask": torch.ones_like(ids)}
+        verdicts.append(verdict_on(lambda it: it.root(**usual)))
+        if has_own_parts(self._module) or own_methods(type(self._module)):
+            verdicts.append(verdict_on(lambda it: it.root(**usual, labels=ids)))
+        if verdicts.count(None) == len(verdicts):
+            verdicts.append(verdict_on(lambda it: it.root(ids)))
+        if verdicts.count(None) < len(verdicts):
+            return any(verdicts)
+        forward = type(self._reference).forward
+        return verdict_on(lambda it: forward(it.of(self._model), **usual)) or None
 
-
-def _after_the_head(model: Any, logits: Any) -> Any:
-    """What its class in transformers makes of one token's. That may raise anything."""
-    with _around(tried := _copy_of(model), logits.repeat(*SHAPE, 1)):
-        ids = torch.ones(SHAPE, dtype=torch.long)
-        return architecture_of(model).forward(tried, input_ids=ids).logits[0, 0]
-
-
-@contextmanager
-def _around(model: Any, logits: Any) -> Iterator[None]:
-    own, stand_ins = model._modules, _stand_ins_for(model, logits)
-    for it in stand_ins.values():  # A model's `device` and `dtype` are its first parameter's.
-        it.placed = torch.nn.Parameter(torch.zeros(()))
-    try:
-        model._modules = stand_ins
-        yield
-    finally:
-        model._modules = own
-
-
-def _stand_ins_for(model: Any, logits: Any) -> dict[str, Any]:
-    """For its backbone, and for a head that gives these logits."""
-    head, states = model.get_output_embeddings(), _States(_states_of(model))
-    parts = model._modules.items()
-    return {name: _StandIn(logits if it is head else states, model.config) for name, it in parts}
-
-
-def _states_of(model: Any) -> Any:
-    return torch.ones(*SHAPE, model.config.get_text_config().hidden_size)
-
-
-def _changes_logits(wrapper: Any, name: str, model: Any, size: int) -> bool:
-    """False too if it can't be called, or neither returns scores of tokens nor normalises any."""
-    own, forward = _known_logits(size), type(wrapper).forward
-    calls: list[Callable[[Any], Any]] = [partial(forward, **it) for it in trial_inputs(wrapper)]
-    for call in [*calls, lambda tried: from_the_call_on(forward, name)(tried)]:
-        with suppress(Exception):
-            right, *both = _scores_in_a_call(wrapper, name, model, call, own)
-            for scores in both:
+    def _with_the_head_alone(self) -> bool | None:
+        """None if it can't be called, or neither returns scores of tokens nor normalises any."""
+        plain = self._model if self._reference is None else self._reference
+        _ignoring_inputs(twin := Twins(plain, plain, self._reference).root, [])
+        ids = torch.ones(SHAPE, dtype=torch.long, device="cpu")
+        if (right := self._attempt(lambda: twin(input_ids=ids).logits[0, 0].detach())) is None:
+            return None
+        failures: list[Exception] = []
+        calls: list[Callable[[Any], Any]] = [
+            partial(lambda given, tried: tried(**given), it) for it in trial_inputs(self._module)
+        ]
+        calls.append(partial(_from_its_call_on, self._part or "model"))
+        for call in calls:
+            for scores in self._scores_in(call, right, failures):
                 if (are_others := _are_others(scores, right)) is not None:
                     return are_others
-    return False
+        self._failures += failures * (len(failures) == len(calls))
+        return None
+
+    def _scores_in(
+        self, call: Callable[[Any], Any], right: Any, failures: list[Exception]
+    ) -> tuple[list[Any], list[Any]]:
+        """What the module returns, and what it normalises, as for a loss."""
+        twins, called, others = self._twins(), list[object](), right.flip(0)
+        tried, model, normalising = twins.root, twins.of(self._model), _Normalising()
+        _ignoring_inputs(model, called, None if tried is model else right)
+        inner = set(model.modules())
+        for other in [it for it in tried.modules() if is_from_transformers(it)]:
+            if other not in inner and model not in other.modules():
+                _ignoring_inputs(other, [], others, is_the_policy=False)
+                inner |= set(other.modules())
+
+        def run() -> Any:
+            with Forgiving(until=lambda: bool(called)), normalising:
+                return call(tried)
+
+        made = _parts_of(self._attempt(run, failures))
+        return [it for it in made if not _is_all(it, others)], normalising.scores
+
+    def _attempt(self, call: Callable[[], Any], failures: list[Exception] | None = None) -> Any:
+        try:
+            with apart():
+                return call()
+        except Exception as error:  # It is anyone's code.
+            (self._failures if failures is None else failures).append(error)
+            return None
 
 
-def _known_logits(size: int) -> Any:
-    return torch.linspace(-40, 40, size)
+def _ids_for(size: int) -> Any:
+    """Special tokens are at either end of a vocabulary."""
+    draws = torch.Generator().manual_seed(0)
+    return torch.randint(size // 4, size - size // 4, _TOKENS, generator=draws, device="cpu")
 
 
-def _are_others(values: list[Any], logits: Any) -> bool | None:
-    """Whether none of them gives the tokens the same chances. None if none is of tokens at all."""
-    size, own = len(logits), logits.detach().cpu().float().log_softmax(-1)
-    found = [
-        _as_logprobs(it.detach().cpu().float().movedim(_last_axis_of(size, it), -1))
-        for it in values
-        if torch.is_tensor(it) and it.dim() > 1 and size in it.shape and it.numel()
-    ]
-    return not any(_agree(it, own) for it in found) if found else None
+@lru_cache(maxsize=2)
+def _logits_of(reference: Any) -> Any:
+    logits = reference(input_ids=_ids_for(reference.config.get_text_config().vocab_size)).logits
+    if logits.isnan().any():
+        raise ArithmeticError("made-up weights give this architecture no logits")
+    return logits
 
 
-def _agree(logprobs: Any, own: Any) -> bool:
-    """A chance that is next to nothing may have underflowed, or had an epsilon added."""
-    tail, is_likely = logprobs[..., own < _NEGLIGIBLE], own > _LIKELY
-    if tail.numel() and tail.allclose(tail.max(), atol=0.01):
-        logprobs, own = logprobs[..., is_likely], own[is_likely]
-    return bool(logprobs.allclose(own, atol=_ROUNDING))
-
-
-def _parts_of(made: Any) -> list[Any]:
-    made = list(made.values()) if isinstance(made, Mapping) else made
-    return list(made) if isinstance(made, list | tuple) else [made]
+def _from_its_call_on(part: str, tried: Any) -> Any:
+    return from_the_call_on(tried.forward.__func__, part)(tried)
 
 
 @contextmanager
-def _apart() -> Iterator[None]:
-    """From the trainer's random numbers, and from whether it needs gradients."""
-    with torch.random.fork_rng(devices=[]), torch.inference_mode(False), torch.enable_grad():
+def _without_the_real(module: Any) -> Iterator[None]:
+    """Code may still reach a real layer, through a library's object. That may be sharded."""
+    real, thread = set(module.modules()), threading.current_thread()
+
+    def stop(layer: Any, _: Any) -> None:
+        if layer in real and threading.current_thread() is thread:
+            raise RuntimeError("it calls the real model")
+
+    with torch.nn.modules.module.register_module_forward_pre_hook(stop):
         yield
 
 
-def _copy_of(value: Any, depth: int = 2) -> Any:
-    """With lists, tensors and the like of its own, in which a forward pass may keep a record."""
-    made = copy.copy(value)
-    held = made if isinstance(made, dict) else getattr(made, "__dict__", {})
-    for name, it in list(held.items()) if depth and made is not value else ():
-        is_plain = type(it).__module__.partition(".")[0] not in _LIBRARIES and not (
-            callable(it) or isinstance(it, ModuleType) or hasattr(type(it), "__del__")
-        )
-        if is_plain and (isinstance(it, list | dict | set | deque) or hasattr(it, "__dict__")):
-            with suppress(Exception):  # Not everything can be copied.
-                held[name] = _copy_of(it, depth - 1)
-        elif type(it) is torch.Tensor:
-            with suppress(RuntimeError):  # Some backends have no storage, and FSDP1 frees its own.
-                if it.untyped_storage().nbytes():
-                    held[name] = it.detach().clone()
-    return made
-
-
-def _scores_in_a_call(
-    wrapper: Any, name: str, model: Any, call: Callable[[Any], Any], own: Any
-) -> tuple[Any, list[Any], list[Any]]:
-    """The model's logits, what the wrapper returns, and what it normalises, as for a loss."""
+def _ignoring_inputs(
+    model: Any, called: list[object], logits: Any = None, is_the_policy: bool = True
+) -> None:
+    """A twin's layers before the head then give the same states for any token. With `logits`, it
+    gives those without its own code."""
     from transformers.modeling_outputs import CausalLMOutputWithPast
 
-    config, head = model.config, model.get_output_embeddings()
-    givers: list[Any] = []  # of logits
+    width = getattr(model.config.get_text_config(), "hidden_size", 1)
+    states, head = made_up_states(width), model.get_output_embeddings()
 
-    def giving(logits: Any) -> Any:
-        states = (torch.zeros(*SHAPE, config.get_text_config().hidden_size),)
-        logits, loss = logits.repeat(*SHAPE, 1), torch.zeros(())
-        output = CausalLMOutputWithPast(logits=logits, hidden_states=states)
-        vars(output)["loss"] = loss  # It is no item, so that the logits stay the first.
-        made: object = _StandIn(output, config, model)
-        backbone, last = _StandIn(_States(*states), config), _StandIn(logits, config)
-        parts = {
-            n: last if it is head else _StandIn(_States(*states), config, it)
-            for n, it in model.named_children()
-        }
-        vars(made).update(parts, get_decoder=lambda: backbone, get_output_embeddings=lambda: last)
-        givers.extend([made, last])
+    def spread(row: Any) -> Any:
+        return row.repeat(*SHAPE, 1).requires_grad_(is_the_policy).clone()
+
+    def give(layer: Any, make: Callable[[], Any], counts: bool) -> None:
+        def forward(*_: Any, **__: Any) -> Any:
+            called.extend([layer] * counts)
+            return make()
+
+        vars(layer).update({"forward": forward} | {kind: {} for kind in HOOKS})
+
+    def output() -> Any:
+        made = CausalLMOutputWithPast(logits=spread(logits), hidden_states=(spread(states),))
+        vars(made)["loss"] = torch.zeros(())  # It is no item, so that the logits stay the first.
         return made
 
-    def in_place_of(part: Any) -> Any:
-        """A value head or a reference model may be sharded, and must enter no collective."""
-        if part is None or _is_a_function(part):
-            return part
-        is_a_model = any(map(is_from_transformers, part.modules()))
-        return giving(own.flip(0)) if is_a_model else _StandIn(torch.zeros(*SHAPE, 1), config)
-
-    made, normalising, whole_calls = None, _Normalising(), list[object]()
-    with suppress(Exception), _apart():  # It is anyone's code.
-        tried = _copy_of(wrapper)
-        tried._modules = {n: in_place_of(it) for n, it in wrapper._modules.items()}
-        tried._modules[name] = giving(own.clone().requires_grad_())
-        whole_calls = tried._modules[name].calls
-        with Forgiving(until=lambda: any(it.calls for it in givers)), normalising:
-            made = call(tried)
-    right = own if whole_calls else _after_the_head(model, own)
-    return right, [it for it in _parts_of(made) if not _is_all(it, own.flip(0))], normalising.scores
+    of_the_head = set() if head is None else set(head.modules())
+    for layer in (it for it in model.modules() if of_the_head.isdisjoint(it.modules())):
+        if any(map(is_from_transformers, layer.modules())):
+            give(layer, lambda: _States(spread(states)), counts=True)
+        else:
+            give(layer, partial(spread, states), counts=False)
+    for name in (it for it in dir(type(model)) if it.startswith("get_") and "features" in it):
+        vars(model)[name] = lambda *_, **__: spread(states)
+    if logits is not None:
+        give(model, output, counts=True)
+    if head is not None and not is_the_policy:
+        give(head, partial(spread, logits), counts=False)
 
 
-def _is_all(value: Any, row: Any) -> bool:
-    return (
-        torch.is_tensor(value)
-        and value.shape[-1:] == row.shape
-        and bool((value.to(row) == row).all())
-    )
+class _States(list[Any]):
+    """In place of any backbone's output."""
 
+    def __init__(self, last: Any) -> None:
+        super().__init__([last])
+        self.last_hidden_state, self.hidden_states = last, (last,)
 
-def _last_axis_of(size: int, scores: Any) -> int:
-    return max(axis for axis, it in enumerate(scores.shape) if it == size)
+    def __getattr__(self, _: str) -> None:
+        return None
 
 
 class _Normalising(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -316,56 +310,39 @@ class _Normalising(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         return function(*args, **(kwargs or {}))
 
 
-class _Multiplying(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
-    """Every product is the known logits, with the bias in them, and is not computed."""
-
-    def __init__(self, logits: Any, bias: Any) -> None:
-        super().__init__()
-        self._logits, self._bias = logits, bias
-
-    def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
-        args = [torch.zeros(len(it)) if it is self._bias is not None else it for it in args]
-        return self._logits if function.__name__ in PRODUCTS else function(*args, **(kwargs or {}))
+def _parts_of(made: Any) -> list[Any]:
+    """Its tensors."""
+    with suppress(AttributeError):
+        made = made if isinstance(made, Mapping) or torch.is_tensor(made) else made.logits
+    made = list(made.values()) if isinstance(made, Mapping) else made
+    if isinstance(made, list | tuple):
+        return [part for it in made for part in _parts_of(it)]
+    return [made] * torch.is_tensor(made)
 
 
-class _States(list[Any]):
-    """In place of any backbone's output."""
-
-    def __init__(self, last: Any) -> None:
-        super().__init__([last])
-        self.last_hidden_state = last
-
-    def __getattr__(self, _: str) -> None:
-        return None
+def _is_all(value: Any, row: Any) -> bool:
+    return value.shape[-1:] == row.shape and bool((value.to(row) == row).all())
 
 
-def _is_a_function(layer: Any) -> bool:
-    """As `torch.nn.Tanh` is."""
-    return type(layer).__module__ == torch.nn.Tanh.__module__ and not list(layer.parameters())
+def _are_others(values: list[Any], logits: Any) -> bool | None:
+    """Whether none of them gives the tokens the same chances. None if none is of tokens at all."""
+    size = len(logits)
+    found = [
+        it.movedim(max(axis for axis, length in enumerate(it.shape) if length == size), -1)
+        for it in values
+        if it.dim() > 1 and size in it.shape and it.numel()
+    ]
+    return not any(_agree(it, logits) for it in found) if found else None
 
 
-def _as_logprobs(scores: Any) -> Any:
+def _agree(scores: Any, logits: Any) -> bool:
+    scores = scores.detach().float()
     are_chances = scores.min() >= 0 and (scores.sum(-1) - 1).abs().max() < 0.01
-    return scores.log() if are_chances else scores.log_softmax(-1)
-
-
-class _StandIn(torch.nn.Module):  # type: ignore[misc]
-    def __init__(self, output: object, config: Any, real: object = None) -> None:
-        super().__init__()
-        object.__setattr__(self, "real", real)  # It must be no part of this module.
-        self.output, self.config, self.calls = output, config, list[object]()
-        self.device, self.dtype = torch.get_default_device(), torch.float32
-
-    def forward(self, *inputs: object, **_: object) -> object:
-        self.calls.append(inputs)
-        return self.output
-
-    def __getattr__(self, name: str) -> Any:
-        """The real module's other layers give states, as do methods like `get_image_features`."""
-        with suppress(AttributeError):
-            return super().__getattr__(name)
-        real = None if name.startswith("_") else getattr(self.real, name)
-        if not (isinstance(real, torch.nn.Module) or name.startswith("get_")):
-            raise AttributeError(name)
-        part = _StandIn(_states_of(self), self.config, real)
-        return (lambda: part) if name == "get_input_embeddings" else part
+    made = scores.log() if are_chances else scores.log_softmax(-1)
+    right = logits.detach().log_softmax(-1).expand_as(made)
+    is_close = (made - right).abs() <= _TOLERANCE
+    # Chances that are next to nothing may have underflowed, or had an epsilon added.
+    floor = made.min().clamp(min=_UNDERFLOW)
+    if floor < _NEGLIGIBLE and made[right < floor - 5].allclose(made.min(), atol=_TOLERANCE):
+        is_close |= right < floor + 5
+    return bool(is_close.all())

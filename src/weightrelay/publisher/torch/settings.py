@@ -54,6 +54,14 @@ def corrector_for(model: Any, are_given: bool = True) -> Callable[[Files], Files
     return correct
 
 
+def heeded_settings(model: Any) -> Settings:
+    """Without the edits of its configuration that its layers never saw."""
+    from weightrelay.publisher.torch.late_edits import heeded  # It imports transformers.
+
+    live = json.loads(settings_of(model))
+    return heeded(model, live, live, _counts)
+
+
 def _held_by_layers(model: Any, settings: str) -> tuple[object, ...]:
     """They may be edited between two steps. A trainer's own attributes, such as counters, don't
     count."""
