@@ -8,7 +8,9 @@ Found by reading [the first fix](w39-callback-s-head-and-last-weights.md), and s
 
 Running the first step uncompiled was the other option, but a loss that is compiled to save memory might not fit. The gradient's low bits can't tell: a fused loss adds its BF16 products up in FP32.
 
-**Still open.** A kernel that multiplies by itself, as one in Triton may, shows torch no product. It is given the FP32 weight whether or not it rounds it.
+**A kernel that multiplies by itself,** as one in Triton may, shows torch no product. So if none was seen, the loss's graph is searched for a hand-written function that takes the FP32 weight beside FP32 states, and is not seen to round it (`test_a_product_in_a_kernel_of_one_s_own_is_seen`). If it rounds both unseen, the head is kept in FP32 needlessly.
+
+**Still open.** A kernel that is given states in 16 bits. One that widens them and one that rounds the weight get the same arguments, so the usual, second kind is assumed.
 
 **Test.** `test_a_product_in_compiled_code_is_seen`, `test_compiled_code_that_only_generates_in_fp32_keeps_no_head`.
 

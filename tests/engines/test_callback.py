@@ -574,14 +574,32 @@ def test_compiled_code_that_only_generates_in_fp32_keeps_no_head() -> None:
     assert not watcher.is_in_fp32
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W39: torch doesn't compute it")
-def test_a_product_in_a_kernel_of_one_s_own_is_seen() -> None:
+def is_a_kernel_s_product_kept(rounded: str) -> bool:
+    def given(tensor: Any, name: str) -> Any:
+        return tensor.bfloat16() if name == rounded else tensor
+
     class Kernel(torch.autograd.Function):  # type: ignore[misc]
         @staticmethod
         def forward(_: Any, states: Any, weight: Any) -> Any:
-            return torch.from_numpy(states.numpy() @ weight.detach().numpy().T)
+            weight = given(weight.detach(), "the weight inside")
+            return torch.from_numpy(states.detach().float().numpy() @ weight.float().numpy())
 
-    head = torch.nn.Linear(2, 2)
+        @staticmethod
+        def backward(*_: Any) -> tuple[None, None]:
+            return None, None
+
+    head, states = torch.nn.Linear(2, 2), torch.ones(1, 2, requires_grad=True)
     with HeadWatcher(head) as watcher:
-        Kernel.apply(torch.ones(1, 2), head.weight)
-    assert watcher.is_in_fp32
+        made = Kernel.apply(given(states, "the states"), given(head.weight.T, "the weight"))
+        made.sum().backward()
+    return bool(watcher.is_in_fp32)
+
+
+@pytest.mark.parametrize("rounded", ["nothing", "the weight", "the weight inside"])
+def test_a_product_in_a_kernel_of_one_s_own_is_seen(rounded: str) -> None:
+    assert is_a_kernel_s_product_kept(rounded) == (rounded == "nothing")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W39: torch doesn't compute it")
+def test_a_kernel_that_widens_its_states_by_itself_is_seen() -> None:
+    assert is_a_kernel_s_product_kept("the states")

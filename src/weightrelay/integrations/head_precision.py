@@ -4,6 +4,7 @@ Under mixed precision an FP32 parameter is usually a master, which autocast roun
 But RL trainers often turn autocast off for the head, and only what their code does shows that.
 """
 
+import re
 import threading
 import weakref
 from collections.abc import Callable
@@ -15,6 +16,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 PRODUCTS = {"linear", "matmul", "__matmul__", "__rmatmul__", "mm", "addmm", "bmm", "einsum"}
 _COPIES = {"to", "type", "bfloat16", "half", "contiguous", "clone"}
+_VIEWS = re.compile(r"(T|Transpose|Permute|View|UnsafeView|Clone|Slice|Alias)Backward\d")
 # An older torch would stop compiling while it is watched.
 _SEES_COMPILED_CODE = hasattr(TorchDispatchMode, "ignore_compile_internals")
 
@@ -29,6 +31,7 @@ class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         # Generating may be done in another precision, and comes before any gradient is needed.
         self._is_in_the_loss = False
         self._has_learnt = False  # from a product with a gradient, which outweighs a metric's
+        self._is_rounded = False  # within a function of autograd's
         self._copies = weakref.WeakValueDictionary[int, Any]()  # of the weight, in FP32
         self._kernels = _Kernels(self._note_kernel)
         self.is_in_fp32: bool | None = None
@@ -73,6 +76,9 @@ class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def _note(self, name: str, args: Any, made: Any) -> None:
         if name == "backward":
             self._is_in_the_loss = False
+            is_known = self._has_learnt or self._is_rounded or self._head.weight.itemsize < 4
+            if not is_known and args and _gives_to_a_kernel(args[0], self._head.weight):
+                self.is_in_fp32 = self._has_learnt = True
         if not (torch.is_tensor(made) and (name in PRODUCTS or name in _COPIES)):
             return
         self._is_in_the_loss |= torch.is_grad_enabled() and made.requires_grad
@@ -86,19 +92,23 @@ class HeadWatcher(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         elif (is_learnt := made.grad_fn is not None) or not self._has_learnt:
             self.is_in_fp32, self._has_learnt = made.dtype == torch.float32, is_learnt
 
-    def _note_kernel(self, args: Any, made: Any) -> None:
+    def _note_kernel(self, name: str, args: Any, made: Any) -> None:
         """Compiled or fused code that learns is one function of autograd's, within which no tensor
         has a gradient. If it rounds the head, its product is with a copy, and is not seen."""
-        if _is_in_autograd_s_function() and any(_is_of(it, self._head.weight) for it in args):
+        if not (_is_in_autograd_s_function() and any(_is_of(it, self._head.weight) for it in args)):
+            return
+        if name in PRODUCTS:
             self.is_in_fp32, self._has_learnt = made.dtype == torch.float32, True
+        elif getattr(made, "dtype", None) in (torch.bfloat16, torch.float16):
+            self._is_rounded = True
 
 
 class _Kernels(TorchDispatchMode):  # type: ignore[misc]
-    """It sees the products that are really computed, after autocast and compilers."""
+    """It sees what is really computed, after autocast and compilers."""
 
     supports_higher_order_operators = True
 
-    def __init__(self, note: Callable[[Any, Any], None]) -> None:
+    def __init__(self, note: Callable[[str, Any, Any], None]) -> None:
         super().__init__()
         self._note = note
 
@@ -108,9 +118,34 @@ class _Kernels(TorchDispatchMode):  # type: ignore[misc]
 
     def __torch_dispatch__(self, kernel: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
         made = kernel(*args, **(kwargs or {}))
-        if kernel.__name__.partition(".")[0] in PRODUCTS:
-            self._note(args, made)
+        self._note(kernel.__name__.partition(".")[0], args, made)
         return made
+
+
+def _gives_to_a_kernel(losses: Any, weight: Any) -> bool:
+    """Whether a hand-written function in their graph takes the weight as it is, beside states that
+    are in FP32 too. Such a function may multiply them where torch can't see it."""
+    losses = losses if isinstance(losses, list | tuple) else [losses]
+    waiting = [it.grad_fn for it in losses if getattr(it, "grad_fn", None)]
+    seen = set(waiting)
+    while waiting:
+        node = waiting.pop()
+        inputs = [edge for edge in node.next_functions if edge[0]]
+        is_written = isinstance(node, torch.autograd.function.BackwardCFunction)
+        if (is_written or "CppNode" in node.name()) and "CompiledFunction" not in node.name():
+            others = [edge for edge in inputs if not _leads_to(edge[0], weight)]
+            dtypes = {maker._input_metadata[at].dtype for maker, at in others}
+            if len(others) < len(inputs) and dtypes == {torch.float32}:
+                return True
+        waiting += (new := {maker for maker, _ in inputs} - seen)
+        seen |= new
+    return False
+
+
+def _leads_to(node: Any, weight: Any) -> bool:
+    while _VIEWS.fullmatch(node.name()):
+        [(node, _)] = node.next_functions
+    return getattr(node, "variable", None) is weight
 
 
 def _is_in_autograd_s_function() -> bool:
