@@ -8,7 +8,9 @@ Half of an RWKV was read as the whole. Found by a review of the known issues.
 
 The first try refused ALBERT, MobileBERT and SqueezeBERT. The second took whole attention for a cut feed-forward layer, so an independent test had a mixture of experts refused. This one refuses none of 516 architectures, built from transformers' defaults. Of their 165 language models, it finds 92 with every matrix halved, where the names found 68, and 123 with half of the layers, where they found 68.
 
-**Still open.** The others, such as those whose configuration gives no width, or one that the model doesn't use. Or a share whose feed-forward layer is just as wide as the whole attention, as a quarter of RWKV's is. Only building the model would tell, and the command doesn't need transformers.
+**Where the widths can't tell,** and transformers is installed, the model is built without weights. A file is a share if one axis of a tensor, or a list of layers or experts, has at most two thirds of its length (`tests/engines/test_shares.py`). Such a publish of files pays once for importing transformers.
+
+**Still open.** Without transformers, or for a model that it doesn't know: those whose configuration gives no width, or one that the model doesn't use. Or a share whose feed-forward layer is just as wide as the whole attention, as a quarter of RWKV's is.
 
 **Test.** `test_a_share_of_a_model_with_unusual_names_is_refused`, `test_under_any_names_only_a_share_is_refused`.
 
