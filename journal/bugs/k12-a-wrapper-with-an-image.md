@@ -10,6 +10,8 @@ An independent test found two faults in the first fix. It stood in for `loss_fun
 
 **Code that needs more than tensors,** such as a text or a file, gets a last trial. Its source is run from the model's first call on, without the code that prepares the inputs (`test_a_wrapper_that_reads_a_file_first_is_tried`, `test_a_wrapper_that_takes_no_tensors_is_refused_only_if_it_changes_the_logits`).
 
+The stand-ins have since become parts of [a twin](x-logits-changed-unseen.md), and a wrapper that no trial can call is logged.
+
 **Still open.** Such a `forward` that has no source, or calls the model only through other code. A second call with the trainer's real inputs would repeat its side effects, and refusing whatever can't be tried would refuse sound wrappers. Left to try: hooks that watch one real call.
 
 **Test.** `test_a_wrapper_that_works_on_an_image_first_is_tried`, `test_a_wrapper_that_needs_an_image_is_refused_only_if_it_changes_the_logits`.

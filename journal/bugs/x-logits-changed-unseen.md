@@ -29,4 +29,4 @@ Two wrong guesses: with 509 numbers, DeepSeek-V3's first trial took 50 s. And st
 
 **Tests.** `tests/engines/test_likeness.py`, and `test_other_code_is_refused_only_if_it_changes_the_logits`.
 
-**Cost.** COSTS
+**Cost.** On one busy core, three runs, for a Llama of 70B's shape on the meta device. With no code of the trainer's, each publish looks for 26 to 43 ms. With a hook, the first takes 1.6 to 2.0 s and 55 MB, and later ones 0.13 to 0.16 s. A repeated trial takes 1.1 to 1.3 s, so code that counts its calls costs that at every publish. Large mixtures of experts took 5 to 16 s, and Kimi Linear's 58, with twice as many tokens as now. The old check was not measured. Nothing has run on a GPU, or with Liger itself.

@@ -211,6 +211,14 @@ def test_so_is_a_patch_of_transformers_itself(
     assert len(model(IDS, output_hidden_states=True).hidden_states) == 3
 
 
+def test_a_change_is_seen_where_every_token_is_unlikely() -> None:
+    model = tiny_model("granite", logits_scaling=50.0, tie_word_embeddings=False)
+    model.resize_token_embeddings(200_000, mean_resizing=False)
+    a_hook(model, 0.7)
+    with REFUSED():
+        published(model)
+
+
 def test_code_is_tried_again_once_a_value_that_it_uses_has_changed() -> None:
     model, vector = tiny_model(), torch.zeros(64)
     model.heat = 1.0

@@ -23,10 +23,11 @@ from weightrelay.publisher.torch.made_up import apart, made_up_states
 from weightrelay.publisher.torch.own_code import HOOKS, has_own_parts, is_own, own_methods
 from weightrelay.publisher.torch.policy import Policy, is_from_transformers
 from weightrelay.publisher.torch.reference import (
+    outline_of,
     own_attention,
     patches_of,
-    reference_of,
     served_class,
+    with_weights,
 )
 from weightrelay.publisher.torch.settings import heeded_settings
 from weightrelay.publisher.torch.shortcut import from_the_call_on
@@ -37,7 +38,7 @@ from weightrelay.runtime.logging import logger
 _PASSED = weakref.WeakKeyDictionary[Any, list[object]]()  # each module's `Twins.facts`
 _TOKENS = 2, 4  # texts, and the length of each
 _TOLERANCE = 0.1  # of logprobs that span 60 or more
-_NEGLIGIBLE, _UNDERFLOW = -12, -104  # logprobs
+_NEGLIGIBLE, _UNDERFLOW = -12, -104  # logprobs, the first beside the likeliest token's
 _NORMALISERS = {"softmax", "log_softmax", "logsumexp", "cross_entropy"}
 
 
@@ -65,18 +66,19 @@ def _check(root: Any, policy: Policy) -> None:
         return
     kind = served_class(model)
     patches = patches_of(kind)
-    reference_for = partial(reference_of, kind, is_patched=bool(patches))
+    outline_for = partial(outline_of, kind, is_patched=bool(patches))
     patches = [*filter(is_own, patches), *own_attention(model.config.get_text_config())]
-    reference = reference_for(settings_of(model))
+    outline = outline_for(settings_of(model))
     path = next(path for path, it in root.named_modules() if it is model).split(".")
     around = {root.get_submodule(".".join(path[:n])): it for n, it in enumerate(path) if it}
     is_usual = model.get_output_embeddings() is None or not (
-        patches or _has_own_code(model, reference)
+        patches or _has_own_code(model, outline)
     )
     for module in (*[model] * (not is_usual), *around):
         is_outside = module is not model and module not in policy.module.modules()
         if not (module is model or _is_worth_a_trial(module, is_outside)):
             continue
+        reference = with_weights(outline)
         trial = partial(_Trial, module, around.get(module), model, not is_outside)
         (twins := Twins(module, model, reference)).of(patches)
         if twins.facts == _PASSED.get(module):
@@ -84,7 +86,7 @@ def _check(root: Any, policy: Policy) -> None:
         # Layers may not have heeded an edit of the configuration, and then no engine is told of it.
         if trial(reference).differs() and (
             (heeded := heeded_settings(model)) == json.loads(settings_of(model))
-            or trial(reference_for(json.dumps(heeded))).differs()
+            or trial(with_weights(outline_for(json.dumps(heeded)))).differs()
         ):
             raise _refusal(module, is_outside)
         _PASSED[module] = twins.facts
@@ -340,9 +342,10 @@ def _agree(scores: Any, logits: Any) -> bool:
     are_chances = scores.min() >= 0 and (scores.sum(-1) - 1).abs().max() < 0.01
     made = scores.log() if are_chances else scores.log_softmax(-1)
     right = logits.detach().log_softmax(-1).expand_as(made)
-    is_close = (made - right).abs() <= _TOLERANCE
+    is_close = made.isclose(right, rtol=0, atol=_TOLERANCE)
     # Chances that are next to nothing may have underflowed, or had an epsilon added.
     floor = made.min().clamp(min=_UNDERFLOW)
-    if floor < _NEGLIGIBLE and made[right < floor - 5].allclose(made.min(), atol=_TOLERANCE):
+    is_low = floor < right.amax(-1).min() + _NEGLIGIBLE
+    if is_low and made[right < floor - 5].allclose(made.min(), atol=_TOLERANCE):
         is_close |= right < floor + 5
     return bool(is_close.all())

@@ -125,6 +125,8 @@ class _Kernels(TorchDispatchMode):  # type: ignore[misc]
             return _product(*args)
         if kernel is torch.ops.aten.addmm.default and _is_made_up(args[2]) and not kwargs:
             return args[0] + _product(*args[1:])
+        if kernel is torch.ops.aten.bmm.default and len(args[1]) and _is_made_up(args[1][0]):
+            return torch.stack([_product(*it) for it in zip(*args, strict=True)])
         return kernel(*args, **(kwargs or {}))
 
 

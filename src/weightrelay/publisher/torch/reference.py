@@ -1,5 +1,6 @@
 """The model that engines would build, with made-up weights and none of the trainer's code."""
 
+import copy
 import importlib.util
 import inspect
 import json
@@ -66,14 +67,20 @@ def make_plain(config: Any) -> None:
 
 
 @lru_cache(maxsize=2)
-def reference_of(kind: Any, settings: str, is_patched: bool) -> Any:
-    """None if no such model can be built."""
+def outline_of(kind: Any, settings: str, is_patched: bool) -> Any:
+    """Without weights. None if no such model can be built."""
     try:
         kind = getattr(_read_again(kind.__module__), kind.__name__) if is_patched else kind
         with torch.inference_mode(False):
-            return _filled(blank_of(kind, json.loads(settings)).eval())
+            return blank_of(kind, json.loads(settings)).eval()
     except Exception:  # transformers may raise anything.
         return None
+
+
+@lru_cache(maxsize=2)
+def with_weights(outline: Any) -> Any:
+    with torch.inference_mode(False):
+        return None if outline is None else _filled(copy.deepcopy(outline))
 
 
 @cache
