@@ -427,6 +427,6 @@
 - [x-long-steps-and-frozen-ranks](x-long-steps-and-frozen-ranks.md): vLLM's long steps were taken for hangs, and two kinds of freeze were told late
 - [x-gaps-in-trusting-a-key-again](x-gaps-in-trusting-a-key-again.md): Four gaps in retiring a key, and in trusting it again
 - [x-the-page-s-traffic](x-the-page-s-traffic.md): The monitor's page made an idle link busy
-- [x-three-tests-for-known-issues](x-three-tests-for-known-issues.md): Three known issues that had no test (open)
+- [x-tests-for-known-issues](x-tests-for-known-issues.md): Five known issues that had no test (open)
 - [x-ok-beside-a-lost-log](x-ok-beside-a-lost-log.md): `status` and `wait` passed beside a lost log, though a worker reported it
 - [x-wait-and-an-empty-relay](x-wait-and-an-empty-relay.md): `wait` returned while a replaced relay held none of the head

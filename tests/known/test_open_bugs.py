@@ -38,6 +38,7 @@ BUGS = [
     pytest.param("a_full_link_makes_reads_of_the_head_too_slow", marks=NEEDS_ROOT),
     bug("T30", "a_full_link_makes_reads_of_the_head_too_slow --short-lease", needs_root=True),
     pytest.param("a_page_in_view_makes_an_idle_link_busy", marks=NEEDS_ROOT),
+    bug("BBR", "without_bbr_a_lossy_link_makes_a_delta_late", needs_root=True),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
 ]
 
@@ -52,3 +53,13 @@ def test_the_system_keeps_its_promise(script: str) -> None:
     if done.returncode == 1 and done.stdout:
         raise BugShows(done.stdout.splitlines()[-1])
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="the pump needs a binding of cryptography")
+def test_tls_works_with_only_what_cryptography_documents() -> None:
+    binding = "cryptography.hazmat.bindings.openssl.binding"
+    program = f"import sys; sys.modules[{binding!r}] = None; import weightrelay.net.tls"
+    done = subprocess.run([sys.executable, "-c", program], capture_output=True, check=False)
+    if binding.encode() in done.stderr:
+        raise BugShows("it can't be imported")
+    assert done.returncode == 0, done.stderr
