@@ -430,3 +430,4 @@
 - [x-tests-for-known-issues](x-tests-for-known-issues.md): Five known issues that had no test (open)
 - [x-ok-beside-a-lost-log](x-ok-beside-a-lost-log.md): `status` and `wait` passed beside a lost log, though a worker reported it
 - [x-wait-and-an-empty-relay](x-wait-and-an-empty-relay.md): `wait` returned while a replaced relay held none of the head
+- [x-three-leads-about-stores](x-three-leads-about-stores.md): Three leads about the stores

@@ -27,4 +27,17 @@ They are now compared across epochs, and before the checks whose advice is `rest
 **A log of one version** was at first exempt, as it looks like a first commit that was lost unconfirmed. So a `restore` of the wrong log had the real stores delete it. The exemption is gone.
 The tests are `test_a_log_of_one_version_outlasts_the_restore_of_another` and, with the way back on real processes, `test_one_version_outlasts_a_restore_on_a_wrong_data_root`.
 
-**Left,** by reading. If the wrong log's first version was uploaded and never committed, `restore` makes its own commit the origin, which passes for the future of a log of one version. That upload could be the origin instead. This was not tried.
+## A wrong log whose first commit is a restore
+
+If the wrong log's first version was uploaded and never committed, `restore` made its own commit the origin. A later epoch whose origin was above a node's head passed for that node's future, so stores with one version deleted it.
+After `--accept-loss`, which can skip a million numbers, stores with any number of versions would have. A store whose `seen` was damaged followed any log at all.
+
+Each time, the cause was that numbers were taken as evidence of descent. Making the upload the origin would have mended only the first case.
+
+**Fix.** A store goes on from a restored log only if that has its origin, or names a commit that its own mark names (`check_store_may_follow`). Both have a random nonce, so no other log has either.
+It keeps the origin in a second file, which outlasts a damaged `seen`, and `restore` takes the origin from there too. Relays and workers keep the looser rule, since their data can be fetched again.
+
+**Tests.** `tests/store/test_other_logs.py`, and on real processes `test_one_version_outlasts_a_restore_on_a_wrong_data_root[False]`.
+
+**Cost.** A store must be emptied if it comes back after a restore, the log has none of its commits left, and either its mark is from 0.2.0 or every other store had lost both files. The second file costs one synced write in a store's life, and one small read with each save of the mark.
+A store that has lost both files can't be told from an empty one with leftovers, and still follows the log that the others have.

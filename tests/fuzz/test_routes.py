@@ -108,6 +108,7 @@ class Fleet:
             history = set() if name == WORKER else {"history", "history.partial"}
             owner = {"cluster", "workers", "workers.partial"} if "relay" in name else set()
             owner |= {"registries", "registries.partial"} if name == STORE else set()
+            owner |= {"origin", "origin.partial"} if name == STORE else set()
             assert held <= {"attempts", "partial", "seen", "seen.partial", *history, *owner}
         assert {path.name for path in (self.local.dir / "data").iterdir()} == set(self.local.names)
         self.trainer.assert_served(self.trainer.publish().number)

@@ -5,13 +5,17 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 import weightrelay
 from tests.cluster.kit import assert_one_clear_line, cli
 from tests.machine.kit import Site, publish
+from tests.protocol.test_log import log_of
+from tests.store.test_other_logs import save_mark
 from tests.waiting import wait_until
 from weightrelay.config import Cluster, StoreNode, load_cluster
 from weightrelay.doctor.host import check_disk
+from weightrelay.errors import BadConfig
 from weightrelay.local.synth import Synth
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.machine.data import RUNNING, take_over_data
@@ -126,15 +130,34 @@ def test_a_change_of_unit_takes_no_backup_for_the_data(
     assert HighWaterMark("lab", tmp_path / "store").seen.revision == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a mark says whose data it is")
-def test_a_change_of_unit_takes_data_whose_mark_is_damaged(tmp_path: Path) -> None:
-    store = StoreNode(name="store", address="store:1")
-    cluster = Cluster(cluster="lab", etcd=[], stores=[store], data_root=str(tmp_path))
+def _leave_data(root: Path, state: LogState, *, is_damaged: bool) -> None:
     for folder in (RUNNING, "store/attempts"):
-        (tmp_path / "a" / folder).mkdir(parents=True)
-    (tmp_path / "a/store/seen").write_bytes(seal(LogState("lab", revision=1))[:-1])
-    take_over_data(cluster, store)
+        (root / folder).mkdir(parents=True)
+    save_mark(root / "store", state, is_damaged=is_damaged)
+
+
+def _change_unit(root: Path) -> None:
+    store = StoreNode(name="store", address="store:1")
+    take_over_data(Cluster(cluster="test", etcd=[], stores=[store], data_root=str(root)), store)
+
+
+def test_a_change_of_unit_takes_data_whose_mark_is_damaged(tmp_path: Path) -> None:
+    _leave_data(tmp_path / "a", log_of(1), is_damaged=True)
+    _change_unit(tmp_path)
     assert (tmp_path / "store/attempts").exists()
+
+
+def test_but_not_if_it_is_another_cluster_s(tmp_path: Path) -> None:
+    _leave_data(tmp_path / "a", replace(log_of(1), cluster="other"), is_damaged=True)
+    _change_unit(tmp_path)
+    assert (tmp_path / "a/store/attempts").exists()
+
+
+def test_nor_does_it_choose_between_that_and_what_may_be_its_backup(tmp_path: Path) -> None:
+    _leave_data(tmp_path / "a", log_of(2), is_damaged=True)
+    _leave_data(tmp_path / "b", log_of(1), is_damaged=False)
+    with pytest.raises(BadConfig, match="move the right one"):
+        _change_unit(tmp_path)
 
 
 def test_a_store_leaves_room_for_the_member_of_etcd_beside_it(

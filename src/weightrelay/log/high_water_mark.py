@@ -3,6 +3,9 @@
 A store that has lost its mark may have been one of only two to see a commit. It has *caught up*
 once it has read a log that follows from the marks of all the other stores, and from any bucket's.
 Until then it saves no mark, so a mark on a store's disk is always one that can be relied on.
+
+A store also notes the log's origin in a file of its own. Without its mark it would otherwise follow
+any log that it found itself beside, and delete its versions as that log's garbage.
 """
 
 import asyncio
@@ -12,7 +15,12 @@ from pathlib import Path
 
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Unavailable
 from weightrelay.protocol import messages
-from weightrelay.protocol.log import LogState, check_follows, gone_backwards
+from weightrelay.protocol.log import (
+    LogState,
+    check_follows,
+    check_store_may_follow,
+    gone_backwards,
+)
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import Trouble
 from weightrelay.runtime.threads import DaemonThread, in_thread
@@ -27,13 +35,15 @@ class HighWaterMark:
         self, cluster_name: str, folder: Path, *, of_store: bool = False, has_bucket: bool = False
     ) -> None:
         self._path = folder / "seen"
+        self._origin_path = folder / "origin" if of_store else None
+        self._check = check_store_may_follow if of_store else check_follows
         self._trouble = Trouble("save the log's state")
         self.write_trouble: str | None = None  # why the last write failed, if it did
         self._saving = asyncio.Lock()
         self._writer = DaemonThread()  # A write that hangs must not keep the node from stopping.
         self.changes = Notifier()
         loaded = self._load()
-        self.seen = loaded or LogState(cluster_name)
+        self.seen = loaded or self._load_origin() or LogState(cluster_name)
         self.caught_up = loaded is not None or not of_store
         self._saved: LogState | None = self.seen
         # How far the bucket says that the log went. A store with an empty disk has only that to
@@ -55,7 +65,7 @@ class HighWaterMark:
         """Another store's, if it is further along the same log."""
         if mark.is_after(self.seen):
             with contextlib.suppress(BadLog):
-                check_follows(mark, self.seen)
+                self._check(mark, self.seen)
                 self.seen = mark
                 self.changes.announce()
 
@@ -98,12 +108,12 @@ class HighWaterMark:
         before, mark, marked_version = self.seen, self._bucket_mark, self._marked_version
 
         def accept(state: LogState) -> LogState:
-            check_follows(state, before)
+            self._check(state, before)
             check_follows(state, mark or before)
             if state.decided_version < marked_version:
                 raise gone_backwards(state, marked_version)
             if state.is_after(self.seen):
-                check_follows(state, self.seen)
+                self._check(state, self.seen)
                 self.seen = state
                 self.changes.announce()
             return state
@@ -137,6 +147,8 @@ class HighWaterMark:
             if await in_thread(None, self._is_rotten):
                 logger.warning("replacing %s, which is damaged on disk, or missing", self._path)
                 self._saved = None
+            elif await in_thread(None, self._lacks_origin_of, self.seen):
+                self._saved = None
         await self.save()
 
     def _is_rotten(self) -> bool:
@@ -157,8 +169,23 @@ class HighWaterMark:
             logger.warning("starting as if with an empty disk, without %s: %s", self._path, error)
             return None
 
+    def _load_origin(self) -> LogState | None:
+        if self._origin_path:
+            with contextlib.suppress(Corrupt, OSError):
+                return messages.unseal(self._origin_path.read_bytes(), LogState, "the origin")
+        return None
+
+    def _lacks_origin_of(self, state: LogState) -> bool:
+        return bool(self._origin_path and state.origin) and self._load_origin() != _bare(state)
+
     def _read(self) -> LogState:
         return messages.unseal(self._path.read_bytes(), LogState, str(self._path))
 
     def _write(self, state: LogState) -> None:
         replace_file(self._path, messages.seal(state), durable=True)
+        if self._origin_path and self._lacks_origin_of(state):
+            replace_file(self._origin_path, messages.seal(_bare(state)), durable=True)
+
+
+def _bare(state: LogState) -> LogState:
+    return LogState(state.cluster, origin=state.origin)

@@ -54,9 +54,11 @@ def take_over_data(cluster: Cluster, node: Node) -> None:
     if not (marks := {it: mark for it in folders if (mark := _mark_in(cluster, it))}):
         return
     latest = reduce(LogState.or_later, marks.values())  # The rest are backups.
-    if any(map(latest.is_another_log, marks.values())):
-        places = " and ".join(map(str, marks))
+    places = " and ".join(map(str, marks))
+    if any(map(latest.may_be_rival_of, marks.values())):
         raise BadConfig(f"{places} have the data of different logs: move the right one to {own}")
+    if len(marks) > 1 and not all(it.revision for it in marks.values()):
+        raise BadConfig(f"of {places}, one has a damaged mark: move the right one to {own}")
     other = next(it for it in marks if marks[it] == latest)
     try:
         with lock_folder(other):
@@ -70,7 +72,7 @@ def take_over_data(cluster: Cluster, node: Node) -> None:
 
 def _mark_in(cluster: Cluster, folder: Path) -> LogState | None:
     try:
-        seen = HighWaterMark(cluster.cluster, folder).seen
+        seen = HighWaterMark(cluster.cluster, folder, of_store=True).seen
     except (BadConfig, NotADirectoryError):  # It is another cluster's, or no node's.
         return None
-    return seen if seen.revision else None
+    return seen if seen.revision or seen.origin else None

@@ -146,6 +146,12 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         return (*self.keeps, *self.spared)
 
     @property
+    def named(self) -> set[Entry]:
+        """The commits that it names. No other log has any of them."""
+        chains = (*self.chains, *self.lasting)
+        return {it.head for it in chains} | {each.entry for it in chains for each in it.keyframes}
+
+    @property
     def gaps(self) -> tuple[Gap, ...]:
         last = [Gap(max(self.restored - self.skipped, 0), self.restored)] if self.skipped else []
         return (*self.earlier_gaps, *last)
@@ -231,6 +237,14 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         older, newer = sorted((self, other), key=attrgetter("epoch"))
         is_above = newer.origin is not None and newer.origin.version > older.version
         return self.is_another_log(other) and not (newer.epoch > older.epoch and is_above)
+
+    def may_be_rival_of(self, other: "LogState") -> bool:
+        """Another log's restore can give it higher numbers too. So a store, which would delete
+        its versions, goes on from a restore only if that kept its origin or one of its commits."""
+        have_commits = all(it.head or it.origin for it in (self, other))
+        are_tied = self.origin == other.origin or bool(self.named & other.named)
+        is_in_doubt = have_commits and self.epoch != other.epoch and not are_tied
+        return is_in_doubt or self.is_rival_of(other)
 
     def or_later(self, other: "LogState") -> "LogState":
         return other if other.is_after(self) else self
@@ -555,10 +569,7 @@ def check_follows(state: LogState, seen: LogState) -> None:
     if state.restoring:
         raise BadLog("the log is being restored: wait for `weightrelay restore` to finish")
     if seen.head and state.is_rival_of(seen):
-        raise BadLog(
-            "the log has been begun anew since this node's data was written: see that every"
-            " server has its right --data-root or, to give that data up, empty this node's folder"
-        )
+        raise _another_log()
     forked = state.version == seen.version and state.head != seen.head
     # A publisher whose fence has come back can commit, and so make up the lost revisions.
     unfenced = (state.epoch, state.fence) < (seen.epoch, seen.fence)
@@ -585,6 +596,23 @@ def check_follows(state: LogState, seen: LogState) -> None:
             "the log has been begun anew since this node's data was written: see that every"
             f" server has its right --data-root or, if the old log is lost, {RESTORE_ADVICE}"
         )
+
+
+def check_store_may_follow(state: LogState, seen: LogState) -> None:
+    """Stricter than for other nodes, whose data can be fetched again. Of a mark that was damaged,
+    `seen` has only the origin."""
+    check_follows(state, seen)
+    if seen.origin and not state.origin:
+        raise gone_backwards(state, seen.origin.version)
+    if state.may_be_rival_of(seen):
+        raise _another_log()
+
+
+def _another_log() -> BadLog:
+    return BadLog(
+        "the log has been begun anew since this node's data was written: see that every"
+        " server has its right --data-root or, to give that data up, empty this node's folder"
+    )
 
 
 def gone_backwards(state: LogState, seen_version: int) -> BadLog:

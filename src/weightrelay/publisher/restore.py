@@ -143,6 +143,12 @@ class _Survey:
         return [it.marked_origin for it in self.inventories.values() if it.marked_origin]
 
     @property
+    def origin(self) -> Attempt | None:
+        """A store whose mark is damaged still knows it."""
+        known = (it.origin for it in (self.last, *self.seen) if it.origin)
+        return next(known, min(self.marked_origins, default=None))
+
+    @property
     def live_attempts(self) -> set[Attempt]:
         """Those that are held, whole or not, and are not known to have failed or been released."""
         held = {it for each in self.inventories.values() for it in each.attempts}
@@ -176,9 +182,9 @@ class _Survey:
         """Two stores, of which one would lose all its versions. Even a first commit that only one
         has seen may be published, if the others run without their disks."""
         seen = {store.name: inventory.seen for store, inventory in self.inventories.items()}
-        names = sorted(name for name in seen if seen[name].head)
+        names = sorted(name for name in seen if seen[name].head or seen[name].origin)
         pairs = combinations(names, 2)
-        return next(((a, b) for a, b in pairs if seen[a].is_rival_of(seen[b])), ())
+        return next(((a, b) for a, b in pairs if seen[a].may_be_rival_of(seen[b])), ())
 
     def may_have_failed(self, attempt: Attempt) -> bool:
         """Whether it has a rival for a number of which only a mark's name tells."""
@@ -258,7 +264,7 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
         source = _source_of(newest, survey.last)
         manifest = await _upload_again(stores, newest, source, attempt, client.keys.sign)
-        origin = survey.last.origin or min(survey.marked_origins, default=attempt)
+        origin = survey.origin or attempt
         await stores.replicate(Replicate(attempt, keyframes[-1], epoch=state.epoch, origin=origin))
         entry = manifest.entry
         carried = msgspec.structs.replace(

@@ -28,7 +28,6 @@ from weightrelay.protocol.log import (
     foreign_bucket,
     gone_backwards,
 )
-from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Inventory
 from weightrelay.protocol.retention import is_superseded
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
@@ -218,7 +217,7 @@ class DurableBucket(DurableStore):
         """A mark from before logs had an origin must name a commit that this log has too."""
         if mark.origin:
             return mark.origin == state.origin
-        if mark.head is None or _named_by(mark) & _named_by(state):
+        if mark.head is None or mark.named & state.named:
             return True
         return await self._log.committed(mark.version) == mark.head
 
@@ -302,11 +301,6 @@ class DurableBucket(DurableStore):
 
         await scrub(self.blobs, self.pool, check)
         await asyncio.sleep(pause_s)
-
-
-def _named_by(state: LogState) -> set[Entry]:
-    chains = (*state.chains, *state.lasting)
-    return {it.head for it in chains} | {each.entry for it in chains for each in it.keyframes}
 
 
 async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory) -> None:
