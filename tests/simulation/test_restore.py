@@ -15,7 +15,6 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from tests.known.test_open_bugs import BugShows
 from tests.simulation.fleet import OPERATOR, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
@@ -419,28 +418,41 @@ def _restore_beside_slow_stores(fleet: RealFleet) -> None:
         assert _restore(fleet) == str(head)
 
 
-def _bring_every_store_back_from_a_backup(fleet: RealFleet, relays_restart: bool = False) -> None:
+def _go_back_to_a_backup(fleet: RealFleet, lost: int, has_a_part: bool = False) -> int:
+    """Returns the backup's head."""
     _stop_training(fleet)
     saved = fleet.ledger.head
     backups = {store: fleet.copy_disk(store) for store in STORES}
-    _train_until(fleet, lambda: fleet.ledger.head >= saved + 3)
+    _train_until(fleet, lambda: fleet.ledger.head >= saved + lost)
+    head = fleet.ledger.state.head
+    assert head and head.version == saved + lost
     _give_up_after(fleet, saved)
     fleet.ledger.disk_harmed_s = fleet.world.now_s
     fleet.lose_log({})
     for store in STORES:
         fleet.kill(store)
+        manifest = fleet._folder(store) / f"attempts/{head.attempt}/manifest"
+        data = manifest.read_bytes()
         fleet.replace_disk(store, backups[store])
+        if has_a_part:
+            manifest.parent.mkdir()
+            manifest.write_bytes(data)
         fleet.start(store)
     fleet.world.run(2)
+    return saved
+
+
+def _bring_every_store_back_from_a_backup(
+    fleet: RealFleet, relays_restart: bool = False, has_a_part: bool = False
+) -> None:
+    saved = _go_back_to_a_backup(fleet, 1 if has_a_part else 3, has_a_part)
     if relays_restart:
         for relay in fleet.relays:
             fleet.kill(relay)
             fleet.start(relay)
         fleet.world.run(2)
     with patch("weightrelay.publisher.restore.begin_restore", side_effect=Missing("it went on")):
-        if (said := _restore(fleet)) == "it went on":
-            raise BugShows
-    assert "has seen version" in said
+        assert "has seen version" in _restore(fleet)
     assert _restore(fleet, accept_loss=True) == str(saved)
     assert _all_come_back(fleet)
 
@@ -449,9 +461,26 @@ def test_a_restore_from_a_backup_reuses_no_number_that_a_relay_has_seen() -> Non
     play(_bring_every_store_back_from_a_backup)
 
 
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="a relay forgets the head as it restarts")
 def test_nor_one_that_a_relay_saw_before_its_restart() -> None:
     play(partial(_bring_every_store_back_from_a_backup, relays_restart=True))
+
+
+def test_nor_one_of_which_the_backup_has_a_part() -> None:
+    play(partial(_bring_every_store_back_from_a_backup, has_a_part=True))
+
+
+def _restore_a_backup_while_the_relays_are_down(fleet: RealFleet) -> None:
+    saved = _go_back_to_a_backup(fleet, 3)
+    for relay in fleet.relays:
+        fleet.kill(relay)
+    assert _restore(fleet) == str(saved)
+    for relay in fleet.relays:
+        fleet.start(relay)
+    assert fleet.ledger.head > saved + 3 and _all_come_back(fleet)
+
+
+def test_nor_one_that_only_a_silent_region_has_seen() -> None:
+    play(_restore_a_backup_while_the_relays_are_down)
 
 
 def test_a_restore_waits_for_two_slow_stores_and_not_for_a_hung_third() -> None:

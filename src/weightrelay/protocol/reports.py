@@ -10,6 +10,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec.structs import replace
 
+from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.manifest import Manifest, Natural
 from weightrelay.protocol.tracker import MAX_WORKERS
@@ -182,6 +183,7 @@ class Spread(msgspec.Struct, array_like=True):
     last_worker: Word | None = None
     sender: Address | None = None  # the last worker's,
     worker_s: Stages = {}  # and its stages
+    origin: Attempt | None = None  # of its log. A relay's history outlasts a log that is given up.
 
     @property
     def served_s(self) -> float:
@@ -196,6 +198,7 @@ class Spreads(_Record, frozen=True):
     waiting: Annotated[dict[Natural, Natural], msgspec.Meta(max_length=HISTORY_VERSIONS)]
     head: Natural
     connected: Natural  # and all of them, who lack whatever comes after the relay's head
+    origin: Attempt | None = None  # of that head's log
 
 
 def charged(ended_s: Mapping[str, float]) -> dict[str, float]:

@@ -15,6 +15,7 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import combinations
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -22,7 +23,7 @@ import msgspec
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
-from weightrelay.config import Cluster, Node, StoreNode, addresses_of
+from weightrelay.config import Cluster, StoreNode, addresses_of
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
@@ -49,9 +50,10 @@ from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.messages import Inventory, Replicate
 from weightrelay.protocol.retention import is_garbage, is_superseded
 from weightrelay.publisher.rollback import RESTORED_FROM, ROLLED_BACK_TO
+from weightrelay.publisher.used_numbers import UsedNumbers, ask_the_relays
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import cancel, gather_or_cancel
+from weightrelay.runtime.tasks import cancel
 from weightrelay.storage.chain import Supply, manifests_after, named_manifest
 from weightrelay.storage.remote import Remote
 from weightrelay.storage.stores import COPIES, Stores
@@ -59,7 +61,6 @@ from weightrelay.storage.stores import COPIES, Stores
 _LONGEST_LEAP = 1 << 32
 # Skipped when the stores can't tell which numbers were used: two months of the quickest commits.
 _BLIND_LEAP = 1_000_000
-_SLOW_RELAY_S = 3.0
 _SLOW_STORE_S = 20.0  # how long a store is waited for if the others are enough
 
 
@@ -67,10 +68,6 @@ class _Numbers(NamedTuple):
     version: int
     fence: int
     epoch: int
-
-
-class _RelayStatus(msgspec.Struct):
-    version: int
 
 
 class _Choice(NamedTuple):
@@ -242,8 +239,11 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
     async with client, AsyncExitStack() as stack:
         log, stores = Log(cluster, client), Stores(cluster, client)
         stack.push_async_callback(stores.close)
+        used = await ask_the_relays(client)  # first, as a trainer may still be publishing
         survey, choice = await _plan(client, stores, [], accept_loss)
-        leap = await _leap_past_the_relays(client, _highest(survey, choice.manifest), accept_loss)
+        if not accept_loss:
+            _check_gives_up_nothing(used, survey, choice.manifest)
+        leap = _leap_past(used, _highest(survey, choice.manifest))
         _, fence, epoch = _highest(survey, choice.manifest, leap)  # So far, nothing has changed.
         lease_s = max(
             cluster.settings.lease_s,
@@ -362,31 +362,20 @@ async def _survey(client: Client, seen: list[LogState], accept_loss: bool) -> _S
     return survey
 
 
-async def _leap_past_the_relays(client: Client, highest: _Numbers, accept_loss: bool) -> int:
-    """If every store is back from an old disk, only relays know that later numbers were used.
-
-    Returns how many to skip. A silent relay may know more, and a false one must not use them up.
-    """
-    ahead: dict[str, int] = {}
-
-    async def ask(relay: Node) -> None:
-        with contextlib.suppress(
-            WeightRelayError, msgspec.DecodeError, UnicodeError, RecursionError
-        ):
-            reply = await client.request(relay.address, "GET", "/status", timeout_s=_SLOW_RELAY_S)
-            if (seen := msgspec.json.decode(reply, type=_RelayStatus).version) > highest.version:
-                ahead[relay.name] = seen
-
-    await gather_or_cancel(*map(ask, client.cluster.relays))
-    if ahead and not accept_loss:
-        name = max(ahead, key=ahead.__getitem__)
+def _check_gives_up_nothing(used: UsedNumbers, survey: _Survey, newest: Manifest) -> None:
+    if lost := [it for it in used.uses if it.is_lost_by(newest, survey.origin)]:
+        witness, version, *_ = max(lost, key=attrgetter("version"))
         raise Missing(
-            f"{name} has seen version {ahead[name]}, and the stores none after {highest.version}:"
-            " start them with their latest disks. If those are gone, say --accept-loss, which"
-            " gives up the later versions"
+            f"{witness} has seen version {version}, which the stores lack: start them with their"
+            " latest disks. If those are gone, say --accept-loss, which gives up what followed"
+            f" their version {newest.version}"
         )
-    lead = max(ahead.values(), default=0) - highest.version
-    return min(lead, _LONGEST_LEAP // 4) + _BLIND_LEAP if ahead else 0
+
+
+def _leap_past(used: UsedNumbers, highest: _Numbers) -> int:
+    """How many to skip. A silent region may know more, and a false relay must not use them up."""
+    lead = max(used.highest - highest.version, 0)
+    return min(lead, _LONGEST_LEAP // 4) + _BLIND_LEAP if lead or used.silent_regions else 0
 
 
 def _highest(survey: _Survey, newest: Manifest, leap: int = 0) -> _Numbers:

@@ -152,7 +152,9 @@ class WorkerRegistry:
         newest = max(self._open, default=watcher.first_version)
         for version in sorted(watcher.committed_at_s):
             if newest < version <= watcher.state.version:
-                self._open[version] = Spread(version, relay_s={"tell": now_s()})
+                self._open[version] = Spread(
+                    version, relay_s={"tell": now_s()}, origin=watcher.state.origin
+                )
         known = watcher.state, dict(watcher.committed_at_s)
         for spread in list(self._open.values())[-1 - MAX_BEHIND :]:  # Older times are settled.
             self._record(spread)
@@ -296,8 +298,8 @@ class WorkerRegistry:
             for version in self._open
             if version > oldest
         }
-        spreads, head = self.history.asked_for(request), self._watcher.state.version
-        return packed(Spreads(spreads, waiting, head, len(connected)))
+        spreads, state = self.history.asked_for(request), self._watcher.state
+        return packed(Spreads(spreads, waiting, state.version, len(connected), state.origin))
 
     # The workers.
 
