@@ -390,6 +390,7 @@
 - [k7-a-relay-s-times](k7-a-relay-s-times.md): `log` and `explain` left out a relay's workers (K7)
 - [x-a-backup-taken-for-the-data](x-a-backup-taken-for-the-data.md): A change of unit took a backup for the store's data
 - [x-restore-after-a-backup](x-restore-after-a-backup.md): `restore` reused numbers after all servers came back from a backup
+- [x-restore-as-the-stores-start](x-restore-as-the-stores-start.md): `restore` gave up on stores that were starting
 - [x-run-exits-unannounced](x-run-exits-unannounced.md): `wait` passed a restart whose `run` exited at once
 - [j35-a-job-that-a-task-submits](j35-a-job-that-a-task-submits.md): A Slurm job that a task submitted took itself for a rank (J35)
 - [k12-a-wrapper-with-an-image](k12-a-wrapper-with-an-image.md): A wrapper that needs an image was not judged (K12)

@@ -485,3 +485,17 @@ def test_nor_one_that_only_a_silent_region_has_seen() -> None:
 
 def test_a_restore_waits_for_two_slow_stores_and_not_for_a_hung_third() -> None:
     play(_restore_beside_slow_stores)
+
+
+def _restore_as_the_stores_start(fleet: RealFleet) -> None:
+    _stop_training(fleet)
+    head = fleet.ledger.head
+    fleet.lose_log({})
+    for store in STORES:
+        fleet.kill(store)
+        fleet.world.after(5, fleet.processes[fleet.workers[0]], fleet.start, store)
+    assert _restore(fleet) == str(head)
+
+
+def test_a_restore_waits_for_stores_that_are_starting() -> None:
+    play(_restore_as_the_stores_start)

@@ -52,6 +52,7 @@ from weightrelay.protocol.retention import is_garbage, is_superseded
 from weightrelay.publisher.rollback import RESTORED_FROM, ROLLED_BACK_TO
 from weightrelay.publisher.used_numbers import UsedNumbers, ask_the_relays
 from weightrelay.runtime import progress
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel
 from weightrelay.storage.chain import Supply, manifests_after, named_manifest
@@ -61,7 +62,8 @@ from weightrelay.storage.stores import COPIES, Stores
 _LONGEST_LEAP = 1 << 32
 # Skipped when the stores can't tell which numbers were used: two months of the quickest commits.
 _BLIND_LEAP = 1_000_000
-_SLOW_STORE_S = 20.0  # how long a store is waited for if the others are enough
+_SLOW_STORE_S = 20.0  # how long a store is waited for if it is down, or not needed
+_ASK_AGAIN_S = 0.5
 
 
 class _Numbers(NamedTuple):
@@ -336,7 +338,16 @@ async def _survey(client: Client, seen: list[LogState], accept_loss: bool) -> _S
     silences = {store: f"{store.address}: no answer in time" for store in stores}
     survey = _Survey(client.cluster, list(seen), silences=silences)
 
+    deadline_s = now_s() + _SLOW_STORE_S
+
     async def ask(store: StoreNode) -> None:
+        """One that is needed is asked again, as it may be starting."""
+        await ask_once(store)
+        while store in survey.silences and now_s() < deadline_s and survey.refusal(accept_loss):
+            await asyncio.sleep(_ASK_AGAIN_S)
+            await ask_once(store)
+
+    async def ask_once(store: StoreNode) -> None:
         try:
             reply = await client.transfer(store.address, "GET", "/inventory")
             inventory = messages.decode(reply, Inventory)

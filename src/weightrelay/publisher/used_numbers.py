@@ -1,6 +1,6 @@
 """Asks the relays which version numbers have been used, for `restore`.
 
-If every store is back from an old disk, only the regions know of the later versions. A relay forgets
+If every store is back from an old disk, only the regions know of later versions. A relay forgets
 the head as it restarts, but its history is on its disk, and its workers tell it what they serve.
 None of it is signed, so it can make `restore` refuse or skip numbers, and never choose the weights.
 """
