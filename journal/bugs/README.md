@@ -391,6 +391,7 @@
 - [x-a-backup-taken-for-the-data](x-a-backup-taken-for-the-data.md): A change of unit took a backup for the store's data
 - [x-restore-after-a-backup](x-restore-after-a-backup.md): `restore` reused numbers after all servers came back from a backup
 - [x-restore-as-the-stores-start](x-restore-as-the-stores-start.md): `restore` gave up on stores that were starting
+- [x-one-store-of-another-log](x-one-store-of-another-log.md): One store with another log's data stopped publishing
 - [x-run-exits-unannounced](x-run-exits-unannounced.md): `wait` passed a restart whose `run` exited at once
 - [j35-a-job-that-a-task-submits](j35-a-job-that-a-task-submits.md): A Slurm job that a task submitted took itself for a rank (J35)
 - [k12-a-wrapper-with-an-image](k12-a-wrapper-with-an-image.md): A wrapper that needs an image was not judged (K12)

@@ -41,6 +41,10 @@ class BadLog(WeightRelayError):
     """The version log is another cluster's, or has gone backwards."""
 
 
+class OtherLog(BadLog):
+    """A node's data is of another log altogether, so it can't tell whether this one went back."""
+
+
 class Forbidden(WeightRelayError):
     """These credentials may not do that."""
 

@@ -12,6 +12,7 @@ from weightrelay.errors import (
     Forbidden,
     Missing,
     NoSpace,
+    OtherLog,
     Rejected,
     WeightRelayError,
 )
@@ -23,6 +24,7 @@ STATUS_OF: dict[type[WeightRelayError], int] = {
     Forbidden: 403,
     Missing: 404,
     BadLog: 409,
+    OtherLog: 421,
     NoSpace: 507,
 }
 _ERROR_OF = {status: error for error, status in STATUS_OF.items()}

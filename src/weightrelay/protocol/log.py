@@ -12,7 +12,7 @@ from typing import Annotated
 import msgspec
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Corrupt, Fenced, Missing, Unavailable
+from weightrelay.errors import BadLog, Corrupt, Fenced, Missing, OtherLog, Unavailable
 from weightrelay.protocol.manifest import Entry, Natural
 
 RESTORE_ADVICE = "run `weightrelay restore`"
@@ -557,7 +557,7 @@ def finish_restore(
 def check_cluster(state: LogState, cluster: str) -> None:
     """Refuses the log of another cluster than the one that the configuration names."""
     if state.cluster != cluster:
-        raise BadLog(
+        raise OtherLog(
             f"the log belongs to cluster {state.cluster!r}, but this configuration says"
             f" {cluster!r}: check its `cluster` and its addresses"
         )
@@ -592,7 +592,7 @@ def check_follows(state: LogState, seen: LogState) -> None:
         if state.version <= entry.version and not has_decided(state, entry):
             raise lost_commit(entry)
     if seen.epoch == state.epoch and state.is_another_log(seen):
-        raise BadLog(
+        raise OtherLog(
             "the log has been begun anew since this node's data was written: see that every"
             f" server has its right --data-root or, if the old log is lost, {RESTORE_ADVICE}"
         )
@@ -608,8 +608,8 @@ def check_store_may_follow(state: LogState, seen: LogState) -> None:
         raise _another_log()
 
 
-def _another_log() -> BadLog:
-    return BadLog(
+def _another_log() -> OtherLog:
+    return OtherLog(
         "the log has been begun anew since this node's data was written: see that every"
         " server has its right --data-root or, to give that data up, empty this node's folder"
     )

@@ -27,6 +27,7 @@ from weightrelay.errors import (
     Forbidden,
     Missing,
     NoSpace,
+    OtherLog,
     Unavailable,
     WeightRelayError,
 )
@@ -264,8 +265,8 @@ class Stores:
         )
         return marks
 
-    async def second_mark(self, *, but: str) -> Mark:
-        """Of any store that has caught up, but the one of that name."""
+    async def second_mark(self, *, but: str, own: LogState) -> Mark:
+        """Of any store that has caught up with the asker's `own` log, but the one of that name."""
 
         async def ask(address: str) -> Mark:
             if any(it.address == address and it.name == but for it in self._client.cluster.stores):
@@ -274,7 +275,7 @@ class Stores:
                 mark = await self._ask_mark(address)
             except WeightRelayError as error:  # Not even BadLog says anything of this log.
                 raise Unavailable(str(error)) from None
-            if mark.store == but or not mark.caught_up:
+            if mark.store == but or not mark.caught_up or mark.seen.may_be_rival_of(own):
                 raise Unavailable(f"{address}: it can give no second opinion")
             return mark
 
@@ -403,9 +404,10 @@ class Stores:
                     try:
                         answerer = task.result()
                         agreed[find_node(stores, answerer.store or asked.name)] = answerer.boot_id
-                    except BadLog:
-                        raise
                     except WeightRelayError as error:
+                        # One store's word is enough that the log has gone back, if it is its log.
+                        if isinstance(error, BadLog) and not isinstance(error, OtherLog):
+                            raise
                         errors.append(error)
         except BaseException:
             await cancel(pending)
@@ -471,6 +473,8 @@ def _on_one_machine(agreed: Mapping[StoreNode, str]) -> list[WeightRelayError]:
 
 
 def _too_few(errors: list[WeightRelayError]) -> WeightRelayError:
+    if other_log := next((it for it in errors if isinstance(it, OtherLog)), None):
+        return other_log
     reasons = "; ".join(map(str, errors))
     for kind, enough in ((Forbidden, any), (NoSpace, any), (Missing, all)):
         if errors and enough(isinstance(error, kind) for error in errors):

@@ -210,7 +210,7 @@ class Reader:
     async def _ask_a_second(self, is_alone: asyncio.Event) -> list[LogState]:
         async def ask() -> Mark:
             try:
-                return await self._stores.second_mark(but=self._name)
+                return await self._stores.second_mark(but=self._name, own=self._high_water.seen)
             except Unavailable:
                 is_alone.set()
                 raise
