@@ -4,6 +4,7 @@ import asyncio
 import re
 import shutil
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 
@@ -13,11 +14,13 @@ from tests.machine.kit import Site, publish
 from tests.machine.test_run import begin
 from tests.waiting import wait_until
 from weightrelay.config import load_cluster
+from weightrelay.errors import Unavailable
 from weightrelay.local.synth import Synth
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.machine.wal import mentions, read_disk
 from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.monitor.fleet import StoreReport
+from weightrelay.publisher.session import Session
 
 
 def test_two_begin_a_new_log_and_the_third_joins_it_but_keeps_the_old_one(site: Site) -> None:
@@ -120,11 +123,18 @@ def test_a_member_that_waits_beside_a_new_log_joins_it_once_that_is_restored(sit
     _wait_for_the_stores(site, hosts)
 
 
-def test_one_version_outlasts_a_restore_on_a_wrong_data_root(site: Site) -> None:
+@pytest.mark.parametrize("has_committed", [True, False])
+def test_one_version_outlasts_a_restore_on_a_wrong_data_root(
+    site: Site, has_committed: bool
+) -> None:
     hosts, config = _publish_and_stop(site, 1), f"--config={site.lab / 'cluster.toml'}"
     real = HighWaterMark("lab", next(site.data(hosts[0]).glob("store-*"))).seen.head
     _restart_on_a_wrong_root(site, hosts)
-    _publish(site, 2)
+    if has_committed:
+        _publish(site, 2)
+    else:
+        with patch.object(Session, "finish", side_effect=Unavailable), pytest.raises(Unavailable):
+            _publish(site, 2)
     assert cli("restore", config).returncode == 0
 
     def refuses(number: int) -> bool:
