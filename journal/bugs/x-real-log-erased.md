@@ -30,7 +30,7 @@ The tests are `test_a_log_of_one_version_outlasts_the_restore_of_another` and, w
 ## A wrong log whose first commit is a restore
 
 If the wrong log's first version was uploaded and never committed, `restore` made its own commit the origin. A later epoch whose origin was above a node's head passed for that node's future, so stores with one version deleted it.
-After `--accept-loss`, which can skip a million numbers, stores with any number of versions would have. A store whose `seen` was damaged followed any log at all.
+After `--accept-loss`, which can skip a million numbers, stores with any number of versions did, as an independent test of that fix showed. A store whose `seen` was damaged followed any log at all.
 
 Each time, the cause was that numbers were taken as evidence of descent. Making the upload the origin would have mended only the first case.
 

@@ -35,7 +35,7 @@ def spreads(folder: Path, *reports: Report, head: int = 3) -> list[Spread]:
     async def hear() -> list[Spread]:
         commits = {v: now_s() - 10 * (1 + head - v) for v in range(2, head + 1)}
         watcher = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Notifier())
-        watcher.state = SimpleNamespace(version=head)
+        watcher.state = SimpleNamespace(version=head, origin=None)
         registry = WorkerRegistry(folder, cast(Any, watcher), Traffic())
         await first_of(registry.follow(), asyncio.sleep(0))
         for report in reports:

@@ -144,12 +144,14 @@ class HighWaterMark:
     async def scrub(self) -> None:
         """While the log stands still, nothing else would replace a file that is rotten or gone."""
         async with self._saving:
-            if await in_thread(None, self._is_rotten):
-                logger.warning("replacing %s, which is damaged on disk, or missing", self._path)
-                self._saved = None
-            elif await in_thread(None, self._lacks_origin_of, self.seen):
+            if await in_thread(None, self._needs_writing):
                 self._saved = None
         await self.save()
+
+    def _needs_writing(self) -> bool:
+        if is_rotten := self._is_rotten():
+            logger.warning("replacing %s, which is damaged on disk, or missing", self._path)
+        return is_rotten or self._lacks_origin_of(self.seen)
 
     def _is_rotten(self) -> bool:
         try:
