@@ -57,6 +57,10 @@ class Uncertain(WeightRelayError):
     """A commit could not be confirmed, so the version may or may not have been published."""
 
 
+class FencedMidway(Fenced, Uncertain):
+    """The call had published a version before it was fenced off, and had not finished."""
+
+
 class Stale(WeightRelayError):
     """The worker refuses new rollouts. The message gives the reason."""
 

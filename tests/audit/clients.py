@@ -34,7 +34,8 @@ class Record:
 
 def failure(error):
     return {
-        "error": type(error).__name__,
+        # One that is Fenced too was fenced off during the call, and had published a version.
+        "error": "Uncertain" if isinstance(error, weightrelay.Uncertain) else type(error).__name__,
         "why": str(error)[:300],
         "ours": isinstance(error, weightrelay.WeightRelayError),
     }

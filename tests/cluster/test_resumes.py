@@ -19,6 +19,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import Missing
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher import resuming
+from weightrelay.publisher.rollback import roll_back
 from weightrelay.publisher.session import Session
 
 REPEATED = 3 + MAX_BEHIND + 1  # the first version under which no worker serves version 3
@@ -211,3 +212,26 @@ def test_if_changed_leaves_out_no_repeat(
         if failing:
             assert isinstance(resume().exception(), weightrelay.Uncertain)
         assert [resume().result().number for _ in range(2)] == [REPEATED] * 2
+
+
+def test_a_rollback_between_the_repeats_fences_every_rank(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The error is Uncertain too, since any other says that nothing was published."""
+    local, finish = launch(regions=0, settings=QUICK), Session.finish
+    with weightrelay.Publisher(local.config_path) as publisher:
+        for step in 1, 2, 3:
+            publisher.publish(weights_of(step), step=step)
+
+    async def roll_back_next(*given: Any) -> None:
+        monkeypatch.setattr(Session, "finish", finish)
+        await finish(*given)
+        await roll_back(local.cluster, 2, threads=1)
+
+    def resume(publisher: weightrelay.Publisher, _: int) -> BaseException | None:
+        return publisher.submit(weights_of(1), step=1).exception()
+
+    monkeypatch.setattr(Session, "finish", roll_back_next)
+    for error in on_two_ranks(local, resume):
+        assert isinstance(error, weightrelay.Fenced) and isinstance(error, weightrelay.Uncertain)
+        assert "version 4 is published" in str(error) and "publish again" not in str(error)

@@ -12,7 +12,14 @@ from typing import Any
 import torch
 from transformers import TrainerCallback
 
-from weightrelay.errors import BadConfig, BadWeights, Unavailable, Uncertain, WeightRelayError
+from weightrelay.errors import (
+    BadConfig,
+    BadWeights,
+    Fenced,
+    Unavailable,
+    Uncertain,
+    WeightRelayError,
+)
 from weightrelay.integrations.head_precision import HeadWatcher
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
@@ -281,7 +288,8 @@ def _resume(publisher: Publisher, model: Any, **form: Any) -> None:
 
 
 def _may_pass(error: BaseException, failures: int, max_failures: int) -> bool:
-    return failures <= max_failures and isinstance(error, Unavailable | Uncertain)
+    is_passing = isinstance(error, Unavailable | Uncertain) and not isinstance(error, Fenced)
+    return failures <= max_failures and is_passing
 
 
 def _default_dtype(policy: Policy, args: Any) -> Any:

@@ -5,7 +5,7 @@ from typing import NoReturn
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
-from weightrelay.errors import Unavailable, Uncertain, WeightRelayError
+from weightrelay.errors import FencedMidway, Unavailable, Uncertain, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.publisher.fp8.scheme import Scheme
@@ -57,6 +57,8 @@ class Follower:
         try:
             obeying = self._obey(options.moment, tensors, options.scheme)
             return await first_of(self._group.ending(), obeying)
+        except FencedMidway:
+            raise
         except WeightRelayError as error:
             is_uncertain = isinstance(error, Uncertain)
             if self._is_repeating or (is_uncertain and self._uploaded):

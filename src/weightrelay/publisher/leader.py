@@ -10,7 +10,15 @@ from dataclasses import replace
 from weightrelay.codec.piece import Attempt
 from weightrelay.codec.placement import plan_delta_pieces
 from weightrelay.config import Cluster
-from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain, WeightRelayError
+from weightrelay.errors import (
+    BadWeights,
+    Fenced,
+    FencedMidway,
+    Missing,
+    Unavailable,
+    Uncertain,
+    WeightRelayError,
+)
 from weightrelay.net.client import Client
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.log import LogState
@@ -127,6 +135,8 @@ class Leader:
                 self._session.restart_clock()
                 state = await self._session.begin()
                 version = await self._attempt(state, tensors, options, keyframe=False)
+        except Fenced as error:
+            raise FencedMidway(f"version {version.number} is published, but then {error}") from None
         except WeightRelayError as error:
             raise Uncertain(
                 f"version {version.number} is published, but workers may still serve a run that it"

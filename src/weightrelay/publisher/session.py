@@ -89,7 +89,7 @@ class Session:
             if other is None:
                 raise
             named = other.describe(this_process().active_at_s)
-            raise Fenced(f"{error} (this one was fenced off by {named})") from None
+            raise type(error)(f"{error} (this one was fenced off by {named})") from None
 
     async def close(self) -> None:
         if self._fence:
