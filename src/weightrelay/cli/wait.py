@@ -48,12 +48,15 @@ async def _settle(
     awaited, began_at_s = Awaited(lost_workers), now_s()
     async with open_collector(cluster, is_thorough=True) as collector:
         while True:
-            fleet_status, records = await asyncio.gather(collector.collect(), collector.history(2))
+            fleet_status, records, has_closed = await asyncio.gather(
+                collector.collect(), collector.history(2), collector.has_trainer_closed()
+            )
             if version is None and fleet_status.head and not fleet_status.log_error:
                 version = fleet_status.head.version
             reasons = list(unsettled(fleet_status, version or 0))
             if checks_members:
-                reasons += unaware(fleet_status, records, cluster.members_tag, lost_workers)
+                recent = [] if has_closed else records  # They tell what a running trainer goes by.
+                reasons += unaware(fleet_status, recent, cluster.members_tag, lost_workers)
             reasons += with_other_keys(fleet_status, collector.keys_tag, await collector.monitors())
             reasons += awaited.reasons(fleet_status, now_s() - began_at_s)
             if not reasons:

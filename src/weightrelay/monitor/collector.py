@@ -35,6 +35,7 @@ from weightrelay.protocol.reports import (
     Publication,
     RegistryReport,
     Spreads,
+    TrainerReport,
     printable,
 )
 from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
@@ -115,6 +116,11 @@ class StatusCollector:
             heard = {it.relay for it in accounts if it.covers(record.version)}
             record.unheard = [relay.name for relay in cluster.relays if relay.name not in heard]
         return records
+
+    async def has_trainer_closed(self) -> bool:
+        """False if that is not known."""
+        reports = await self._ask.reports(self._client.cluster.stores, "/trainer", TrainerReport)
+        return {it.has_closed for it in reports.values()} == {True}
 
     async def mark_keeps(self, records: list[VersionRecord]) -> None:
         if isinstance(state := await self._ask.cache.get("head", self._read_head), LogState):

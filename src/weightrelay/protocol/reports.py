@@ -139,6 +139,12 @@ class LogReport(_Record, frozen=True):
     members: Annotated[list[tuple[Address, Text | None]], msgspec.Meta(max_length=16)]
 
 
+class TrainerReport(_Record, frozen=True):
+    """A store's word on the publisher that holds the fence."""
+
+    has_closed: bool
+
+
 MIXED_MEMBERS = 1 << 32  # The tag of a trainer whose ranks' files differ. No file has it.
 
 

@@ -15,7 +15,13 @@ from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark
-from weightrelay.protocol.reports import MAX_TEXT, MEMBER_TIMEOUT_S, UNLISTED, LogReport
+from weightrelay.protocol.reports import (
+    MAX_TEXT,
+    MEMBER_TIMEOUT_S,
+    UNLISTED,
+    LogReport,
+    TrainerReport,
+)
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     PUBLIC_NONCE,
@@ -76,6 +82,10 @@ class HeadServer:
         entry = messages.decode(await request.read(), Entry)
         state = await self._witness.remember(entry, in_bucket="disk" not in request.query)
         return self._saved(state)
+
+    async def get_trainer(self, _: web.Request) -> web.Response:
+        holder = await self._log.holder_of((await self._log.read()).fence)
+        return packed(TrainerReport(has_closed=holder is not None and holder.has_closed))
 
     async def post_mark(self, _: web.Request) -> web.Response:
         return self._saved(await self._witness.remember_log())

@@ -335,6 +335,7 @@ class Store:
             (Role.TRAINER, Role.OPERATOR): [self._items.get_route()],
             STATUS_READERS: [
                 web.get("/report", self._head_server.get_report),
+                web.get("/trainer", self._head_server.get_trainer),
                 web.get(COMMITTED_PATH, self._commits.get_committed),
                 web.get(HISTORY_PATH, self._get_history),
             ],
