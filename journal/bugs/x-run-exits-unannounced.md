@@ -4,11 +4,15 @@
 
 **Cause.** `run` took back the goodbye only after all of its own checks ([W42](w42-all-is-well.md)).
 
-**Fix, in part.** Once it knows which worker it is, `run` tells the relays before it exits, unless something listens at that worker's address.
+**Fix.** Once it knows which worker it is, `run` tells the relays before it exits. At first it kept silent if something listened at that address, since that may be the worker itself. But a running worker's next report undoes the message, so now only a replica's host keeps silent, whose lease it would end.
 
-**Test.** `test_a_worker_whose_run_exits_at_once_is_missed`.
+A `run` that can't load its keys or its file can tell nobody. Files are usually replaced before the restart, so a worker now loads its own once more as it stops. If they are there and don't load, it says that it is restarting, and not that it has stopped.
 
-**Cost.** A new worker whose `run` was refused is listed until it starts, or is forgotten.
+**Tests.** `test_a_worker_whose_run_exits_at_once_is_missed` and `test_so_is_one_that_is_stopped_with_files_that_its_next_run_cannot_load`.
 
-**Left.** A `run` that can't load its keys or its file sends nothing, and so looks just like a worker that was retired. Nor does one whose port is taken speak, since that may be the worker itself.
-`wait` could insist on every worker that has just said goodbye, but would then fail after each retirement or preemption. A stop by SIGUSR1 has no such gap.
+**Cost.** A new worker whose `run` was refused, or one that is retired with broken files, is listed until it starts, or is forgotten. A second `run` makes a running worker show as `draining` until its next report. A stop takes 2 s longer if the files' mount hangs.
+
+## What no fix can tell
+
+Take two hosts whose sound workers get SIGTERM. One is then switched off for good. On the other, the keys or the installation are broken, and `run` is started. Neither can send anything that a relay would admit, so the relays get the same bytes from both.
+`wait` could insist on every worker that has just said goodbye, but would then fail after each retirement or preemption. A spare copy of the keys would outlast `rotate retire`, and would not help a broken installation. A stop by SIGUSR1, as `systemctl restart` sends, has no such gap.

@@ -54,7 +54,9 @@ def run(
         _supervise(roles, cluster, machine, folder, is_default)
     except BadConfig:
         for role in roles if machine.region and not options.get("version") else ():
-            say_failed(cluster, find_worker(cluster, role.name, machine.region, options["address"]))
+            part = {option: options[option] for option in ("replica", "part", "tensors")}
+            node = find_worker(cluster, role.name, machine.region, options["address"], **part)
+            say_failed(cluster, node)
         raise
 
 

@@ -25,8 +25,12 @@ def announce(cluster: Cluster, node: WorkerNode) -> None:
 
 
 def say_failed(cluster: Cluster, node: WorkerNode) -> None:
-    """For one that `run` can't so much as start, unless the reason is that it runs already."""
-    if not Probe(node.listen or node.address).listens():
+    """For one that `run` can't so much as start, even if its port is taken.
+
+    If that is by the worker itself, its next report puts things right. But a replica's first host
+    would lose its lease, and the other hosts miss it anyway.
+    """
+    if not (node.replica and Probe(node.listen or node.address).listens()):
         for telling in _tell_relays(cluster, node, RESTARTING):
             telling.join(_TIMEOUT_S)
 

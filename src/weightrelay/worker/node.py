@@ -35,6 +35,7 @@ from weightrelay.storage.region import RegionRelays
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.building.fixed import FixedBuilder
+from weightrelay.worker.farewell import has_broken_files
 from weightrelay.worker.following import Following
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.leading import Leading
@@ -198,7 +199,8 @@ class Worker:
 
     async def close(self) -> None:
         if self._is_live and self.admission.is_closed:  # One that has failed ought to be missed.
-            state = RESTARTING if self.will_restart() else "stopped"
+            is_due_back = self.will_restart() or await has_broken_files(self._client)
+            state = RESTARTING if is_due_back else "stopped"
             last = replace(self._condition(), state=state, reason=None)
             await self._watcher.say_goodbye(last)
 
