@@ -392,6 +392,9 @@
 - [x-restore-after-a-backup](x-restore-after-a-backup.md): `restore` reused numbers after all servers came back from a backup
 - [x-restore-as-the-stores-start](x-restore-as-the-stores-start.md): `restore` gave up on stores that were starting
 - [x-one-store-of-another-log](x-one-store-of-another-log.md): One store with another log's data stopped publishing
+- [x-fenced-between-repeats](x-fenced-between-repeats.md): A trainer that was fenced between the repeats of a resume was told to publish again
+- [x-wait-for-a-closed-trainer](x-wait-for-a-closed-trainer.md): `wait` waited for a trainer that had closed
+- [x-restore-under-a-retired-key](x-restore-under-a-retired-key.md): `restore` took versions under a retired key for lost
 - [x-run-exits-unannounced](x-run-exits-unannounced.md): `wait` passed a restart whose `run` exited at once
 - [j35-a-job-that-a-task-submits](j35-a-job-that-a-task-submits.md): A Slurm job that a task submitted took itself for a rank (J35)
 - [k12-a-wrapper-with-an-image](k12-a-wrapper-with-an-image.md): A wrapper that needs an image was not judged (K12)

@@ -50,6 +50,7 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     caught_up: bool = False  # If not, `seen` may be short of what it saw before it lost its disk.
     signed_mark: LogState | None = None  # the bucket's newest that a store is known to have made
     marked_origin: Attempt | None = None  # by the bucket's marks, signed or not
+    untrusted: list[Attempt] = []  # whose manifests are intact, but lack a trusted signature
 
 
 class Mark(msgspec.Struct, frozen=True, array_like=True):

@@ -28,7 +28,7 @@ from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
-from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.keyring import RETIRED_TRAINER_KEYS, Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import (
@@ -190,6 +190,19 @@ class _Survey:
         has_rival = any(it.version == attempt.version for it in self.live_attempts - {attempt})
         return has_rival and self.last.version < attempt.version <= self.highest_committed
 
+    def check_none_is_only_untrusted(self, choice: _Choice | None) -> None:
+        """Versions that a retired key signed are not lost, but the stores would delete them."""
+        if self.is_reached_by(choice) and choice and not self.is_blind:
+            return
+        untrusted = {it for each in self.inventories.values() for it in each.untrusted}
+        version = choice.manifest.version if choice else 0
+        if later := sorted(it for it in untrusted & self.live_attempts if it.version > version):
+            raise Corrupt(
+                f"the stores have versions {later[0].version} to {later[-1].version}, but don't"
+                f" trust their signatures: if that key was retired, see {RETIRED_TRAINER_KEYS} in"
+                " the manual. To give them up, delete their folders in each store's attempts/"
+            )
+
     def released_unknowingly(self, choice: _Choice) -> list[int]:
         """The whole versions before its keyframe of which no state tells. To keep them takes a
         state, and if that keyframe never committed, one of them is the head."""
@@ -301,6 +314,7 @@ async def _plan(
     if lacks_prepared:  # Its commit may never have been made, and then it has released nothing.
         undecided = replace(survey, signed_marks=[])  # Any other attempt at its number has failed.
         choice = await _newest_whole(client, undecided, but_version=survey.last.version)
+    survey.check_none_is_only_untrusted(choice)
     if choice is None:
         silent = "".join(f"start {store.name} with its disk, or else " for store in survey.silences)
         raise Missing(

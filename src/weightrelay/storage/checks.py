@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from weightrelay.codec import envelope
 from weightrelay.codec.chunk import coding_of, decode_chunk
 from weightrelay.codec.piece import (
     Attempt,
@@ -37,6 +38,16 @@ def open_manifest(
     if manifest.attempt != attempt:
         raise Corrupt(f"the manifest of {manifest.attempt} came in place of that of {attempt}")
     return manifest
+
+
+def is_untrusted(keys: Keyring, attempt: Attempt, data: bytes) -> bool:
+    """Whether only its signature is wrong, as if its key was retired. Raises if it is damaged."""
+    sealed = envelope.unseal(data, "a manifest")
+    try:
+        keys.verify_trainer(sealed.body_hash, sealed.signature)
+    except Corrupt:
+        return attempt_named_by(data[:NAMING_BYTES]) == attempt
+    return False
 
 
 def open_signed_piece(

@@ -34,7 +34,7 @@ from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.blobs import BlobStore
 from weightrelay.storage.cache import PieceCache, scrub
-from weightrelay.storage.checks import open_manifest
+from weightrelay.storage.checks import is_untrusted, open_manifest
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads
@@ -312,7 +312,12 @@ async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory)
         for item in blobs.set_aside(attempt):
             blobs.recover(item)
         with contextlib.suppress(Missing, Corrupt):
-            manifest = open_manifest(keys, attempt, blobs.read(attempt))
+            data = blobs.read(attempt)
+            try:
+                manifest = open_manifest(keys, attempt, data)
+            except Corrupt:
+                inventory.untrusted.extend([attempt] if is_untrusted(keys, attempt, data) else [])
+                return
             if not blobs.missing_pieces(Step(manifest)):
                 inventory.whole.append(attempt)
             step = Step(manifest, compacted=manifest.base is not None)
