@@ -64,7 +64,7 @@ ROUTES = [
     *(*READS, GET_PIECES, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
-    *("POST /confirm", "GET /mark", "POST /forget", "GET /committed/1"),
+    *("POST /confirm", "GET /mark", "POST /forget", "GET /committed/1", "GET /trainer"),
     *REGISTRY,
     *(*AMONG_HOSTS, "POST /replica", "POST /vote", "POST /restart"),
 ]
@@ -84,6 +84,7 @@ GRANTED = {
     | grant(WATCH, *ROLES - {"worker"})
     | grant([*READS, "POST /head", "GET /notifications/0"], "trainer", "store", "relay", "operator")
     | grant([*REPORTS, "GET /committed/1"], "trainer", "store", "relay", "operator")
+    | grant(["GET /trainer"], "trainer", "store", "relay", "operator")
     | grant([GET_PIECES], "trainer", "operator")
     | grant([SUBSCRIBE["store"], "GET /mark"], "store")
     | grant(REGISTRY, "relay")
