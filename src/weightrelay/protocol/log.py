@@ -82,7 +82,9 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     # The chains that the trainer's keyframes have ended, oldest first. They are kept only for
     # rollbacks and exports, and for nodes that are still on their way to the last deltas.
     ended: tuple[Chain, ...] = ()
-    skipped: Natural = 0  # So many of the numbers just before `restored` are no versions.
+    # So many of the numbers just before `restored` are no versions. 0.2.0 added its earlier
+    # restores' to it, so such a gap may cover versions, which are then only kept for longer.
+    skipped: Natural = 0
     # Each version that stays until it is let go, with only the keyframe and deltas that make it.
     # They are in order, and take no part in `chains` or `oldest_kept`. See `protocol/keeps.py`.
     keeps: tuple[Chain, ...] = ()

@@ -131,13 +131,12 @@ async def find_kept(
     """A version, and the way to it from a keyframe. Raises NotKept if there is none.
 
     A later version may be lost. So the search starts from the nearest that the log names.
+    Only the manifests show that a number was skipped, as an older log's gaps may be too wide.
     """
     try:
         chain, keyframe = state.find(version)
     except Missing as error:
         raise NotKept(str(error)) from None
-    if state.is_skipped(version):
-        raise _skipped(version)
     named = [chain.head, *(it.entry for it in chain.keyframes), *(it.head for it in state.lasting)]
     nearest = min((it for it in named if it.version >= version), key=lambda it: it.version)
     try:
@@ -145,13 +144,10 @@ async def find_kept(
         while target.base and target.version > version:
             target = await named_manifest(supply, target.base)
     except (Missing, Unavailable):
-        if nearest.version == version or not (entry := committed and await committed(version)):
+        has_no_record = nearest.version == version or state.is_skipped(version)
+        if has_no_record or not (entry := committed and await committed(version)):
             raise
         target = await named_manifest(supply, entry)
     if target.version != version:
-        raise _skipped(version)
+        raise NotKept(f"a restore skipped version {version}: choose another")
     return target, await find_route(supply, keyframe, target)
-
-
-def _skipped(version: int) -> NotKept:
-    return NotKept(f"a restore skipped version {version}: choose another")
