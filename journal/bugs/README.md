@@ -437,3 +437,4 @@
 - [x-ok-beside-a-lost-log](x-ok-beside-a-lost-log.md): `status` and `wait` passed beside a lost log, though a worker reported it
 - [x-wait-and-an-empty-relay](x-wait-and-an-empty-relay.md): `wait` returned while a replaced relay held none of the head
 - [x-three-leads-about-stores](x-three-leads-about-stores.md): Three leads about the stores
+- [x-the-self-check-missed-later-steps](x-the-self-check-missed-later-steps.md): The self-check passed an engine that was wrong only after the prompt

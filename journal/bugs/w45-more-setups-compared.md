@@ -11,6 +11,7 @@
 | Experts | They are stacked for one layer at a time. | `test_it_is_the_whole_models` |
 | Blocks of FP8 | They are dequantized for one layer at a time. The narrow pass rounds activations to FP8, so that this counts as rounding. | `test_fp8_is_that_of_the_dequantized_weights` |
 | compressed-tensors, with one scheme of integers or FP8 | That package dequantizes them. Inputs with a fixed scale, or of under 8 bits, are left out, since the narrow pass doesn't round as much. vLLM's W8A8 and W4A16 agreed with it. | `test_compressed_tensors_are_those_of_the_rounded_weights` |
+| GPTQ and AWQ | They are unpacked for one layer at a time. A real vLLM was off by 0.033 and 0.035 on tiny models of 4 bits, where rounding explained 0.025 and 0.045. | `test_packed_integers_are_those_of_the_rounded_weights` |
 | A pipeline | Each host computes its own layers, and passes on the hidden states. | `test_a_pipeline_is_compared_with_transformers` |
 | An adapter on vLLM | A made-up one is compared, since a trainer's first has a B of zero. If it fails, adapters are added to the base. | `test_factors_that_vllm_computes_otherwise_are_found_with_no_list` |
 

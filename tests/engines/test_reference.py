@@ -8,7 +8,7 @@ import torch
 
 from tests.engines import models, test_fp8
 from tests.engines.adapters import base_model
-from tests.engines.references import TOKENS, in_integers, reference
+from tests.engines.references import TOKENS, in_integers, packed, reference
 from weightrelay.integrations.reference import Reference
 from weightrelay.weights.layout import layer_of
 
@@ -72,9 +72,15 @@ def test_compressed_tensors_are_those_of_the_rounded_weights(tmp_path: Path, bit
     assert found.departure(reference(rounded, {"rms_norm_eps": 0.01}).exact)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W45: GPTQ is not dequantized")
+@pytest.mark.parametrize("method", ["gptq", "awq"])
+def test_packed_integers_are_those_of_the_rounded_weights(tmp_path: Path, method: str) -> None:
+    quantized, rounded = packed(tmp_path, method)
+    assert reference(quantized).exact == pytest.approx(reference(rounded).exact, abs=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W45: MXFP4 is not dequantized")
 def test_other_quantized_weights_are_compared_too(tmp_path: Path) -> None:
-    scheme = {"quant_method": "gptq", "bits": 4, "dynamic": {"-:.*": {}}}
+    scheme = {"quant_method": "mxfp4"}
     assert reference(
         models.save(models.tiny_model(1), tmp_path), {"quantization_config": scheme}
     ).exact

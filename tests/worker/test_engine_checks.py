@@ -29,6 +29,12 @@ def test_a_comparison_that_timed_out_is_made_again_after_a_restart(tmp_path: Pat
         assert (before.is_due("setup", Mock()), after.is_due("setup", Mock())) == (False, is_due)
 
 
+def test_an_engine_that_is_wrong_only_after_the_prompt_is_refused() -> None:
+    known = reference.Reference([-1.0] * 47, [-1.01] * 47)
+    assert "after the prompt" in str(known.departure([-1.0] * 32 + [-1.5] * 15))
+    assert not known.departure([-1.0] * 32 + [-1.08] * 15)  # Another expert may explain that.
+
+
 def test_a_parameter_that_the_engine_itself_writes_costs_only_one_load() -> None:
     async def finds_rot(watch: scrub.Scrub) -> bool:
         passes = itertools.count()

@@ -24,6 +24,9 @@ from weightrelay.worker.engine import Json, Load
 
 # For the median token. A mean would be ruled by the few that rounding sends to another expert.
 _LEAST_TOLERANCE, _TIMES_ROUNDING = 0.02, 5
+# An engine makes the last of the tokens one by one, with other kernels than read a prompt. They
+# are too few to move the median of all, and their own is less sure.
+LATER_TOKENS, _LEAST_FOR_LATER, _TIMES_FOR_LATER = 16, 0.1, 10
 _TIMEOUT_S = 300  # half of the time that a load has by default
 
 
@@ -50,13 +53,17 @@ class Reference(msgspec.Struct, frozen=True):
         """Says how far these are off, if rounding doesn't explain it."""
         if self.unknown:
             return None
-        gap, rounding = (
-            median(abs(one - other) for one, other in zip(it, self.exact, strict=True))
+        gaps, roundings = (
+            [abs(one - other) for one, other in zip(it, self.exact, strict=True)]
             for it in (logprobs, self.rounded)
         )
+        gap, rounding, which = median(gaps), median(roundings), "logprobs"
         if gap <= max(_LEAST_TOLERANCE, _TIMES_ROUNDING * rounding):
-            return None
-        return f"its logprobs are off by {gap:.3f}, where rounding explains {rounding:.3f}"
+            gap, which = median(gaps[-LATER_TOKENS:]), "logprobs after the prompt"
+            rounding = max(rounding, median(roundings[-LATER_TOKENS:]))
+            if gap <= max(_LEAST_FOR_LATER, _TIMES_FOR_LATER * rounding):
+                return None
+        return f"its {which} are off by {gap:.3f}, where rounding explains {rounding:.3f}"
 
 
 async def reference_in(python: str, environment: dict[str, str], asked: Question) -> Reference:

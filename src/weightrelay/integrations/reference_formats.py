@@ -1,5 +1,6 @@
 """Reads quantized weights for `reference_model`."""
 
+from functools import partial
 from typing import Any
 
 import torch
@@ -7,6 +8,7 @@ import torch
 Tensors = dict[str, Any]
 
 _COMPRESSED = ("int-quantized", "float-quantized", "naive-quantized", "pack-quantized")
+_PACKED = {("gptq", ""), ("gptq", "gptq"), ("gptq", "gptq_v2"), ("awq", ""), ("awq", "gemm")}
 
 
 class Unknown(Exception):
@@ -84,12 +86,56 @@ class _Compressed(Plain):
         return plain
 
 
+class _Packed(Plain):
+    """GPTQ's and AWQ's: integers, with a scale and a zero for each group of inputs."""
+
+    input_dtype = torch.int8  # as some kernels take them
+    _PARTS = ("qweight", "qzeros", "scales", "g_idx")
+
+    def __init__(self, scheme: dict[str, Any]) -> None:
+        self._is_awq = scheme["quant_method"] == "awq"
+        is_first_gptq = not self._is_awq and scheme.get("checkpoint_format", "gptq") == "gptq"
+        self._zero_offset = int(is_first_gptq)
+
+    def is_quantized(self, name: str, tensors: Tensors) -> bool:
+        layer, _, own = name.rpartition(".")
+        return own in self._PARTS and f"{layer}.qweight" in tensors
+
+    def dequantized(self, tensors: Tensors) -> Tensors:
+        plain = {name: it for name, it in tensors.items() if not self.is_quantized(name, tensors)}
+        for layer in (it.removesuffix(".qweight") for it in tensors if it.endswith(".qweight")):
+            packed, zeros, scales, groups = (tensors.get(f"{layer}.{it}") for it in self._PARTS)
+            plain[f"{layer}.weight"] = self._weight(packed, zeros, scales, groups)
+        return plain
+
+    def _weight(self, packed: Any, zeros: Any, scales: Any, groups: Any) -> Any:
+        """Each layer may have its own number of bits, which its zeros' width tells."""
+        bits = 0 if zeros is None else 32 * zeros.shape[1] / scales.shape[1]
+        if bits not in (4, 8):
+            raise Unknown("it has no reference for this kind of quantization")
+        unpack = partial(self._unpacked, bits=int(bits))
+        whole = unpack(packed) if self._is_awq else unpack(packed.T).T
+        if groups is None:
+            groups = torch.arange(len(whole)) // (len(whole) // len(scales))
+        zeros = (unpack(zeros) + self._zero_offset) % 2 ** int(bits)
+        return ((whole - zeros[groups.long()]) * scales[groups.long()].float()).T.to(scales.dtype)
+
+    def _unpacked(self, packed: Any, bits: int) -> Any:
+        """Along its rows. AWQ puts the even columns in the lower half of each word."""
+        shifts = torch.arange(0, 32, bits, dtype=torch.int32)
+        shifts = shifts.view(2, -1).T.flatten() if self._is_awq else shifts
+        return (packed[..., None] >> shifts & 2**bits - 1).flatten(1)
+
+
 def format_of(scheme: dict[str, Any]) -> Plain:
     """Takes the `quantization_config`."""
     if not scheme:
         return Plain()
     if (method := scheme.get("quant_method")) == "fp8" and scheme.get("weight_block_size"):
         return _Fp8Blocks(scheme["weight_block_size"])
+    layout = str(scheme.get("checkpoint_format") or scheme.get("version") or "").lower()
+    if (method, layout) in _PACKED:
+        return _Packed(scheme)
     groups = list((scheme.get("config_groups") or {}).values())
     has_more = any(map(scheme.get, ("sparsity_config", "transform_config", "kv_cache_scheme")))
     if method == "compressed-tensors" and len(groups) == 1 and not has_more:

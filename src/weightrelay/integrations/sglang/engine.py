@@ -21,7 +21,13 @@ from weightrelay.config import Seconds
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.fit import Fit, fit_in, shapes_in
 from weightrelay.integrations.precision import dtype_for
-from weightrelay.integrations.reference import Comparisons, Question, Reference, reference_in
+from weightrelay.integrations.reference import (
+    LATER_TOKENS,
+    Comparisons,
+    Question,
+    Reference,
+    reference_in,
+)
 from weightrelay.integrations.scrub import Checksums, Scrub
 from weightrelay.integrations.sglang import decoding, logprobs
 from weightrelay.integrations.sglang.adapter import Lora, unload_adapters
@@ -48,7 +54,7 @@ from weightrelay.worker.engine import Json, Load, Request, Setup, progress_of
 from weightrelay.worker.passing import Call, Event
 
 _IDLE_WAIT_S = 30
-_COMPARED_TOKENS = list(range(10, 58))
+_COMPARED_PROMPT = list(range(10, 42))
 _WHOLE: Json = {"stream": False, "stream_options": None, "return_token_ids": True}
 _TRIAL: Json = {"prompt": "Hello, and how are you?", "max_tokens": 1, "temperature": 0}
 
@@ -327,7 +333,7 @@ class SglangEngine:
         setup, load = (*plan.settings.launch, plan.folder_hash), plan.fitness.load
         if not self._comparisons.is_due(setup, load):
             return
-        scores = await self._score(base, tokens := _COMPARED_TOKENS[: base.longest_prompt])
+        tokens, scores = await self._score(base)
         if plan.settings.get("kv_cache_dtype") in ("auto", "bf16", "bfloat16"):
             asked = Question(plan.fitness.folder.config, str(load.path), tokens)
             reference = await reference_in(self._options.python, {}, asked)
@@ -381,18 +387,23 @@ class SglangEngine:
         await heed_endings(self._server, reply["choices"], body, held.ends)
         yield reply | {"model": body.get("model")}
 
-    async def _score(self, held: _Held, tokens: list[int]) -> list[float]:
-        """The logprob of each after the first."""
+    async def _score(self, held: _Held) -> tuple[list[int], list[float]]:
+        """A prompt's tokens and its reply's, and the logprob of each after the first."""
+        later = min(LATER_TOKENS, held.longest_prompt // 3)
+        tokens = _COMPARED_PROMPT[: held.longest_prompt - later]
         body: Json = {"input_ids": tokens, "return_logprob": True, "logprob_start_len": 0}
-        body["sampling_params"] = {"max_new_tokens": 0, "temperature": 0}
+        body["sampling_params"] = {"max_new_tokens": later, "temperature": 0, "ignore_eos": True}
         told = (await self._post(held, "/generate", body))["meta_info"]
         _check_label(told["weight_version"], held)
         found = [it[0] for it in told.get("input_token_logprobs") or ()][1:]
         if len(found) != len(tokens) - 1:
             raise Unavailable("SGLang did not score a prompt")
+        for logprob, token, _ in told.get("output_token_logprobs") or ():
+            tokens.append(token)
+            found.append(logprob)
         if None in found:  # as JSON spells NaN
             raise logprobs.NoTokenToPick
-        return found
+        return tokens, found
 
     async def _post(self, held: _Held, path: str, body: Json) -> Any:
         with _blaming(held):

@@ -15,6 +15,7 @@ from statistics import fmean
 
 from weightrelay.errors import BadConfig, Rejected, Unavailable
 from weightrelay.integrations.fit import ask_python
+from weightrelay.integrations.reference import LATER_TOKENS
 from weightrelay.integrations.streams import posting
 from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.fitness import Model
@@ -26,8 +27,7 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json, Load
 
 USUAL_PROMPT = list(range(10, 42))
-_LATER_TOKENS = 16
-PROBED_TOKENS = USUAL_PROMPT + USUAL_PROMPT[:1] * _LATER_TOKENS
+PROBED_TOKENS = USUAL_PROMPT + USUAL_PROMPT[:1] * LATER_TOKENS
 # In mean logprob. On a CPU the two are equal, but on a GPU each start may tune other kernels.
 _TOLERANCE = 0.03
 _PACKAGES = (
@@ -133,7 +133,7 @@ async def probe(server: Connection, token: str, shows_image: bool = False) -> An
 
 async def _ask(server: Connection, token: str, route: str, body: Json) -> Json:
     """Only one token is allowed, so that two servers go the same way."""
-    body = body | {"max_tokens": _LATER_TOKENS, "return_tokens_as_token_ids": True}
+    body = body | {"max_tokens": LATER_TOKENS, "return_tokens_as_token_ids": True}
     body |= {"temperature": 0, "ignore_eos": True, "allowed_token_ids": USUAL_PROMPT[:1]}
     body["vllm_xargs"] = {IS_PROBE: 1}
     async with posting("vLLM", server.session, route, body, {TOKEN_HEADER: token}) as reply:
