@@ -438,3 +438,4 @@
 - [x-wait-and-an-empty-relay](x-wait-and-an-empty-relay.md): `wait` returned while a replaced relay held none of the head
 - [x-three-leads-about-stores](x-three-leads-about-stores.md): Three leads about the stores
 - [x-the-self-check-missed-later-steps](x-the-self-check-missed-later-steps.md): The self-check passed an engine that was wrong only after the prompt
+- [x-the-order-of-top-p](x-the-order-of-top-p.md): `top_p` beside `top_k` or `min_p` kept other tokens than the trainer's

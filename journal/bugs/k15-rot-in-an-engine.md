@@ -24,4 +24,5 @@ A parameter that changes at once after two loads in a row is taken for one that 
 | The transformers engine's copies | They are hashed, and rot has the model built again. | `test_rot_in_a_converted_copy_is_found_and_loaded_over` |
 
 **Still open.** Answers before a pass are wrong. Nothing sees SGLang's slots for an adapter, vLLM's buffers, what other kernels keep outside the parameters, or any of vLLM under `--enable-eplb`.
+Summing the buffers too was judged, not built. Some are scratch space that changes only under load, which would pass for rot and fail running requests. And no load rebuilds a table of rotary frequencies, so rot there lasts until vLLM restarts.
 On loaded cores an independent test once waited 45 s in vain, perhaps since a pass's time includes its wait for the engine.

@@ -59,6 +59,7 @@ The worker checks that the reply begins with them, and takes out their ids, logp
 
 **Tests.** `test_a_reply_goes_on_from_the_tokens_that_it_resumes` and `test_a_resumed_reply_keeps_what_its_options_have_counted` on each engine, `test_a_rollout_with_a_grammar_a_penalty_or_a_servers_limit_is_resumed_after_its_cut`,
 `test_its_tokens_go_ahead_of_a_reply_and_leave_that_as_it_was` and `test_what_token_ids_do_not_hold_is_resumed_or_ends_at_its_first_cut`.
-No CPU runs vLLM's second runner or speculation. Where a rank misjudges a position there, the worker's check refuses the reply, and the rollout is drawn again as before.
+Once, four chats of 700 tokens on a real SGLang, of which one had a grammar and two had penalties, met two swaps, and then a killed worker. Each had the tokens and text of an unbroken one.
+No image was resumed on SGLang, whose processors need a torchvision that the tests lack. No CPU runs vLLM's second runner or speculation. Where a rank misjudges a position there, the worker's check refuses the reply, and the rollout is drawn again as before.
 
 **Cost.** On vLLM a resumed rollout takes its steps twice. On SGLang each step of a rollout from `Workers` is a message, as a stream's is.

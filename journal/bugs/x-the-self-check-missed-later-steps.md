@@ -12,5 +12,6 @@
 
 **Cost.** 16 steps of SGLang's for each setup. A setup that has passed on a host is not compared again.
 
-**That report did not repeat.** A worker's vLLM served a tiny Qwen3-Next in BF16, after prompts of 2 to 1,400 tokens that were read 128 at a time.
+**That report is explained by rounding.** A worker's vLLM served a tiny Qwen3-Next in BF16, after prompts of 2 to 1,400 tokens that were read 128 at a time.
 Against transformers in FP32, a rollout's median token was off by 0.013 to 0.033 and its worst by 0.27. transformers' own BF16 was off by 0.022 to 0.045, and 0.23.
+Batches gave the same. In long rollouts across loads single tokens were off by 1.2 to 1.7, but the worst in transformers' own BF16 was as far off. Probably rounding had picked another expert.

@@ -415,6 +415,26 @@ class Contract:
         with pytest.raises(Rejected, match="can't go on"):
             driver.resume(driver.request(load), [1 << 30])
 
+    @pytest.mark.parametrize("seed", [None, 7])
+    def test_top_p_comes_after_top_k_and_before_min_p(self, driver: Driver, seed: Any) -> None:
+        """As in transformers. The biases give four tokens the chances 0.4, 0.3, 0.2 and 0.1."""
+        if not driver.subject.has_logprobs:
+            pytest.skip("this engine has no logits")
+        load, prompt = driver.load(driver.subject.versions[0]), driver.subject.prompt[:4]
+        ask, bias = (
+            partial(driver.ask, load, "completions", prompt=prompt, max_tokens=1),
+            dict[str, float](),
+        )
+        for token, chance in enumerate([0.4, 0.3, 0.2, 0.1], 32):
+            [own] = logprobs_of(ask(logit_bias={str(token): 100}, logprobs=0))
+            bias[str(token)] = 40 + math.log(chance) - own
+        for options, kept in (
+            ({"top_k": 2, "top_p": 0.5}, {32}),
+            ({"min_p": 0.6, "top_p": 0.5}, {32, 33}),
+        ):
+            reply = ask(temperature=1, n=40, seed=seed, logit_bias=bias, **options)
+            assert {token for it in range(40) for token in ids(reply, it)} == kept, options
+
     def test_a_cut_ends_each_of_several_choices(self, driver: Driver) -> None:
         [reply] = driver.cut_midway(driver.subject.versions[0], "completions", n=3, temperature=1)
         assert [it["finish_reason"] for it in reply["choices"]] == ["abort"] * 3

@@ -15,6 +15,7 @@ from weightrelay.integrations.sglang.seeds import is_deterministic
 
 def draw_seeded(logits: Any, options: Sequence[Any], positions: Any, sampling_info: Any) -> None:
     """For each row, `options` has its request's, and `positions` that of the token to be drawn."""
+    _bar_beyond_top_k(logits, options)
     rows = [row for row, it in enumerate(options) if _is_drawn_here(it)]
     places = positions.tolist() if rows else []  # That waits for a GPU.
     for row in rows:
@@ -22,6 +23,20 @@ def draw_seeded(logits: Any, options: Sequence[Any], positions: Any, sampling_in
         logits[row].fill_(-math.inf).index_fill_(0, token, 0)
     if is_deterministic():
         sampling_info.need_min_p_sampling = False
+
+
+def _bar_beyond_top_k(logits: Any, options: Sequence[Any]) -> None:
+    """With or without a seed. A trainer's `top_p` is a share of what `top_k` has left, and most of
+    SGLang's samplers would take it for a share of all."""
+    import torch
+
+    size = logits.shape[-1]
+    ks = {row: it.top_k for row, it in enumerate(options) if 1 < it.top_k < size and it.top_p < 1}
+    if ks:
+        rows, last = torch.tensor([list(ks), [it - 1 for it in ks.values()]], device=logits.device)
+        own = logits[rows]
+        least = own.topk(max(ks.values())).values.gather(-1, last[:, None])
+        logits[rows] = own.masked_fill_(own < least, -math.inf)
 
 
 def _is_drawn_here(options: Any) -> bool:

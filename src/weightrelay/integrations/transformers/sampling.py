@@ -51,13 +51,13 @@ def _adjust(logits: torch.Tensor, choice: Choice) -> torch.Tensor:
 
 
 def _truncate(chances: torch.Tensor, asked: Asked) -> torch.Tensor:
-    """Leaves the unlikely no chance. What remains needn't add up to one."""
-    if asked.min_p:
-        chances[chances < asked.min_p * chances.max()] = 0
+    """Leaves the unlikely no chance, in a trainer's order. What remains needn't add up to one."""
     if 0 < asked.top_k < len(chances):
         chances[chances < chances.topk(asked.top_k).values[-1]] = 0
     if asked.top_p < 1:
         ranked, order = chances.sort(descending=True)
         is_beyond = ranked.cumsum(0) - ranked >= asked.top_p * ranked.sum()
         chances[order[1:][is_beyond[1:]]] = 0  # The likeliest stays, however small `top_p` is.
+    if asked.min_p:
+        chances[chances < asked.min_p * chances.max()] = 0
     return chances

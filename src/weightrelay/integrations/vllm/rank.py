@@ -67,6 +67,7 @@ from weightrelay.integrations.vllm.reads import Reads, Watch
 from weightrelay.integrations.vllm.resuming import force_resumed
 from weightrelay.integrations.vllm.server import AS_STARTED, HALVED, OWN_FOLDER, START_ON
 from weightrelay.integrations.vllm.share import SHARE, Share
+from weightrelay.integrations.vllm.truncation import put_min_p_last
 from weightrelay.weights.difference import some_of
 from weightrelay.worker.engine import Json
 
@@ -134,6 +135,7 @@ class Rank:
         if self.weightrelay_progress_fd is None:
             unmask_logprobs(self.model_runner)
             force_resumed(self.model_runner)
+            put_min_p_last(self.model_runner)
             self.weightrelay_progress_fd = stepping.start()
         if heartbeat.FOLDER in os.environ:
             heartbeat.start()
