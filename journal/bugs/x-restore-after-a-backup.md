@@ -19,7 +19,7 @@ A first draft of that compared bare numbers, and was wrong in three ways.
 | A relay's history outlasts a log that was given up, and would have made `restore` refuse. So would a worker that has been forgotten. | Each account has its log's origin. Those of another log, and workers that have left, only make it skip their numbers. |
 | It asked after the stores, so a trainer that was still publishing looked like a loss. | It asks first. |
 
-If no relay of a region answers, it skips a million numbers, since that region may know more.
+A worker that has restarted serves nothing, so it reports the head that its disk remembers (`test_nor_one_that_a_worker_saw_before_its_restart`). If no relay of a region answers, it skips a million numbers, since that region may know more.
 
 **Tests.** `test_nor_one_that_a_relay_saw_before_its_restart`, `test_nor_one_of_which_the_backup_has_a_part`, `test_nor_one_that_only_a_silent_region_has_seen` and `tests/publisher/test_used_numbers.py`.
 

@@ -469,6 +469,24 @@ def test_nor_one_of_which_the_backup_has_a_part() -> None:
     play(partial(_bring_every_store_back_from_a_backup, has_a_part=True))
 
 
+def _restore_a_backup_that_only_the_workers_disks_outdate(fleet: RealFleet) -> None:
+    saved = _go_back_to_a_backup(fleet, 3)
+    for name in (*fleet.relays, *fleet.workers):
+        fleet.kill(name)
+    for relay in fleet.relays:
+        fleet.replace_disk(relay, None)
+    for name in (*fleet.relays, *fleet.workers):
+        fleet.start(name)
+    with patch("weightrelay.publisher.restore.begin_restore", side_effect=Missing("it went on")):
+        assert f"has seen version {saved + 3}" in _restore(fleet)
+    assert _restore(fleet, accept_loss=True) == str(saved)
+    assert _all_come_back(fleet)
+
+
+def test_nor_one_that_a_worker_saw_before_its_restart() -> None:
+    play(_restore_a_backup_that_only_the_workers_disks_outdate)
+
+
 def _restore_a_backup_while_the_relays_are_down(fleet: RealFleet) -> None:
     saved = _go_back_to_a_backup(fleet, 3)
     for relay in fleet.relays:

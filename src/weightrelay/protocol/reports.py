@@ -82,6 +82,7 @@ class Condition(_Record, frozen=True):
     waits_for: HostNames = ()
     is_first: bool = True  # It takes its replica's requests, and restarts its engines.
     keys_tag: Natural | None = None
+    seen_version: Natural = 0  # by its disk, while it has no version since its start
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":

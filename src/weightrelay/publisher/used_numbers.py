@@ -1,7 +1,7 @@
 """Asks the relays which version numbers have been used, for `restore`.
 
 If every store is back from an old disk, only the regions know of later versions. A relay forgets
-the head as it restarts, but its history is on its disk, and its workers tell it what they serve.
+the head as it restarts, but its history is on its disk, and its workers tell it what they know.
 None of it is signed, so it can make `restore` refuse or skip numbers, and never choose the weights.
 """
 
@@ -78,7 +78,12 @@ async def ask_the_relays(client: Client) -> UsedNumbers:
                 await asyncio.sleep(_JOINING_S - report.running_s)
                 report = await get(relay, "/report?all", RegistryReport)
             used.uses += (
-                Use(printable(it.name), it.version, it.hash, has_left=it.state == "stopped")
+                Use(
+                    printable(it.name),
+                    it.version or it.seen_version,
+                    it.hash,
+                    has_left=it.state == "stopped",
+                )
                 for it in (row.condition for row in report.rows)
             )
             used.silent_regions.discard(relay.region)

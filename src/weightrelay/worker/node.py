@@ -61,7 +61,7 @@ class Worker:
             lambda now: addresses_of(now.relays_of(node.region)),
             first=zlib.adler32(node.name.encode()),
         )
-        high_water = HighWaterMark(cluster.cluster, cluster.data_dir(node))
+        self._high_water = high_water = HighWaterMark(cluster.cluster, cluster.data_dir(node))
         self._buffers = Buffers(cluster.shm_dir(node.name), settings, node.model_part)
         self._buffers.on_deleted = self._wake_builder_for_repair
         self._watcher = HeadWatcher(cluster, node.address, relays, high_water, self._condition)
@@ -214,7 +214,8 @@ class Worker:
             self._check_now()
         except Stale as error:
             refusal = str(error)
-        return Condition.of(self._node.name, self.status(ready=refusal is None), refusal)
+        said = Condition.of(self._node.name, self.status(ready=refusal is None), refusal)
+        return said if said.version else replace(said, seen_version=self._high_water.seen.version)
 
 
 async def _lacks_engine(_: web.Request) -> NoReturn:
