@@ -386,3 +386,17 @@ def test_a_relay_that_can_save_nothing_recalls_the_first_hosts_once_it_has_the_v
     held_s: float | None,
 ) -> None:
     assert _keep_up(Mock(saved=[], vote=Mock(held_s=held_s)), "abc").called == (held_s is not None)
+
+
+def test_a_forget_is_on_disk_before_it_is_answered(tmp_path: Path) -> None:
+    async def states_after_a_restart() -> list[str]:
+        watcher: Any = SimpleNamespace(committed_at_s={}, first_version=1, changes=Notifier())
+        watcher.state = SimpleNamespace(version=1, origin=None)
+        registry = WorkerRegistry(tmp_path, watcher, Traffic())
+        with registry.attending("worker:1", served("w", 1, 0)):
+            pass
+        request: Any = SimpleNamespace(read=lambda: asyncio.sleep(0, messages.encode({"w"})))
+        await registry.post_forget(request)
+        return [it.condition.state for it in WorkerRegistry(tmp_path, watcher, Traffic()).saved]
+
+    assert asyncio.run(states_after_a_restart()) == ["stopped"]

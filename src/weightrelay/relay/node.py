@@ -3,6 +3,7 @@
 Everything on its disk can be fetched again, so nothing is fsynced but the cluster's name.
 """
 
+import asyncio
 import contextlib
 import math
 from functools import partial
@@ -53,6 +54,7 @@ from weightrelay.transfer.uploader import Uploader
 # Only a keyframe that the link needs over 30 s for has 30 s more in which to spread. This is by the
 # pace of one relay, which may have half of the link.
 _LONG_KEYFRAME_S = 60.0
+_LAST_SAVE_S = 1.0
 # A piece of an old keyframe is left to the mesh for this many stalls. Those who need it have 90 s.
 _OLD_KEYFRAME_STALLS = 3
 
@@ -146,6 +148,8 @@ class Relay:
     async def drain(self) -> None:
         """Sends its workers to a sibling, and passes on what has already crossed the link."""
         await self._open_requests.drain(self._stop_timeout_s)
+        with contextlib.suppress(TimeoutError):  # Its disk may hang.
+            await asyncio.wait_for(asyncio.shield(self._registry.save()), _LAST_SAVE_S)
 
     def status(self, ready: bool) -> dict[str, object]:
         return {

@@ -104,7 +104,7 @@ class WorkerRegistry:
         self._began_at_s = now_s()
         # By name and address, since either may be reused. The longest silent come first.
         self._entries: dict[tuple[str, str], _Entry] = {}
-        self._path = folder / "workers"
+        self._path, self._saving = folder / "workers", asyncio.Lock()
         # In place of its silence, a saved row has the wall clock's time at which it was heard. That
         # orders a goodbye and another relay's row of the same worker, once both have restarted.
         self.saved = self._read_saved()
@@ -170,7 +170,7 @@ class WorkerRegistry:
                 self._missed_a_sibling_at_s = now_s()
         self._drop_those_that_left()
         self._note_successions()
-        await self._save()
+        await self.save()
         await asyncio.sleep(_COPY_EVERY_S)
 
     def take_copies(self, rows: list[Row]) -> None:
@@ -240,6 +240,7 @@ class WorkerRegistry:
 
     async def post_forget(self, request: web.Request) -> web.Response:
         self.forget(messages.decode(await request.read(), set[str]))
+        await self.save()
         return web.Response()
 
     async def get_report(self, request: web.Request) -> web.Response:
@@ -395,7 +396,11 @@ class WorkerRegistry:
             return messages.unseal(self._path.read_bytes(), list[Row], str(self._path))
         return []
 
-    async def _save(self) -> None:
+    async def save(self) -> None:
+        async with self._saving:
+            await self._save_changes()
+
+    async def _save_changes(self) -> None:
         """Only when workers come, go or become first. A failing disk is reported elsewhere."""
         known, offset_s = self._newest_rows().values(), wall_clock_s() - now_s()
         kept = [
