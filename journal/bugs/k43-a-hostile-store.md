@@ -9,8 +9,36 @@
 - The trainer signs each commit, and gives that signature away only in the transaction. Relays and workers refuse a head without it. The top bit of an attempt's nonce, which no release has set, says that one is needed, so old logs still open.
 - Every store tells the relays of each confirmed commit, with that signature, on their subscriptions. A relay refuses a read that falls short of one. It waits for no store.
 
-It changes the log's record, and was not merged, since time ran out before `tests/cluster` and `tests/deploy` had run. The simulation passed but for one test of a slow relay, which failed for seven seeds of nine without it too. Its bytes on the link were not measured.
-With it, a store could still pass a failed attempt off as a version before the head.
+It raises the log's format to 6 and the protocol to 4, and has its rows for the manual and `CHANGELOG.md`. **It was not merged,** since it changes the core and its tests did not finish. They ran on overloaded cores, until the disk filled.
+
+| Tests | How far they got |
+|---|---|
+| Stored clusters | Those of 1b157338, in the fifth format, opened and went on, with their keeps and a hold. That archive is not in the patch: `tests/cluster/stored/make.py --held` makes it. |
+| `tests/cluster`, `tests/security` | 262 of 608 passed, and 9 failed as expected. Three failed before the disk filled. The rest failed after that, or never ran. |
+| `tests/deploy`, `tests/fuzz` | 232 of 276 passed. Three failed before the disk filled. |
+| `tests/simulation` | SIMULATION |
+| The fault drills | Never run. |
+
+Starved cores may explain those six, but that was not shown. Look at them first:
+
+- `test_a_lone_piece_crosses_a_slow_link_once` (1.15 copies, where 1.1 are allowed) and `test_too_few_stores_fail_the_publish_and_lose_nothing`. Each passed once on a second run.
+- `test_every_key_is_replaced_without_one_refusal_…` and `test_an_upgrade_stops_only_one_worker_at_a_time`, whose workers were cut off from their relays for 6 s.
+- `test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back` and `test_it_installs_from_a_git_url`, which each timed out.
+
+**What it costs a publish.** Each run has 12 small deltas of a 1 MB tensor, one every 1.5 s, to one region with two relays, on four shared cores. Old and new alternated.
+
+| | Without it | With it |
+|---|---|---|
+| A run's median publish | 72, 77, 80 ms | 76, 77, 103 ms |
+| The link's bytes for a version, both ways | 7,788, 7,999, 7,683 | 8,865, 8,639, 8,604 |
+
+**What it leaves open,** by reading but for the first, which has an expected failure in the patch.
+
+- A store can still pass a failed attempt off as a version before the head, to an eval or an export. Keeps and keyframes would need signatures too.
+- The signed statement names neither the cluster nor the log. So one store can replay a later commit of another log that had the same keys, and a relay then refuses the true head until it restarts.
+- After `retire --force` has dropped the key of a lost head, a node that starts refuses the log until that head is over three versions old.
+
+An earlier form of the patch, which 1b157338 has, raised neither number, and also restarted etcd's members unsafely. Don't apply that one.
 
 ## An old head
 

@@ -27,7 +27,8 @@ At first `wait` failed for it. An independent test showed that this stopped the 
 An independent test then found that nobody asked the monitor for its stage. `wait`, `switch` and `retire` do now (`test_wait_names_a_monitor_whose_keys_were_never_copied`).
 
 **Not covered.** `retire` only writes files, so the old keys open a node until those are copied, and a member of etcd until it is restarted. `run` could restart it, but all three would then go at once.
-[A patch](../../benchmarks/alternatives/hostile_nodes.patch) has `run` restart the members in turn, by a key in etcd that expires. Its test passed once, but a rotation under load was not run with it.
+An attempt, in 1b157338's `benchmarks/alternatives/hostile_nodes.patch`, has `run` restart the members in turn, by a key in etcd that expires. Its test passed once, but a rotation under load was not run with it.
+Don't apply it. A review found that it takes a turn whenever etcd accepts a write, so with one member down it would stop a second, and so the log. It needs a check that all the others are healthy.
 
 ## Two more that passed for up to date
 
