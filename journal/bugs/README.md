@@ -440,3 +440,4 @@
 - [x-the-self-check-missed-later-steps](x-the-self-check-missed-later-steps.md): The self-check passed an engine that was wrong only after the prompt
 - [x-the-order-of-top-p](x-the-order-of-top-p.md): `top_p` beside `top_k` or `min_p` kept other tokens than the trainer's
 - [x-a-restart-undid-a-forget](x-a-restart-undid-a-forget.md): A relay's restart undid `forget`
+- [x-a-retired-shared-key-came-back](x-a-retired-shared-key-came-back.md): The next rotation brought the workers' retired shared key back

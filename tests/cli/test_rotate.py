@@ -10,7 +10,13 @@ from weightrelay.cli import rotate
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.net.authority import Authority
-from weightrelay.net.keyring import RETIRED_TRAINER_KEYS, SHARED_KEYS, Keyring, Role
+from weightrelay.net.keyring import (
+    RETIRED_TRAINER_KEYS,
+    SHARED_KEYS,
+    TRUSTED_SHARED_KEYS,
+    Keyring,
+    Role,
+)
 
 
 def test_the_old_keys_are_retired_only_once_the_relays_have_reconnected() -> None:
@@ -141,3 +147,11 @@ def test_the_workers_shared_key_is_retired_too(tmp_path: Path) -> None:
     assert path.read_text().split() == [new.hex()]
     path.write_text(uncopied)
     assert Keyring(cluster, Role.WORKER).shared_keys() == [new]
+    authority.add_generation()  # Of this stage too, only `trust/` is copied.
+    assert Keyring(cluster, Role.WORKER).shared_keys() == [new]
+
+
+def test_keys_from_before_the_list_of_shared_keys_keep_theirs(tmp_path: Path) -> None:
+    run_init(tmp_path, *HOSTS)
+    (tmp_path / "keys" / TRUSTED_SHARED_KEYS).unlink()
+    assert len(Keyring(load_cluster(tmp_path / "cluster.toml"), Role.WORKER).shared_keys()) == 1

@@ -77,7 +77,14 @@ def test_wait_names_a_worker_of_a_small_region_whose_keys_were_never_copied(
 
 
 @pytest.mark.parametrize(
-    "file", ["trust/store.pub", "trust/trainer.pub", "trust/api-keys.sha256", "store/signing.key"]
+    "file",
+    [
+        "trust/store.pub",
+        "trust/trainer.pub",
+        "trust/api-keys.sha256",
+        "trust/shared-keys.sha256",
+        "store/signing.key",
+    ],
 )
 def test_a_copy_that_lacks_one_file_does_not_pass_for_its_stage(tmp_path: Path, file: str) -> None:
     cluster = Cluster(

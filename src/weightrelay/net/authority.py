@@ -30,10 +30,13 @@ from weightrelay.net.keyring import (
     RETIRED_TRAINER_KEYS,
     SHARED_KEYS,
     SIGNERS,
+    TRUSTED_SHARED_KEYS,
     Role,
     hash_api_key,
+    hash_shared_key,
     is_endorsement,
     keyed_replicas,
+    keys_if_any,
     read_keys,
     replica_folder,
     replica_host_name,
@@ -117,8 +120,7 @@ class Authority:
 
     def _write_shared_keys(self) -> None:
         """One of each generation, so that workers have one in common throughout a rotation."""
-        seeds = ((it / f"{Role.TRAINER}.key").read_bytes() for it in self._generations())
-        keys = (hmac.digest(it, SHARED_KEYS.encode(), "sha256").hex() + "\n" for it in seeds)
+        keys = _hex_lines(map(_shared_key, self._generations()))
         write_text(self._folder / Role.WORKER / SHARED_KEYS, "".join(keys))
 
     def name_new_hosts(self) -> None:
@@ -154,7 +156,7 @@ class Authority:
             write_text(self._secrets / _RETIRED, _etcd_client_of(retired[-1]))
             path = self._secrets / RETIRED_TRAINER_KEYS
             keys = (_public_key(it, Role.TRAINER).public_bytes_raw() for it in retired)
-            write_text(path, "".join(_hex_lines([*_keys_if_any(path), *keys])))
+            write_text(path, "".join(_hex_lines([*keys_if_any(path), *keys])))
         self._write_trust([newest], endorsed=endorsed)
         self._write_shared_keys()
         for replica in keyed_replicas(self._folder):
@@ -227,14 +229,14 @@ class Authority:
 
     def _trusted_again(self) -> list[bytes]:
         """Retired keys that the operator has put back. Only `retire` checks that they can go."""
-        trusted = _keys_if_any(self._folder / "trust" / f"{Role.TRAINER}.pub")
-        return [key for key in _keys_if_any(self._secrets / RETIRED_TRAINER_KEYS) if key in trusted]
+        trusted = keys_if_any(self._folder / "trust" / f"{Role.TRAINER}.pub")
+        return [key for key in keys_if_any(self._secrets / RETIRED_TRAINER_KEYS) if key in trusted]
 
     def _write_trust(
         self, generations: list[Path], retired: Sequence[bytes] = (), endorsed: Sequence[bytes] = ()
     ) -> None:
         """No endorsement is dropped, since it couldn't be made again once its key is retired."""
-        before = _keys_if_any(self._folder / "trust" / f"{Role.TRAINER}.pub")
+        before = keys_if_any(self._folder / "trust" / f"{Role.TRAINER}.pub")
         endorsed = [*filter(is_endorsement, before), *endorsed]
 
         def publish(name: str, parts: Iterable[str]) -> None:
@@ -249,6 +251,8 @@ class Authority:
             publish(f"{signer}.pub", _hex_lines(lines))
         api_keys = ((each / "api-key").read_text().strip() for each in generations)
         publish("api-keys.sha256", (hash_api_key(key).hex() + "\n" for key in api_keys))
+        shared = _hex_lines(hash_shared_key(_shared_key(each)) for each in generations)
+        write_text(self._folder / TRUSTED_SHARED_KEYS, "".join(shared), public=True)
 
 
 @dataclass(frozen=True)
@@ -346,8 +350,9 @@ def _public_key(generation: Path, signer: Role) -> Ed25519PublicKey:
     return Ed25519PrivateKey.from_private_bytes(seed).public_key()
 
 
-def _keys_if_any(path: Path) -> list[bytes]:
-    return read_keys(path) if path.exists() else []
+def _shared_key(generation: Path) -> bytes:
+    seed = (generation / f"{Role.TRAINER}.key").read_bytes()
+    return hmac.digest(seed, SHARED_KEYS.encode(), "sha256")
 
 
 def _hex_lines(lines: Iterable[bytes]) -> list[str]:

@@ -50,6 +50,7 @@ SIGNERS = (Role.TRAINER, Role.STORE)  # These two are also the only ones that ma
 
 KEYED_REPLICAS = "trust/replicas"  # the names of those whose hosts have a certificate of their own
 SHARED_KEYS = "shared.key"  # which every worker has, and no client
+TRUSTED_SHARED_KEYS = "trust/shared-keys.sha256"
 RETIRED_TRAINER_KEYS = "retired-trainer.pub"  # in `authority/`
 _RETIRED_ADVICE = f" (if that key was retired too soon, see {RETIRED_TRAINER_KEYS} in the manual)"
 
@@ -100,10 +101,11 @@ class _Loaded:
             ]
             for signer in SIGNERS
         }
-        # Earlier releases made none. A retired one goes with its generation's trust, as
-        # `trust/` may be all that is copied after `retire`.
-        shared = read_keys(own / SHARED_KEYS) if (own / SHARED_KEYS).exists() else []
-        self.shared_keys = shared[-len(self.public_keys[Role.STORE]) :]
+        # Earlier releases made neither file. A retired key may stay in the first, as `trust/` may
+        # be all that is copied after `retire`.
+        shared = keys_if_any(own / SHARED_KEYS)
+        hashes = self._shared_key_hashes = keys_if_any(folder / TRUSTED_SHARED_KEYS)
+        self.shared_keys = [it for it in shared if not hashes or hash_shared_key(it) in hashes]
         self.endorsed = set(filter(is_endorsement, read_keys(trust / f"{Role.TRAINER}.pub")))
         self.api_key_hashes = set(read_keys(trust / "api-keys.sha256"))
         self.tag = self._tag(role, own / "tls.pem", trust / "ca.pem")
@@ -113,6 +115,7 @@ class _Loaded:
         issuer = x509.load_pem_x509_certificate(identity.read_bytes()).issuer
         parts = [issuer.public_bytes(), *sorted(self.channel.authorities | self.api_key_hashes)]
         parts += [key.public_bytes_raw() for signer in SIGNERS for key in self.public_keys[signer]]
+        parts += self._shared_key_hashes
         if self.signing_key:
             names = [it.subject for it in x509.load_pem_x509_certificates(authorities.read_bytes())]
             # From the newest, since a retired key that is trusted again has no authority.
@@ -315,6 +318,10 @@ def read_keys(path: Path) -> list[bytes]:
     return keys
 
 
+def keys_if_any(path: Path) -> list[bytes]:
+    return read_keys(path) if path.exists() else []
+
+
 def is_endorsement(line: bytes) -> bool:
     """Beside keys, trainer.pub has the hash and signature of each kept manifest whose key is
     retired. They share a file so that no node loses the key before it has these."""
@@ -323,6 +330,10 @@ def is_endorsement(line: bytes) -> bool:
 
 def hash_api_key(key: str) -> bytes:
     return hashlib.sha256(key.encode(errors="replace")).digest()
+
+
+def hash_shared_key(key: bytes) -> bytes:
+    return hashlib.sha256(key).digest()
 
 
 def is_signed_by(keys: Iterable[Ed25519PublicKey], message: bytes, signature: bytes) -> bool:
