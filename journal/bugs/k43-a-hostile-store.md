@@ -9,14 +9,14 @@
 - The trainer signs each commit, and gives that signature away only in the transaction. Relays and workers refuse a head without it. The top bit of an attempt's nonce, which no release has set, says that one is needed, so old logs still open.
 - Every store tells the relays of each confirmed commit, with that signature, on their subscriptions. A relay refuses a read that falls short of one. It waits for no store.
 
-It raises the log's format to 6 and the protocol to 4, and has its rows for the manual and `CHANGELOG.md`. **It was not merged,** since it changes the core and its tests did not finish. They ran on overloaded cores, until the disk filled.
+It raises the log's format to 6 and the protocol to 4, and has its rows for the manual and `CHANGELOG.md`. **It was not merged,** since it changes the core and its tests did not finish. Those of real clusters ran on overloaded cores, until the disk filled.
 
 | Tests | How far they got |
 |---|---|
-| Stored clusters | Those of 1b157338, in the fifth format, opened and went on, with their keeps and a hold. That archive is not in the patch: `tests/cluster/stored/make.py --held` makes it. |
+| Stored clusters | Those of e7a5425, 6cb05e6, 2edaa188 and 1b157338 opened and went on. The last archive is not in the patch: `tests/cluster/stored/make.py --held` makes it. |
 | `tests/cluster`, `tests/security` | 262 of 608 passed, and 9 failed as expected. Three failed before the disk filled. The rest failed after that, or never ran. |
 | `tests/deploy`, `tests/fuzz` | 232 of 276 passed. Three failed before the disk filled. |
-| `tests/simulation` | SIMULATION |
+| `tests/simulation` | All passed: 389, and 11 expected failures. |
 | The fault drills | Never run. |
 
 Starved cores may explain those six, but that was not shown. Look at them first:
