@@ -17,7 +17,7 @@ It raises the log's format to 6 and the protocol to 4, and has its rows for the 
 | `tests/cluster`, `tests/security` | 262 of 608 passed, and 9 failed as expected. Three failed before the disk filled. The rest failed after that, or never ran. |
 | `tests/deploy`, `tests/fuzz` | 232 of 276 passed. Three failed before the disk filled. |
 | `tests/simulation` | All passed: 389, and 11 expected failures. |
-| The fault drills | Never run. |
+| The fault drills | With seed 1, 62 of the 78 faults were struck on two clusters, with no violation. The crowd's cluster was interrupted at its start. Those with an engine, a bucket, replicas or FP8 never ran. |
 
 Starved cores may explain those six, but that was not shown. Look at them first:
 
