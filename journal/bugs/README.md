@@ -441,3 +441,4 @@
 - [x-the-order-of-top-p](x-the-order-of-top-p.md): `top_p` beside `top_k` or `min_p` kept other tokens than the trainer's
 - [x-a-restart-undid-a-forget](x-a-restart-undid-a-forget.md): A relay's restart undid `forget`
 - [x-a-retired-shared-key-came-back](x-a-retired-shared-key-came-back.md): The next rotation brought the workers' retired shared key back
+- [x-retracted-at-a-cut](x-retracted-at-a-cut.md): SGLang dropped the tokens of a request that it had retracted, at a swap

@@ -63,3 +63,4 @@ Once, four chats of 700 tokens on a real SGLang, of which one had a grammar and 
 No image was resumed on SGLang, whose processors need a torchvision that the tests lack. No CPU runs vLLM's second runner or speculation. Where a rank misjudges a position there, the worker's check refuses the reply, and the rollout is drawn again as before.
 
 **Cost.** On vLLM a resumed rollout takes its steps twice. On SGLang each step of a rollout from `Workers` is a message, as a stream's is.
+32 rollouts of 200 tokens of a tiny model took 4.5, 4.4 and 4.8 s with that, against 4.3, 4.6 and 4.8 s, on busy cores.

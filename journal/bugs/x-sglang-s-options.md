@@ -8,8 +8,11 @@
 |---|---|---|
 | Its `repetition_penalty` counts only the reply. | Our launcher counts the prompt too (`sglang/options.py`). | `test_a_repetition_penalty_counts_the_prompt_as_a_trainers_does` |
 | Its `ignore_eos` turns off `stop_token_ids`. | The launcher looks for those itself. | `test_ignore_eos_leaves_a_requests_own_stop_tokens` |
-| It ends at a `stop` string before `min_tokens`. | The launcher looks for stop strings itself, and tells the detokenizer which match to cut at (`sglang/stops.py`). | `test_a_stop_string_counts_only_from_min_tokens_on` |
+| It ends at a `stop` string before `min_tokens`. | The launcher looks for stop strings itself, and tells the detokenizer which match to cut at (`sglang/stops.py`). | `test_a_stop_string_counts_only_after_min_tokens` |
+| It adds `logit_bias` after the penalties, and applies those in the order of a set. | Biases come first, then `repetition_penalty`, then the others. | `test_a_bias_comes_before_a_repetition_penalty` |
 
 That search also looks back by a stop string's bytes. SGLang's own went by the tokens that its tokenizer spells it in, and a model may use more.
 
 **Not taken.** Refusing `min_tokens` beside `stop` came first, and turned away an ordinary request.
+
+**A first try** let the last of `min_tokens` end a reply, as our transformers engine did, where vLLM waits for one more. An independent test of the fix found that, and the order. Both engines now share vLLM's rule (`integrations/stop_strings.py`).

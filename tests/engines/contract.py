@@ -435,6 +435,21 @@ class Contract:
             reply = ask(temperature=1, n=40, seed=seed, logit_bias=bias, **options)
             assert {token for it in range(40) for token in ids(reply, it)} == kept, options
 
+    def test_a_stop_string_counts_only_after_min_tokens(self, driver: Driver) -> None:
+        if not driver.subject.has_logprobs:
+            pytest.skip("this engine has no logits")
+        load = driver.load(driver.subject.versions[0])
+        for stop, least, kept in ("A", 0, 0), ("A", 5, 5), ("AA", 5, 4), (["AAA", "A"], 5, 3):
+            reply = driver.ask(load, logit_bias={"32": 100}, stop=stop, min_tokens=least)
+            assert (ids(reply), text_of(reply)) == ([32] * (least + 1), "A" * kept), stop
+
+    def test_a_bias_comes_before_a_repetition_penalty(self, driver: Driver) -> None:
+        if not driver.subject.has_logprobs:
+            pytest.skip("this engine has no logits")
+        load, bias = driver.load(driver.subject.versions[0]), {"32": 60, "33": 45}
+        asked: Json = {"prompt": [32, 2], "repetition_penalty": 2, "max_tokens": 2}
+        assert ids(driver.ask(load, logit_bias=bias, **asked)) == [33, 32]
+
     def test_a_cut_ends_each_of_several_choices(self, driver: Driver) -> None:
         [reply] = driver.cut_midway(driver.subject.versions[0], "completions", n=3, temperature=1)
         assert [it["finish_reason"] for it in reply["choices"]] == ["abort"] * 3

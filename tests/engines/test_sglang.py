@@ -757,22 +757,28 @@ class TestSglang(Contract):
         stopped = driver.ask(load, ignore_eos=True, stop_token_ids=[made[2]])
         assert ids(stopped) == made[: made.index(made[2]) + 1]
 
-    @pytest.mark.parametrize(
-        ("options", "count", "kept"),
-        [
-            ({"stop": "A"}, 1, 0),
-            ({"stop": "A", "min_tokens": 5}, 5, 4),
-            ({"stop": ["AAA", "A"], "min_tokens": 5}, 5, 2),
-            ({"stop": "AA", "min_tokens": 5, "no_stop_trim": True}, 5, 5),
-        ],
-    )
-    def test_a_stop_string_counts_only_from_min_tokens_on(
-        self, driver: Driver, options: Json, count: int, kept: int
+    def test_no_stop_trim_keeps_the_stop_string_that_counted(self, driver: Driver) -> None:
+        asked: Json = {"logit_bias": {"32": 100}, "stop": "AA", "min_tokens": 5}
+        reply = driver.ask(driver.load(driver.subject.versions[0]), no_stop_trim=True, **asked)
+        assert text_of(reply) == "A" * 6
+
+    def test_a_request_that_waits_for_memory_keeps_its_tokens_at_a_cut(
+        self, driver: Driver
     ) -> None:
-        load = driver.load(version := driver.subject.versions[0])
-        [token] = transformers.AutoTokenizer.from_pretrained(version).encode("A")
-        [choice] = driver.ask(load, logit_bias={str(token): 100}, **options)[0]["choices"]
-        assert (choice["token_ids"], choice["text"]) == ([token] * count, "A" * kept)
+        """A resumed one waits as a retracted one does. The cache has no room for all of these."""
+        load = driver.load(driver.subject.versions[0])
+        requests = [
+            replace(driver.request(load, prompt=[at], max_tokens=2000), resumed_ids=(at,) * 1900)
+            for at in range(1, 13)
+        ]
+
+        async def cut_all() -> list[list[Json]]:
+            for request in requests:
+                request.cut.set()
+            return await asyncio.gather(*map(driver.collect, requests))
+
+        for request, reply in zip(requests, driver.run(cut_all()), strict=True):
+            assert tuple(ids(reply)[:1900]) == request.resumed_ids
 
     @pytest.mark.parametrize("route", ["completions", "chat/completions"])
     def test_its_tokens_go_ahead_of_a_reply_and_leave_that_as_it_was(

@@ -8,7 +8,7 @@ from collections.abc import Collection
 
 from weightrelay.errors import Unavailable
 from weightrelay.integrations.sglang.server import Server
-from weightrelay.integrations.sglang.stops import first_stop
+from weightrelay.integrations.stop_strings import first_stop
 from weightrelay.worker.engine import UNFINISHED, Json
 
 
@@ -20,7 +20,7 @@ async def heed_endings(
     if not cut:
         return
     ends = {*(() if body.get("ignore_eos") else ends), *(body.get("stop_token_ids") or ())}
-    too_few = max(0, (body.get("min_tokens") or 0) - 1)
+    too_few = max(0, body.get("min_tokens") or 0)
     made = [it["token_ids"] for it in cut]
     parts = [part for ids in made for part in (ids, ids[:too_few], ids[-1:])]
     texts = await server.texts_of(parts, skips_special=False)

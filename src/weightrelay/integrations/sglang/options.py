@@ -45,6 +45,24 @@ def _requests_with(option: str, idle: int, penalizer: Any) -> Iterator[tuple[int
             yield row, request, value
 
 
+def _adjust(_: object, options: Any, logits: Any) -> None:
+    """Biases come first, then the penalty that scales, and then those that add. SGLang has biases
+    last, and the penalties in an order that may differ from start to start."""
+    from sglang.srt.sampling.penaltylib.repetition_penalty import apply_scaling_penalties
+
+    if options.logit_bias is not None:
+        logits.add_(options.logit_bias)
+    if options.acc_scaling_penalties is not None:
+        apply_scaling_penalties(logits, options.acc_scaling_penalties)
+    if options.acc_additive_penalties is not None:
+        logits.add_(options.acc_additive_penalties)
+    if (orchestrator := options.penalizer_orchestrator) and orchestrator.is_required:
+        for penalizer in sorted(
+            orchestrator.penalizers.values(), key=lambda it: not it.is_multiplicative
+        ):
+            penalizer.apply(logits)
+
+
 def _has_stop_token(check: Callable[..., bool], request: Any, new: list[int]) -> bool:
     """Its `ignore_eos` also turns off the request's own `stop_token_ids`."""
     from sglang.srt.managers.schedule_batch import FINISH_MATCHED_TOKEN
@@ -58,7 +76,10 @@ def _has_stop_token(check: Callable[..., bool], request: Any, new: list[int]) ->
     return False
 
 
+_OPTIONS = "sampling.sampling_batch_info.SamplingBatchInfo"
 HOOKS: dict[str, Callable[..., Any]] = {
+    f"{_OPTIONS}._apply_pre_grammar_logits_transforms": _adjust,
+    f"{_OPTIONS}._apply_post_grammar_logits_transforms": lambda *_: None,  # It adds the biases.
     "sampling.penaltylib.repetition_penalty.BatchedRepetitionPenalizer._prepare": _count_repeats,
     "sampling.penaltylib.presence_penalty.BatchedPresencePenalizer._prepare": _count_presence,
     "sampling.penaltylib.frequency_penalty.BatchedFrequencyPenalizer._prepare": _count_frequency,

@@ -1,7 +1,7 @@
 """Runs in SGLang's schedulers, and takes a resumed rollout's tokens for its request's own.
 
 The request then looks like one that SGLang has retracted for lack of memory: its prompt and its
-tokens so far are read in one go.
+tokens so far are read in one go. Either kind gives its tokens out if a swap cuts it as it waits.
 """
 
 from collections.abc import Callable
@@ -36,6 +36,22 @@ def _resume(request: Any, ids: list[int]) -> None:
     told.output_top_logprobs_val = [[0.0] for _ in ids]
 
 
+def _abort_waiting(send: Callable[..., None], scheduler: Any, abort: Any, request: Any) -> None:
+    """SGLang would answer for a retracted request as if it had made no token."""
+    from sglang.srt.managers.schedule_batch import FINISH_ABORT
+
+    if (
+        request.is_retracted
+        and request.output_ids
+        and not (abort.finished_reason or request.finished())
+    ):
+        request.finished_reason = FINISH_ABORT()
+        scheduler.output_streamer.stream_output([request], request.return_logprob)
+    else:
+        send(scheduler, abort, request)
+
+
 HOOKS: dict[str, Callable[..., Any]] = {
     "managers.scheduler.Scheduler._add_request_to_queue": _queue,
+    "managers.scheduler.Scheduler.send_abort_output": _abort_waiting,
 }

@@ -4,19 +4,13 @@ SGLang would end at one before `min_tokens`, and prefers the first in the reques
 first to end. It misses one that the model spells in more tokens than the tokenizer does.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any
+
+from weightrelay.integrations.stop_strings import first_stop
 
 # In a reason to finish, from the scheduler to the detokenizer: how much text follows the match.
 _AFTER = "weightrelay_characters_after"
-
-
-def first_stop(text: str, passed: str, stops: Iterable[str]) -> tuple[int, str] | None:
-    """Where it begins in `text`, and which it is. One that ends within `passed`, the text of fewer
-    tokens, doesn't count."""
-    settled = len(passed.rstrip("\ufffd"))  # A later token may complete that character.
-    found = [(text.find(it, max(0, settled - len(it) + 1)), it) for it in stops if it]
-    return min((it for it in found if it[0] >= 0), key=lambda it: it[0] + len(it[1]), default=None)
 
 
 def _has_stop_string(check: Callable[..., bool], request: Any, new_count: int = 1) -> bool:
@@ -27,7 +21,7 @@ def _has_stop_string(check: Callable[..., bool], request: Any, new_count: int = 
         return check(request, new_count)
     # Each token has a byte or more. A tokenizer may drop a space from the first that it decodes.
     window = max(len(it.encode()) for it in options.stop_strs) + 1
-    for count in range(max(len(ids) - new_count + 1, options.min_new_tokens), len(ids) + 1):
+    for count in range(max(len(ids) - new_count, options.min_new_tokens) + 1, len(ids) + 1):
         tail = ids[max(0, count - window) : count]
         text = request.tokenizer.decode(tail)
         if any(it in text for it in options.stop_strs) and (

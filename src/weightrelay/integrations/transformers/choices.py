@@ -5,6 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from weightrelay.integrations.stop_strings import first_stop
 from weightrelay.integrations.transformers.options import Asked, Chat
 from weightrelay.integrations.transformers.spelling import Speller
 from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request, progress_of, spans_of
@@ -160,12 +161,11 @@ class Choice:
         return Step([token.id], text, logprobs, self.finish_reason, held_text)
 
     def _release(self, spelled: str) -> str:
-        text, self._held = self._held + spelled, ""
-        stops = self.reply.stops if len(self.ids) >= self.reply.asked.min_tokens else []
-        if found := [stop for stop in stops if stop in text]:
+        passed, text, self._held = self._held, self._held + spelled, ""
+        stops, may_stop = self.reply.stops, len(self.ids) > self.reply.asked.min_tokens
+        if may_stop and (found := first_stop(text, passed, stops)):
             self.finish_reason = "stop"
-            # As in vLLM, the first to end counts, and of several such the first listed.
-            return text.partition(min(found, key=lambda stop: text.index(stop) + len(stop)))[0]
+            return text[: found[0]]
         if self.finish_reason is None:
             for at in range(len(text) if stops else 0):
                 if any(stop.startswith(text[at:]) for stop in stops):
