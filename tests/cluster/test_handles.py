@@ -228,3 +228,53 @@ def test_a_child_that_was_forked_in_a_pin_keeps_its_values_and_no_buffer(
             publish(3)
             assert reader.communicate()[0] == b'1 1 refused {"n":1}\n'
     assert before <= buffers()
+
+
+_WRITE_IN_A_CHILD = """import multiprocessing, sys, torch, weightrelay
+torch.set_num_threads(1)
+parent, child = multiprocessing.Pipe()
+
+def count_up():
+    count = 0
+    child.send("begun")
+    while not child.poll():
+        kept.add_(1)
+        count += 1
+    child.recv()
+    child.send("idle")
+    child.recv()
+    child.send(int((kept != count).sum()))
+
+with weightrelay.attach(*sys.argv[1:3]).pin() as weights:
+    kept = weights.torch_tensors["a"]
+    multiprocessing.get_context("fork").Process(target=count_up, daemon=True).start()
+    parent.recv()
+    del kept
+for _ in range(2):
+    print("waiting", flush=True)
+    sys.stdin.readline()
+    parent.send("go on")
+    said = parent.recv()
+print(said)
+"""
+
+
+def test_a_forked_child_loses_no_write_to_its_copy_or_to_a_smaller_model(launch: Launch) -> None:
+    pytest.importorskip("torch")
+    local = launch(settings=PATIENT)
+    command = [sys.executable, "-c", _WRITE_IN_A_CHILD, str(local.config_path), WORKER]
+    folder, pipe = local.cluster.shm_dir(WORKER), subprocess.PIPE
+
+    def publish(values: object) -> None:
+        local.wait_for_version(publisher.publish({"a": values}, new_layout=True).number)
+
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publish(np.zeros(1 << 23, np.float32))
+        with subprocess.Popen(command, stdin=pipe, stdout=pipe, bufsize=0) as reader:
+            assert reader.stdin and reader.stdout and reader.stdout.readline() == b"waiting\n"
+            wait_until(lambda: not any(map(is_reserved, folder.glob("*.safetensors"))), "the copy")
+            reader.stdin.write(b"\n")
+            assert reader.stdout.readline() == b"waiting\n"
+            for number in range(3):
+                publish(np.full(1000 + number, number))
+            assert reader.communicate(b"\n")[0] == b"0\n"

@@ -99,7 +99,8 @@ class Weights:
         """
         self._check_is_pinned()
         with self._opening():
-            views = Views(MappedFile.open_private(self._path), self._header, as_torch)
+            file = MappedFile.open_private(self._path, keeps_size=True)
+        views = Views(file, self._header, as_torch)
         self._views.append(views)
         return views
 
@@ -224,7 +225,7 @@ class _MappedBuffers:
         self, buffer: _MappedBuffer, version: int, link: socket.socket, is_reserved: bool = False
     ) -> None:
         """Before the pin is left. If it has ended, nothing sound is left, unless the buffer
-        is reserved."""
+        is reserved for a forked child, which goes on working meanwhile."""
         for each in (views := buffer.pins[link]):
             each.close()
         if views[0].is_in_use:
@@ -234,7 +235,7 @@ class _MappedBuffers:
         if any(each.is_in_use for each in views):
             with buffer.copying:
                 if is_reserved or not _has_ended(link):
-                    copy_what_is_kept(views)
+                    copy_what_is_kept(views, may_be_written=is_reserved)
 
     def _newest(self) -> dict[Path, _MappedBuffer]:
         return {buffer.path: buffer for buffer in self._buffers}

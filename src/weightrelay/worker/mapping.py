@@ -94,10 +94,13 @@ class MappedFile:
             return cls(file.fileno(), writable=False)
 
     @classmethod
-    def open_private(cls, path: Path) -> "MappedFile":
+    def open_private(cls, path: Path, *, keeps_size: bool = False) -> "MappedFile":
         """It shows the file as that changes, except for pages that are written through it. Those
-        become copies, until `drop_pages`."""
+        become copies, until `drop_pages`, or the file shrinks, which `keeps_size` prevents."""
         with path.open("rb") as file:
+            if keeps_size:
+                with contextlib.suppress(BlockingIOError):  # It is going, and no pin holds it.
+                    fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             return cls(file.fileno(), writable=True, sharing=mmap.MAP_PRIVATE | _MAP_NORESERVE)
 
     @classmethod
@@ -197,6 +200,20 @@ class MappedFile:
         at, size_bytes = self._address + run.start, len(run)
         with replacing_pages(range(at, at + size_bytes), self._protection_without_file) as copy:
             ctypes.memmove(copy, at, size_bytes)
+        self._note_copied(run)
+
+    def copy_under_writes(self, run: range) -> None:
+        """As `copy_in_place`, but other threads may write too, as the kernel copies each page in
+        one step. A private mapping then goes on mapping the file, so it needs `keeps_size`."""
+        if not (self._is_private and _CAN_POPULATE):
+            return self.copy_in_place(run)
+        for start in run[::_SLICE_BYTES]:
+            size_bytes = min(_SLICE_BYTES, run.stop - start)
+            if _libc.madvise(self._address + start, size_bytes, _POPULATE_WRITE):
+                raise MemoryError
+        return self._note_copied(run)
+
+    def _note_copied(self, run: range) -> None:
         first, stop = run.start // _BLOCK_BYTES, -(-run.stop // _BLOCK_BYTES)
         self._is_copied[first:stop] = b"\1" * (stop - first)
 

@@ -83,7 +83,7 @@ class Copies:
         return bool(places)
 
 
-def copy_what_is_kept(views: Sequence[Views]) -> None:
+def copy_what_is_kept(views: Sequence[Views], may_be_written: bool = False) -> None:
     """While the pin still holds. Raises NoSpace where a copy might get a process killed."""
 
     def size_bytes() -> int:
@@ -93,7 +93,7 @@ def copy_what_is_kept(views: Sequence[Views]) -> None:
         check_room(size_bytes)
         for it in views:
             for run in it.exposed():
-                it.file.copy_in_place(run)
+                (it.file.copy_under_writes if may_be_written else it.file.copy_in_place)(run)
     except (MemoryError, OSError):
         raise NoSpace(
             f"tensors of {size_bytes() // 10**6:,} MB outlive their pin, and there is no room to"
