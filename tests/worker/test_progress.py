@@ -41,7 +41,7 @@ def progress_before(failure: WeightRelayError) -> Progress:
         return reply.response
 
     async def ask(progress: Progress) -> Progress:
-        async with RawTestServer(handle) as server, open_session() as session:
+        async with RawTestServer(handle) as server, open_session("lab") as session:
             gateway = Gateway(session, Credentials(None), str(server.make_url("")))
             with contextlib.suppress(Unavailable):
                 await gateway.post("/completions", {}, progress)

@@ -7,6 +7,7 @@ an older end doesn't know what a newer one has changed. Routes that outsiders ca
 from collections.abc import Mapping
 
 from aiohttp import web
+from aiohttp.typedefs import Middleware
 
 from weightrelay.errors import Declined
 from weightrelay.net.access import Handler
@@ -16,6 +17,7 @@ from weightrelay.runtime.logging import logger
 
 _HEADER = "Weightrelay"  # It is short, since a slow link carries it with every message.
 HEADERS = {_HEADER: str(PROTOCOL)}
+CLUSTER_HEADER = "Weightrelay-Cluster"
 
 
 class OtherRelease(Declined):
@@ -44,6 +46,19 @@ def for_this_protocol(handler: Handler) -> Handler:
             check_caller(request.remote, _number(request.headers))
         except OtherRelease as error:
             return refusal(request, web.HTTPUpgradeRequired.status_code, error)
+        return await handler(request)
+
+    return check
+
+
+def for_this_cluster(name: str) -> Middleware:
+    """Without keys, nothing else shows that an address has passed to another cluster's node."""
+
+    @web.middleware
+    async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.headers.get(CLUSTER_HEADER, name) != name:
+            error = Declined("this node belongs to another cluster")
+            return refusal(request, web.HTTPMisdirectedRequest.status_code, error)
         return await handler(request)
 
     return check

@@ -14,7 +14,7 @@ from aiohttp.http import HttpProcessingError
 from weightrelay.config import Cluster, Node, is_loopback, split_address
 from weightrelay.errors import BadConfig, Corrupt, Stale, WeightRelayError
 from weightrelay.net.access import ANYONE, API_KEY, WATCHERS, Handler, Routes, guarded
-from weightrelay.net.compatibility import add_number, for_this_protocol
+from weightrelay.net.compatibility import add_number, for_this_cluster, for_this_protocol
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.opening import Acceptor
 from weightrelay.net.rationing import Caller
@@ -63,6 +63,7 @@ async def serving(
     http_logger = logging.getLogger("aiohttp.server.weightrelay")
     http_logger.addFilter(_is_our_fault)
     app = make_app(node, keys, service)
+    app.middlewares.append(for_this_cluster(cluster.cluster))
     runner = web.AppRunner(
         app,
         handler_cancellation=True,
