@@ -338,6 +338,11 @@
 - [x-restore-with-a-machine-off](x-restore-with-a-machine-off.md): Under `run`, `restore` could not work with one machine off
 - [x-logits-changed-unseen](x-logits-changed-unseen.md): Ordinary ways to change the logits passed the trial (in part open)
 - [x-a-subclass-as-architecture](x-a-subclass-as-architecture.md): The callback names a subclass that vLLM can't start (open)
+- [x-a-child-s-writes-were-lost](x-a-child-s-writes-were-lost.md): A forked child lost writes to its tensors
+- [x-another-cluster-s-rollouts](x-another-cluster-s-rollouts.md): `Workers` took rollouts from another cluster's worker
+- [x-fsdp1-s-buffers](x-fsdp1-s-buffers.md): FSDP1 with BF16 buffers was refused only at its second publish
+- [x-a-trial-changed-the-gradients](x-a-trial-changed-the-gradients.md): The trial of a trainer's code wrote to its real records
+- [x-a-temperature-that-came-later](x-a-temperature-that-came-later.md): A temperature that came later, or only in training, was published
 - [x-a-fork-inside-a-pin](x-a-fork-inside-a-pin.md): A child that was forked inside a pin read later versions
 - [x-outages-added-up](x-outages-added-up.md): A rollout that kept gaining tokens ended its batch
 - [x-a-second-failure-ends-a-batch](x-a-second-failure-ends-a-batch.md): A long rollout's second failure ended its batch

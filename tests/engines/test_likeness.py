@@ -6,6 +6,7 @@ import threading
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 import accelerate  # type: ignore[import-not-found]
@@ -14,7 +15,7 @@ import pytest
 import torch
 import transformers
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
-from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, MixedPrecision, fully_shard
 from transformers.models.llama import modeling_llama as llama
 
 from tests.engines.training import make_trainer, tiny_model, with_lora
@@ -233,6 +234,44 @@ def test_code_is_tried_again_once_a_value_that_it_uses_has_changed() -> None:
         published(model)
 
 
+@pytest.mark.parametrize(
+    "make",
+    [
+        partial(ModuleType, "settings"),
+        partial(type, "Settings", (), {}),
+        type("Slots", (), {"__slots__": ("heat", "losses")}),
+        transformers.TrainerState,
+    ],
+)
+def test_state_that_cannot_be_copied_is_heeded_and_left_as_it_was(make: Any) -> None:
+    model, shared = tiny_model(), make()
+    shared.heat, shared.losses = 1.0, [1]
+
+    def hook(_: Any, __: Any, logits: Any) -> Any:
+        shared.losses.append(logits.mean())
+        shared.losses = [*shared.losses]
+        return logits / shared.heat
+
+    model.lm_head.register_forward_hook(hook)
+    assert published(model)
+    assert shared.losses == [1]
+    shared.heat = 0.7
+    with REFUSED():
+        published(model)
+
+
+def test_in_training_noise_is_allowed_and_a_temperature_is_not() -> None:
+    model = tiny_model().train()
+    noisy = model.get_input_embeddings().register_forward_hook(
+        lambda it, _, made: made + it.training * torch.rand_like(made)
+    )
+    assert published(model)
+    noisy.remove()
+    model.lm_head.register_forward_hook(lambda it, _, made: made / 0.7 if it.training else made)
+    with REFUSED():
+        published(model)
+
+
 def under_the_trainer(model: Any, folder: Path) -> Any:
     options = {"bf16": True, "gradient_checkpointing": True, "max_steps": 1}
     make_trainer(model, folder, [], remove_unused_columns=False, **options).train()
@@ -295,6 +334,18 @@ def test_what_libraries_add_neither_hides_nor_fakes_a_change(
     sound(input_ids=IDS, labels=IDS).loss.backward()
     with REFUSED():
         published(prepare(heated(heat_up, 0.7), tmp_path))
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.usefixtures("one_rank")
+def test_fsdp1_that_will_round_the_frequencies_is_refused_at_once() -> None:
+    def sharded(dtype: Any) -> Any:
+        precision, cpu = MixedPrecision(torch.bfloat16, buffer_dtype=dtype), torch.device("cpu")
+        return FullyShardedDataParallel(tiny_model(), device_id=cpu, mixed_precision=precision)
+
+    assert published(sharded(torch.float32))
+    with pytest.raises(BadWeights, match="buffer_dtype"):
+        published(sharded(torch.bfloat16))
 
 
 def test_an_edit_of_the_configuration_that_no_layer_saw_is_no_change() -> None:

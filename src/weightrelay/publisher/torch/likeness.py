@@ -79,17 +79,20 @@ def _check(root: Any, policy: Policy) -> None:
         if not (module is model or _is_worth_a_trial(module, is_outside)):
             continue
         reference = with_weights(outline)
-        trial = partial(_Trial, module, around.get(module), model, not is_outside)
         (twins := Twins(module, model, reference)).of(patches)
-        if twins.facts == _PASSED.get(module):
+        records = twins.records()
+        in_training = model.training and "training" in records.names
+        if (facts := [in_training, *twins.facts, *records.facts]) == _PASSED.get(module):
             continue
-        # Layers may not have heeded an edit of the configuration, and then no engine is told of it.
-        if trial(reference).differs() and (
-            (heeded := heeded_settings(model)) == json.loads(settings_of(model))
-            or trial(with_weights(outline_for(json.dumps(heeded)))).differs()
-        ):
-            raise _refusal(module, is_outside)
-        _PASSED[module] = twins.facts
+        trial = partial(_Trial, module, around.get(module), model, not is_outside, in_training)
+        with records.kept():
+            # Layers may not have heeded an edit of the configuration, and then no engine learns it.
+            if trial(reference).differs() and (
+                (heeded := heeded_settings(model)) == json.loads(settings_of(model))
+                or trial(with_weights(outline_for(json.dumps(heeded)))).differs()
+            ):
+                raise _refusal(module, is_outside)
+        _PASSED[module] = facts
 
 
 def _has_own_code(model: Any, reference: Any) -> bool:
@@ -125,10 +128,16 @@ class _Trial:
     """Of a module that is the model, or holds it in its part of that name."""
 
     def __init__(
-        self, module: Any, part: str | None, model: Any, takes_ids: bool, reference: Any
+        self,
+        module: Any,
+        part: str | None,
+        model: Any,
+        takes_ids: bool,
+        in_training: bool,
+        reference: Any,
     ) -> None:
         self._module, self._part, self._model, self._takes_ids = module, part, model, takes_ids
-        self._reference = reference
+        self._in_training, self._reference = in_training, reference
         self._failures: list[Exception] = []
 
     def differs(self) -> bool:
@@ -166,6 +175,8 @@ class _Trial:
         if verdicts.count(None) == len(verdicts):
             verdicts.append(verdict_on(lambda it: it.root(ids)))
         if verdicts.count(None) < len(verdicts):
+            if self._in_training:
+                verdicts.append(verdict_on(partial(_in_training, usual)))
             return any(verdicts)
         forward = type(self._reference).forward
         return verdict_on(lambda it: forward(it.of(self._model), **usual)) or None
@@ -216,6 +227,13 @@ class _Trial:
         except Exception as error:  # It is anyone's code.
             (self._failures if failures is None else failures).append(error)
             return None
+
+
+def _in_training(inputs: dict[str, Any], twins: Twins) -> list[Any]:
+    """Nothing if two calls differ, since noise for training is no part of a policy."""
+    twins.begin_training()
+    made, again = (_parts_of(twins.root(**inputs)) for _ in range(2))
+    return made if all(map(torch.equal, made, again)) else []
 
 
 def _ids_for(size: int) -> Any:

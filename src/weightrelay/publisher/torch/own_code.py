@@ -15,7 +15,7 @@ from typing import Any
 _LIBRARIES = {"torch", "transformers", "accelerate", "deepspeed", "peft", "trl", "liger_kernel"}
 _LIBRARIES |= {"bitsandbytes", "compressed_tensors", "torchao", "tokenizers", "huggingface_hub"}
 _LIBRARIES |= {"transformer_engine", "flash_attn", "fla", "mamba_ssm", "causal_conv1d", "kernels"}
-_LIBRARIES |= {"transformers_modules", "typing_extensions", *sys.stdlib_module_names}
+_LIBRARIES |= {"transformers_modules", "numpy", "typing_extensions", *sys.stdlib_module_names}
 _IN_PLACE = re.compile(
     r"STORE_(SUBSCR|ATTR) .*|BINARY_OP .+=|LOAD_\w+ .*\b([a-z]\w*_|update|pop)\b.*"
 )
@@ -59,9 +59,10 @@ def cells_of(function: FunctionType) -> dict[str, Any]:
 
 
 def names_in(code: CodeType) -> list[str]:
-    """Of the globals and attributes that it uses."""
+    """Of the globals and attributes that it uses, also by `getattr`."""
+    texts = (it for it in code.co_consts if isinstance(it, str) and it.isidentifier())
     inner = (it for it in code.co_consts if isinstance(it, CodeType))
-    return [*code.co_names, *(name for it in inner for name in names_in(it))]
+    return [*code.co_names, *texts, *(name for it in inner for name in names_in(it))]
 
 
 def is_own(value: Any) -> bool:

@@ -4,6 +4,7 @@ Rollouts would then come from other numbers than the trainer's, with every bit i
 """
 
 import re
+from collections.abc import Iterable
 from typing import Any
 
 import torch
@@ -61,6 +62,24 @@ def check_computes_with_its_state(model: Any) -> None:
                     " would see long texts otherwise: load the model with from_pretrained(dtype="
                     "...) and don't cast it, or make that layer again from the model's config"
                 )
+
+
+def check_fsdp1_keeps_the_frequencies(modules: Iterable[Any]) -> None:
+    """It casts buffers only at its first pass, so the first publish would not see that."""
+    dtypes = {
+        layer: wrapper.mixed_precision.buffer_dtype
+        for wrapper in modules  # The innermost comes last, and counts.
+        if "_fsdp_wrapped_module" in wrapper._modules
+        for layer in wrapper.modules()
+        if layer not in wrapper._ignored_modules
+    }
+    for layer, dtype in dtypes.items():
+        if dtype and dtype.itemsize < 4 and any(it.endswith("inv_freq") for it in layer._buffers):
+            raise BadWeights(
+                "FSDP rounds this model's rotary frequencies, which engines compute anew in FP32,"
+                " so they would see long texts otherwise: give its MixedPrecision"
+                " buffer_dtype=torch.float32, or use FSDP2"
+            )
 
 
 def unused_scales(layers: dict[str, Any]) -> set[str]:

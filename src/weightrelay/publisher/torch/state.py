@@ -35,6 +35,7 @@ from weightrelay.publisher.torch.policy import (
 )
 from weightrelay.publisher.torch.quantization import (
     check_computes_with_its_state,
+    check_fsdp1_keeps_the_frequencies,
     is_quantised,
     unused_scales,
 )
@@ -163,6 +164,7 @@ def _plan_module(root: Any, to_fp16: bool, merge_lora: bool, ranks: int) -> Call
         modules = dict(module.named_modules(remove_duplicate=False))
     _refuse_plain_shards(modules)
     if policy.model is not None:
+        check_fsdp1_keeps_the_frequencies(modules.values() if module is root else root.modules())
         check_computes_with_its_state(policy.model)
         check_keeps_the_logits(root, policy)
     parallel = {_plain(path) for path, it in modules.items() if isinstance(it, PARALLEL)}

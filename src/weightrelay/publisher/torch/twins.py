@@ -20,11 +20,12 @@ import numpy as np
 import torch
 
 from weightrelay.publisher.torch.blanks import attributes_of
-from weightrelay.publisher.torch.made_up import has_values, made_up
+from weightrelay.publisher.torch.made_up import made_up
 from weightrelay.publisher.torch.own_code import (
     HOOKS,
     cells_of,
     functions_in,
+    has_own_parts,
     home_of,
     is_library,
     is_own,
@@ -33,11 +34,10 @@ from weightrelay.publisher.torch.own_code import (
     own_methods,
 )
 from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED
+from weightrelay.publisher.torch.records import MOST_ELEMENTS, MOST_ITEMS, SCALAR, Records, fact_of
 from weightrelay.publisher.torch.reference import is_a_library_s_own_form, make_plain
 
 _DEPTH = 5  # of attributes and items below a layer or a function. Deeper ones are shared.
-_MOST_ITEMS = 256  # A longer list is copied, but not its items.
-_MOST_ELEMENTS = 1 << 20  # of a tensor whose values count among the facts
 _OF_ANY_LAYER = {*vars(torch.nn.Module()), "_compiled_call_impl"}
 _ONLY_WRAPPING = "torch.", "accelerate.", "deepspeed."  # as autocast and compilers do
 
@@ -73,6 +73,8 @@ class Twins:
         self.failures: list[Exception] = []  # of the trainer's code, which was then left out
         self._model, self._references = model, counterparts(model, reference)
         self._made: dict[int, tuple[Any, Any]] = {}  # with the original, so that its id lasts
+        self._shared: list[Any] = []  # with the trainer, as it can't be copied
+        self._names = set[str]()  # that the trainer's code uses
         self._own_methods: Callable[[Any], dict[str, Any]] = cache(own_methods)
         for layer, plain in self._references.items():
             for name, weight in layer._parameters.items():
@@ -84,7 +86,7 @@ class Twins:
         self.root = self.of(root)
 
     def of(self, value: Any, depth: int = _DEPTH) -> Any:
-        if isinstance(value, int | float | str | np.generic | None):
+        if isinstance(value, SCALAR):
             self.facts.append(value)
             return value
         if id(value) in self._made:
@@ -94,13 +96,24 @@ class Twins:
         if isinstance(value, FunctionType | MethodType | partial):
             return self._function(value, depth)
         if torch.is_tensor(value):  # The trial copies it if it is used.
-            is_small = has_values(value) and value.numel() <= _MOST_ELEMENTS
-            self.facts.append(is_small and (value.shape, value.detach().double().sum().item()))
+            self.facts.append(fact_of(value))
             return value
-        if depth:
-            with suppress(Exception):  # Not everything can be copied.
-                return self._data(value, depth - 1)
-        return value
+        made = value
+        with suppress(Exception):  # Not everything can be copied.
+            made = self._data(value, depth - 1) if depth else value
+        self._shared.append(value if made is value else type(value))
+        return made
+
+    def records(self) -> Records:
+        return Records({id(it): it for it in self._shared}.values(), self._names)
+
+    def begin_training(self) -> None:
+        """For the trainer's own code. A library's only adds noise in training."""
+        for layer, twin in self._made.values():
+            if isinstance(layer, torch.nn.Module) and (
+                layer is self._model or self._own_methods(type(layer)) or has_own_parts(layer)
+            ):
+                vars(twin).update(training=layer.training, gradient_checkpointing=False)
 
     def _note(self, original: Any, twin: Any) -> Any:
         self._made[id(original)] = original, twin
@@ -108,19 +121,19 @@ class Twins:
 
     def _data(self, value: Any, depth: int) -> Any:
         kind: Any = type(value)
-        if kind is tuple and len(value) <= _MOST_ITEMS:
+        if kind is tuple and len(value) <= MOST_ITEMS:
             return tuple(self.of(it, depth) for it in value)
         if isinstance(value, torch.Generator):
             return self._note(value, value.clone_state())
         if isinstance(value, random.Random | np.random.Generator | np.random.RandomState):
             return self._note(value, copy.deepcopy(value))
-        if isinstance(value, set) or (kind is np.ndarray and value.size <= _MOST_ELEMENTS):
+        if isinstance(value, set) or (kind is np.ndarray and value.size <= MOST_ELEMENTS):
             self.facts.append(set(value) if isinstance(value, set) else value.tobytes())
             return self._note(value, value.copy())
         if isinstance(value, list | deque | dict):
             made = self._note(value, copy.copy(value))
             keys = list(value) if isinstance(value, dict) else range(len(value))
-            for key in keys if len(keys) <= _MOST_ITEMS else ():
+            for key in keys if len(keys) <= MOST_ITEMS else ():
                 if (item := self.of(value[key], depth)) is not value[key]:
                     made[key] = item
             return made
@@ -164,6 +177,7 @@ class Twins:
         code, scope = function.__code__, function.__globals__
         if has_own_scope := not is_library(home_of(function)):
             self.facts.append(code)
+            self._names.update(names_in(code))
             scope = (self._made.get(id(scope)) or (None, self._note(scope, dict(scope))))[1]
         cells = {name: CellType() for name in code.co_freevars}
         made = FunctionType(code, scope, function.__name__, None, tuple(cells.values()))
@@ -176,6 +190,8 @@ class Twins:
         for name in names_in(code) if has_own_scope else ():
             if name in function.__globals__ and _is_near(function.__globals__[name], function):
                 scope[name] = self.of(function.__globals__[name])
+            elif name in function.__globals__:
+                self._shared.append(function.__globals__[name])
         return made
 
     def _layer(self, layer: Any) -> Any:
@@ -187,6 +203,7 @@ class Twins:
             source = plain
         twin = self._note(layer, object.__new__(type(source)))
         self.facts.append(type(source))
+        self._shared.append(type(layer))
         held = vars(twin)
         held.update(vars(torch.nn.Module()), training=layer.training and plain is None)
         own = {name: it for name, it in vars(source).items() if name not in _OF_ANY_LAYER}
