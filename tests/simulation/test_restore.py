@@ -501,6 +501,40 @@ def test_nor_one_that_only_a_silent_region_has_seen() -> None:
     play(_restore_a_backup_while_the_relays_are_down)
 
 
+def _put_the_latest_disks_back_after_a_restore_from_a_backup(fleet: RealFleet) -> None:
+    _stop_training(fleet)
+    saved = fleet.ledger.head
+    backups = {store: fleet.copy_disk(store) for store in STORES}
+    _train_until(fleet, lambda: fleet.ledger.head >= saved + 3)
+    head, latest = fleet.ledger.head, {store: fleet.copy_disk(store) for store in STORES}
+    _give_up_after(fleet, saved)
+    fleet.lose_log({})
+    for relay in fleet.relays:
+        fleet.kill(relay)
+
+    def put_back(store: str, disk: object) -> None:
+        fleet.ledger.disk_harmed_s = fleet.world.now_s
+        fleet.kill(store)
+        fleet.replace_disk(store, disk)
+        fleet.start(store)
+
+    for store in STORES:
+        put_back(store, backups[store])
+    assert _restore(fleet) == str(saved)
+    _give_up_after(fleet, saved)
+    for store in STORES:
+        put_back(store, latest[store])
+        fleet.world.run(15)
+        assert list(fleet._folder(store).glob(f"attempts/{head}-*/manifest"))
+        if store == FIRST:
+            assert "two different logs" in _restore(fleet)
+    assert _restore(fleet) == str(head)
+
+
+def test_stores_keep_the_versions_of_which_a_restore_from_a_backup_knew_nothing() -> None:
+    play(_put_the_latest_disks_back_after_a_restore_from_a_backup)
+
+
 def test_a_restore_waits_for_two_slow_stores_and_not_for_a_hung_third() -> None:
     play(_restore_beside_slow_stores)
 

@@ -16,6 +16,7 @@ from weightrelay.errors import BadLog, Corrupt, Fenced, Missing, OtherLog, Unava
 from weightrelay.protocol.manifest import Entry, Natural
 
 RESTORE_ADVICE = "run `weightrelay restore`"
+_MOST_RESTORES = 8  # that the log remembers
 
 _Lease = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
 
@@ -54,6 +55,11 @@ class Gap(msgspec.Struct, frozen=True, array_like=True):
 
     start: Natural
     stop: Natural  # the version after them
+
+
+class Restore(msgspec.Struct, frozen=True, array_like=True):
+    attempt: Attempt  # of its commit
+    knew: Natural  # the highest number of which any store told it
 
 
 class LogState(msgspec.Struct, frozen=True, array_like=True):
@@ -97,6 +103,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     # Its first commit, whose random nonce tells this log from any other of the same name. A restore
     # keeps it. A log of the first four formats gets one with its next commit.
     origin: Attempt | None = None
+    restores: tuple[Restore, ...] = ()  # the last few, oldest first
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -246,7 +253,13 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         have_commits = all(it.head or it.origin for it in (self, other))
         are_tied = self.origin == other.origin or bool(self.named & other.named)
         is_in_doubt = have_commits and self.epoch != other.epoch and not are_tied
-        return is_in_doubt or self.is_rival_of(other)
+        older, newer = sorted((self, other), key=attrgetter("epoch"))
+        return is_in_doubt or self.is_rival_of(other) or newer.was_restored_without(older)
+
+    def was_restored_without(self, earlier: "LogState") -> bool:
+        """Whether a restore went on from an old copy, and knew nothing of that state's head."""
+        missed = (it for it in self.restores if it not in earlier.restores)
+        return any(it.knew < earlier.version for it in missed)
 
     def or_later(self, other: "LogState") -> "LogState":
         return other if other.is_after(self) else self
@@ -529,7 +542,7 @@ def finish_restore(
     keyframes: tuple[Keyframe, ...],
     carried: LogState | None = None,
 ) -> LogState:
-    """The origin, the older chains, the gaps, the keeps and any rollback are `carried`'s."""
+    """The origin, restores, older chains, gaps, keeps and any rollback are `carried`'s."""
     if state.head == entry:
         return state
     if state.fence_holder != token:
@@ -553,6 +566,7 @@ def finish_restore(
         rolling_back_to=carried.rolling_back_to,
         spared=carried.spared,
         origin=carried.origin or entry.attempt,
+        restores=carried.restores[-_MOST_RESTORES:],
     )
 
 
@@ -606,6 +620,11 @@ def check_store_may_follow(state: LogState, seen: LogState) -> None:
     check_follows(state, seen)
     if seen.origin and not state.origin:
         raise gone_backwards(state, seen.origin.version)
+    if state.was_restored_without(seen):
+        raise OtherLog(
+            f"the log has been restored without this store's version {seen.version}: start every"
+            f" store with its latest disk and {RESTORE_ADVICE} or, to give it up, empty this one"
+        )
     if state.may_be_rival_of(seen):
         raise _another_log()
 

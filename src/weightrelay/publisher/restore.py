@@ -36,6 +36,7 @@ from weightrelay.protocol.log import (
     Gap,
     Keyframe,
     LogState,
+    Restore,
     begin_restore,
     best_to_restore,
     check_cluster,
@@ -153,6 +154,16 @@ class _Survey:
         held = {it for each in self.inventories.values() for it in each.attempts}
         last = self.last
         return {it for it in held if not is_garbage(it, last, None)}
+
+    @property
+    def highest_told(self) -> _Numbers:
+        inventories = self.inventories.values()
+        known = [
+            *(_Numbers(each.decided_version, each.fence, each.epoch) for each in self.seen),
+            *(_Numbers(each.marked_version, 0, each.marked_epoch) for each in inventories),
+            *(_Numbers(it.version, it.fence, 0) for each in inventories for it in each.attempts),
+        ]
+        return _Numbers(*map(max, zip(*known, strict=True)))
 
     @property
     def highest_committed(self) -> int:
@@ -287,6 +298,7 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
             skipped=version - newest.version,
             earlier_gaps=gaps,
             origin=origin,
+            restores=(*survey.last.restores, Restore(attempt, survey.highest_told.version)),
         )
         finish = partial(
             finish_restore, token=token, entry=entry, keyframes=keyframes, carried=carried
@@ -405,13 +417,7 @@ def _leap_past(used: UsedNumbers, highest: _Numbers) -> int:
 
 def _highest(survey: _Survey, newest: Manifest, leap: int = 0) -> _Numbers:
     """That may have been used. Most are unsigned, and false ones could use up all numbers."""
-    inventories = survey.inventories.values()
-    known = [
-        *(_Numbers(each.decided_version, each.fence, each.epoch) for each in survey.seen),
-        *(_Numbers(each.marked_version, 0, each.marked_epoch) for each in inventories),
-        *(_Numbers(it.version, it.fence, 0) for each in inventories for it in each.attempts),
-    ]
-    highest = _Numbers(*map(max, zip(*known, strict=True)))
+    highest = survey.highest_told
     if max(highest) > max(newest.version, newest.attempt.fence) + _LONGEST_LEAP:
         raise Corrupt(
             f"the stores tell of a version, fence or epoch of {max(highest)}, which no cluster"
