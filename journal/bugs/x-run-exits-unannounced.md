@@ -4,13 +4,15 @@
 
 **Cause.** `run` took back the goodbye only after all of its own checks ([W42](w42-all-is-well.md)).
 
-**Fix.** Once it knows which worker it is, `run` tells the relays before it exits. At first it kept silent if something listened at that address, since that may be the worker itself. But a running worker's next report undoes the message, so now only a replica's host keeps silent, whose lease it would end.
+**Fix.** Once it knows which worker it is, `run` tells the relays before it exits. At first it kept silent if something listened at that address, since that may be the worker itself. It now speaks, and says that the worker may be running. A relay then heeds it only for a worker that had stopped, or is new.
+
+A first try sent a plain goodbye unless this `run` had a replica's options. An independent test typed `run` again on a first host without them. That ended the host's lease, and a spare that was cut off from it became a second first host (`test_a_second_run_changes_nothing_for_a_worker_that_may_be_running`).
 
 A `run` that can't load its keys or its file can tell nobody. Files are usually replaced before the restart, so a worker now loads its own once more as it stops. If they are there and don't load, it says that it is restarting, and not that it has stopped.
 
 **Tests.** `test_a_worker_whose_run_exits_at_once_is_missed` and `test_so_is_one_that_is_stopped_with_files_that_its_next_run_cannot_load`.
 
-**Cost.** A new worker whose `run` was refused, or one that is retired with broken files, is listed until it starts, or is forgotten. A second `run` makes a running worker show as `draining` until its next report. A stop takes 2 s longer if the files' mount hangs.
+**Cost.** A new worker whose `run` was refused, or one that is retired with broken files, is listed until it starts, or is forgotten. A stop takes 2 s longer if the files' mount hangs.
 
 ## What no fix can tell
 

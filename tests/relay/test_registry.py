@@ -400,3 +400,17 @@ def test_a_forget_is_on_disk_before_it_is_answered(tmp_path: Path) -> None:
         return [it.condition.state for it in WorkerRegistry(tmp_path, watcher, Traffic()).saved]
 
     assert asyncio.run(states_after_a_restart()) == ["stopped"]
+
+
+@pytest.mark.parametrize(("state", "after"), [("serving", "serving"), ("stopped", "restarting")])
+def test_a_second_run_changes_nothing_for_a_worker_that_may_be_running(
+    tmp_path: Path, state: str, after: str
+) -> None:
+    registry = WorkerRegistry(tmp_path, cast(Any, None), Traffic())
+    own = Condition("w", 3, "hash", state, None, False, 9, replica="r", part="1/2")
+    registry.take_copies([Row(own, "w:1", 0, None, None)])
+    with patch.object(registry, "_claims") as claims:
+        failed = Condition("w", 0, None, "restarting", None, False, 0)
+        registry.take_goodbye(failed, "w:1", may_run=True)
+    assert [row.condition.state for row, _ in registry._newest_rows().values()] == [after]
+    claims.drop.assert_not_called()

@@ -27,12 +27,12 @@ def announce(cluster: Cluster, node: WorkerNode) -> None:
 def say_failed(cluster: Cluster, node: WorkerNode) -> None:
     """For one that `run` can't so much as start, even if its port is taken.
 
-    If that is by the worker itself, its next report puts things right. But a replica's first host
-    would lose its lease, and the other hosts miss it anyway.
+    That may be by the worker itself, whose options this `run` may not have been given. A goodbye
+    would end its lease if it is a first host, so the relays are then left to judge.
     """
-    if not (node.replica and Probe(node.listen or node.address).listens()):
-        for telling in _tell_relays(cluster, node, RESTARTING):
-            telling.join(_TIMEOUT_S)
+    may_run = Probe(node.listen or node.address).listens()
+    for telling in _tell_relays(cluster, node, RESTARTING, may_run=may_run):
+        telling.join(_TIMEOUT_S)
 
 
 def say_goodbye(cluster: Cluster, node: WorkerNode) -> None:
@@ -41,16 +41,17 @@ def say_goodbye(cluster: Cluster, node: WorkerNode) -> None:
         telling.join(_TIMEOUT_S)
 
 
-def _tell_relays(cluster: Cluster, node: WorkerNode, state: str) -> list[threading.Thread]:
+def _tell_relays(
+    cluster: Cluster, node: WorkerNode, state: str, *, may_run: bool = False
+) -> list[threading.Thread]:
+    path = f"/goodbye?address={node.address}" + "&may_run" * may_run
     condition = Condition(node.name, 0, None, state, None, False, 0, cluster.members_tag)
 
     async def tell(relay: str) -> None:
         with contextlib.suppress(WeightRelayError):
             async with Client(cluster, Keyring(cluster, Role.WORKER, node.replica)) as client:
                 body = messages.encode(condition)
-                await client.request(
-                    relay, "POST", f"/goodbye?address={node.address}", body, timeout_s=_TIMEOUT_S
-                )
+                await client.request(relay, "POST", path, body, timeout_s=_TIMEOUT_S)
 
     threads = [
         threading.Thread(target=asyncio.run, args=[tell(relay.address)], daemon=True)

@@ -282,7 +282,10 @@ class Relay:
         self._check_speaks_for(condition.replica, request)
         keys, address = self._client.keys, request.query.get("address")
         names = names_in(request) if keys.is_secure else []
-        self._registry.take_goodbye(condition, address, partial(may_speak_for, keys, names=names))
+        speaks_for = partial(may_speak_for, keys, names=names)
+        self._registry.take_goodbye(
+            condition, address, speaks_for, may_run="may_run" in request.query
+        )
         return web.Response()
 
     async def _replica(self, request: web.Request) -> web.Response:

@@ -206,17 +206,27 @@ class WorkerRegistry:
         condition: Condition,
         address: str | None = None,
         may_speak_for: Callable[[str | None], bool] = lambda _: True,
+        *,
+        may_run: bool = False,
     ) -> None:
         """It is taken for the worker last heard from under that name, or of namesakes, for the one
         at that address. If that is another worker, its next question puts the registry right.
 
         A replica that the caller may not speak for is left alone, whatever `condition` says.
+        If the caller thinks that the worker `may_run`, it ends no lease, and replaces no row of a
+        worker that was last known to.
         """
 
         def is_meant(key: tuple[str, str]) -> bool:
             return key[0] == condition.name and (key[1] == address or key not in self._namesakes)
 
-        self._claims.drop(condition.name, may_speak_for)
+        if not may_run:
+            self._claims.drop(condition.name, may_speak_for)
+        elif any(
+            is_meant(key) and _is_running(row.condition)
+            for key, (row, _) in self._newest_rows().items()
+        ):
+            return
         for key, (row, _) in self._copies.items():
             if is_meant(key) and may_speak_for(row.condition.replica):
                 self._copies[key] = replace(row, condition=condition), now_s()
