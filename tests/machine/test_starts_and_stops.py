@@ -142,7 +142,8 @@ from weightrelay.net.service import run_node
 async def main():
     task = asyncio.current_task()
     say = lambda: print("asked to stop", task.cancelling(), "times", flush=True)
-    asyncio.get_running_loop().add_signal_handler(signal.SIGRTMIN, say)
+    loop = asyncio.get_running_loop()
+    signal.signal(signal.SIGRTMIN, lambda *_: loop.call_soon_threadsafe(say))
     say()
     while True:
         try:
@@ -170,5 +171,21 @@ def test_a_signal_that_comes_both_directly_and_through_run_counts_once(
             assert b" 1 times" in node.stdout.readline()
             node.send_signal(passed_on)
             assert b" 2 times" in node.stdout.readline()
+        finally:
+            node.kill()
+
+
+def test_so_do_two_that_come_at_nearly_the_same_moment() -> None:
+    """uvloop's own handlers could run twice for a signal that came as it woke for another."""
+    with subprocess.Popen([sys.executable, "-c", _NODE], stdout=subprocess.PIPE) as node:
+        try:
+            assert node.stdout and b" 0 times" in node.stdout.readline()
+            for count in range(1, 5001):
+                node.send_signal(signal.SIGTERM)
+                sum(range(count % 100 * 30))  # up to some tens of microseconds
+                node.send_signal(PASSED_ON)
+                assert b" %d times" % count in node.stdout.readline()
+                node.send_signal(signal.SIGRTMIN)
+                assert b" %d times" % count in node.stdout.readline()
         finally:
             node.kill()

@@ -77,7 +77,7 @@ def run_node(
             task.cancel()
 
         for number in (signal.SIGTERM, signal.SIGINT, PASSED_ON, *restarts):
-            asyncio.get_running_loop().add_signal_handler(number, stop, number)
+            _on_signal(number, stop)
         raise_put_off_signals()
         with contextlib.suppress(asyncio.CancelledError):
             await task
@@ -85,6 +85,21 @@ def run_node(
             _exit_after(_WINDING_UP_S)
 
     uvloop.run(until_signalled())
+
+
+def _on_signal(number: int, handle: Callable[[int], None]) -> None:
+    """`add_signal_handler` of uvloop may count a signal twice if it comes just after another."""
+    loop = asyncio.get_running_loop()
+
+    def note(*_: object) -> None:
+        if not loop.is_closed():
+            loop.call_soon_threadsafe(handle, number)
+        else:
+            signal.signal(number, signal.SIG_DFL)
+            signal.raise_signal(number)
+
+    signal.signal(number, note)
+    signal.siginterrupt(number, False)
 
 
 def _exit_after(delay_s: float) -> None:
