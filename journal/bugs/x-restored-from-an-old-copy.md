@@ -11,6 +11,8 @@ The gap would have needed no new field, but a restore that skips nothing has non
 
 **Test.** `test_stores_keep_the_versions_of_which_a_restore_from_a_backup_knew_nothing`.
 
+An independent test then upgraded stores whose build had saved their marks without that record, and each refused a restore that it had taken part in. For such a mark only restores of a later epoch count (`test_a_mark_that_an_older_node_saved_has_missed_only_the_later_restores`).
+
 **Cost.** About 20 bytes of the log's state for each restore. A disk that returns after its later versions were given up must be emptied.
 
 **What the store can't tell.** If the copy was made during the upload of the very last version, that looks like a commit that was never confirmed, and the store follows the restore.

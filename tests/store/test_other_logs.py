@@ -11,7 +11,14 @@ from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol import messages
-from weightrelay.protocol.log import Keyframe, LogState, begin_restore, finish_restore, take_fence
+from weightrelay.protocol.log import (
+    Keyframe,
+    LogState,
+    Restore,
+    begin_restore,
+    finish_restore,
+    take_fence,
+)
 from weightrelay.protocol.manifest import Entry
 
 
@@ -86,3 +93,11 @@ def test_an_idle_store_notes_an_origin_that_its_folder_lacks(tmp_path: Path) -> 
     asyncio.run(HighWaterMark("test", tmp_path, of_store=True).scrub())
     (tmp_path / "seen").unlink()
     assert HighWaterMark("test", tmp_path, of_store=True).seen.origin == entry(1).attempt
+
+
+@pytest.mark.parametrize(("epoch", "is_missed"), [(5, False), (0, True)])
+def test_a_mark_that_an_older_node_saved_has_missed_only_the_later_restores(
+    epoch: int, is_missed: bool
+) -> None:
+    state = replace(log_of(9), epoch=5, restores=(Restore(Attempt(3, 5, 0), knew=2),))
+    assert state.was_restored_without(replace(log_of(7), epoch=epoch)) == is_missed

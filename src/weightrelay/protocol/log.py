@@ -258,7 +258,9 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     def was_restored_without(self, earlier: "LogState") -> bool:
         """Whether a restore went on from an old copy, and knew nothing of that state's head."""
-        missed = (it for it in self.restores if it not in earlier.restores)
+        missed = [it for it in self.restores if it not in earlier.restores]
+        if not earlier.restores:  # An older node saves none. A restore's fence is its epoch.
+            missed = [it for it in missed if it.attempt.fence > earlier.epoch]
         return any(it.knew < earlier.version for it in missed)
 
     def or_later(self, other: "LogState") -> "LogState":
