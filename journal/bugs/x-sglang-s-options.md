@@ -16,3 +16,7 @@ That search also looks back by a stop string's bytes. SGLang's own went by the t
 **Not taken.** Refusing `min_tokens` beside `stop` came first, and turned away an ordinary request.
 
 **A first try** let the last of `min_tokens` end a reply, as our transformers engine did, where vLLM waits for one more. An independent test of the fix found that, and the order. Both engines now share vLLM's rule (`integrations/stop_strings.py`).
+It also found that SGLang ignored `include_stop_str_in_output`, which now sets its `no_stop_trim`, and that under `ignore_eos` our own engine's `min_tokens` didn't bar the end token.
+
+**Still open.** SGLang looks for stop strings in special tokens that the text skips (`test_a_stop_string_inside_a_skipped_token_ends_nothing`). Its built-in templates need that for whole tokens, so only a match with a part of one may be dropped. That was not tried.
+By its source, a server that speculates keeps SGLang's own order of biases and penalties, and under its overlap schedule penalties count each token one step late. Neither runs in the tests.

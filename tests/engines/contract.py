@@ -442,6 +442,8 @@ class Contract:
         for stop, least, kept in ("A", 0, 0), ("A", 5, 5), ("AA", 5, 4), (["AAA", "A"], 5, 3):
             reply = driver.ask(load, logit_bias={"32": 100}, stop=stop, min_tokens=least)
             assert (ids(reply), text_of(reply)) == ([32] * (least + 1), "A" * kept), stop
+        reply = driver.ask(load, logit_bias={"256": 100, "32": 60}, min_tokens=2, max_tokens=3)
+        assert ids(reply) == [32, 32, 256]  # It bars the end token, even under `ignore_eos`.
 
     def test_a_bias_comes_before_a_repetition_penalty(self, driver: Driver) -> None:
         if not driver.subject.has_logprobs:

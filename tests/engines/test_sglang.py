@@ -759,8 +759,14 @@ class TestSglang(Contract):
 
     def test_no_stop_trim_keeps_the_stop_string_that_counted(self, driver: Driver) -> None:
         asked: Json = {"logit_bias": {"32": 100}, "stop": "AA", "min_tokens": 5}
-        reply = driver.ask(driver.load(driver.subject.versions[0]), no_stop_trim=True, **asked)
-        assert text_of(reply) == "A" * 6
+        load = driver.load(driver.subject.versions[0])
+        for name in "no_stop_trim", "include_stop_str_in_output":
+            assert text_of(driver.ask(load, **asked | {name: True})) == "A" * 6
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it searches special tokens too")
+    def test_a_stop_string_inside_a_skipped_token_ends_nothing(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[0])
+        assert len(ids(driver.ask(load, logit_bias={str(EOS): 100}, stop="text"))) == TOKENS
 
     def test_a_request_that_waits_for_memory_keeps_its_tokens_at_a_cut(
         self, driver: Driver

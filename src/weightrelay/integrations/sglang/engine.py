@@ -365,6 +365,8 @@ class SglangEngine:
     async def _ask(self, held: _Held, request: Request) -> AsyncGenerator[Json, None]:
         """Gives any steps of its progress, and then the reply."""
         route, body = request.route, request.body
+        if body.get("include_stop_str_in_output"):  # vLLM's name, which SGLang would ignore
+            body = body | {"no_stop_trim": True}
         asked = logprobs.with_likeliest(route, body) | _WHOLE
         asked.pop("model", None)  # SGLang would take what follows a colon in it for an adapter.
         ours: Json = {TELLS_STEPS: True} if request.wants_progress else {}

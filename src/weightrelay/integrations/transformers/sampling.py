@@ -46,7 +46,8 @@ def _adjust(logits: torch.Tensor, choice: Choice) -> torch.Tensor:
         ids, counts = torch.tensor(choice.ids).unique(return_counts=True)
         scores[ids] -= asked.frequency_penalty * counts + asked.presence_penalty
     if len(choice.ids) < asked.min_tokens:
-        scores[list(choice.reply.stop_ids)] = torch.finfo(scores.dtype).min
+        ends = choice.reply.stop_ids | choice.reply.vocabulary.eos_ids  # even under `ignore_eos`
+        scores[list(ends)] = torch.finfo(scores.dtype).min
     return scores
 
 
