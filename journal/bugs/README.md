@@ -449,3 +449,4 @@
 - [x-a-retired-shared-key-came-back](x-a-retired-shared-key-came-back.md): The next rotation brought the workers' retired shared key back
 - [x-retracted-at-a-cut](x-retracted-at-a-cut.md): SGLang dropped the tokens of a request that it had retracted, at a swap
 - [x-a-signal-counted-twice](x-a-signal-counted-twice.md): A signal could count twice, and cut a drain short
+- [x-penalties-a-step-late](x-penalties-a-step-late.md): SGLang's penalties counted each token a step late

@@ -19,4 +19,4 @@ That search also looks back by a stop string's bytes. SGLang's own went by the t
 It also found that SGLang ignored `include_stop_str_in_output`, which now sets its `no_stop_trim`, and that under `ignore_eos` our own engine's `min_tokens` didn't bar the end token.
 
 **Still open.** SGLang looks for stop strings in special tokens that the text skips (`test_a_stop_string_inside_a_skipped_token_ends_nothing`). Its built-in templates need that for whole tokens, so only a match with a part of one may be dropped. That was not tried.
-By its source, a server that speculates keeps SGLang's own order of biases and penalties, and under its overlap schedule penalties count each token one step late. Neither runs in the tests.
+By its source, a server that speculates keeps SGLang's own order of biases and penalties, and counts only the last token of each step. No such server runs in the tests.

@@ -25,6 +25,7 @@ from safetensors.torch import load_file
 
 import weightrelay
 from tests.cluster.kit import openai_options
+from tests.engines import sglang_server
 from tests.engines.contract import (
     MODEL,
     TOKENS,
@@ -761,7 +762,7 @@ class TestSglang(Contract):
         asked: Json = {"logit_bias": {"32": 100}, "stop": "AA", "min_tokens": 5}
         load = driver.load(driver.subject.versions[0])
         for name in "no_stop_trim", "include_stop_str_in_output":
-            assert text_of(driver.ask(load, **asked | {name: True})) == "A" * 6
+            assert text_of(driver.ask(load, "completions", **asked | {name: True})) == "A" * 6
 
     @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it searches special tokens too")
     def test_a_stop_string_inside_a_skipped_token_ends_nothing(self, driver: Driver) -> None:
@@ -813,6 +814,23 @@ class TestSglang(Contract):
         assert len({*three, *draw(seed=8, n=3), *draw(n=3)}) == 9
         assert draw(seed=7, top_k=5) == draw(seed=7, top_k=5) != draw(seed=7)
         assert draw(seed=7, min_p=1) == draw(seed=7, top_p=1e-6) == draw(top_k=1)
+
+
+def test_a_penalty_counts_the_newest_token_though_steps_overlap(root: Path) -> None:
+    """They do by default. Each time that "A" is drawn it loses 2, until "B" takes a turn."""
+    overlapping = [it for it in sglang_server._ARGUMENTS if "overlap" not in it]
+    model = transformers.AutoModelForCausalLM.from_pretrained(root / "1")
+    right, bias = list[int](), {"32": 60, "33": 55}
+    for _ in range(TOKENS):
+        logits = model(torch.tensor([[5, 33, *right]])).logits[0, -1].tolist()
+        right.append(max(32, 33, key=lambda it: logits[it] + bias[str(it)] - 2 * right.count(it)))
+    with (
+        patch.object(sglang_server, "_ARGUMENTS", overlapping),
+        driving(root / "0", "--dtype=float32") as driver,
+    ):
+        asked: Json = {"prompt": [5, 33], "logit_bias": bias, "frequency_penalty": 2}
+        assert ids(driver.ask(load := driver.load(root / "1"), **asked)) == right
+        assert ids(driver.resume(driver.request(load, **asked), right[:2])) == right[2:]
 
 
 def test_a_decoding_has_the_chats_reasoning_or_is_refused(tmp_path: Path) -> None:

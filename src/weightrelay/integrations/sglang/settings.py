@@ -10,7 +10,7 @@ from weightrelay.integrations.sglang.server import Server
 from weightrelay.worker.engine import Json
 
 # A scheduler that `launch` has started tells this. A server may outlive an upgrade of its worker.
-PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 6
+PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 7
 SANITIZE = "SGLANG_SANITIZE_NAN_LOGITS"
 MEDIA_CACHE = "SGLANG_VLM_CACHE_SIZE_MB"
 _EXPOSE = "SGLANG_EXPOSE_OWN_ENV_VARS"
