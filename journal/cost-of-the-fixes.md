@@ -27,3 +27,14 @@ Which fix costs that has not been traced. One candidate is L21, by which each ch
 | The keyframe's time-to-fleet | 31.9, 21.9, 21.8 | 22.3, 22.5, 21.5 |
 
 These show no cost, though they include the earlier fixes. So the 9% were probably noise.
+
+2edaa188 and 99860fa1 then ran in the same way, with seed 60217.
+
+| Seconds | 2edaa188 | 99860fa1 |
+|---|---|---|
+| Time-to-fleet, median | 3.23, 3.26, 3.04 | 3.12, 3.20, 2.95 |
+| Time-to-fleet, worst | 3.86, 3.30, 3.09 | 3.41, 3.50, 3.08 |
+| `publish`, median | 2.04, 2.58, 2.25 | 2.58, 2.43, 2.09 |
+| `publish`, worst | 2.10, 2.63, 2.57 | 2.89, 3.03, 2.12 |
+
+Time-to-fleet shows no cost. The two slowest calls of `publish` were the newer commit's, but its third run was as fast as any.

@@ -11,3 +11,5 @@ Neither was a fault of the product, and no limit, timing, workload or assertion 
 
 **A failed attempt.** We first made every restart in the first test wait for a line after "etcd waits to hear from". Both cases then failed.
 The likely reason is that the second member rightly waits there until the third is put right.
+
+A third test that failed in CI had found [a real race](x-a-signal-counted-twice.md).
