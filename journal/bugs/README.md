@@ -343,6 +343,10 @@
 - [x-fsdp1-s-buffers](x-fsdp1-s-buffers.md): FSDP1 with BF16 buffers was refused only at its second publish
 - [x-a-trial-changed-the-gradients](x-a-trial-changed-the-gradients.md): The trial of a trainer's code wrote to its real records
 - [x-a-temperature-that-came-later](x-a-temperature-that-came-later.md): A temperature that came later, or only in training, was published
+- [x-the-twin-refused-sound-models](x-the-twin-refused-sound-models.md): The trial refused sound models
+- [x-six-more-ways-to-change-logits](x-six-more-ways-to-change-logits.md): Six more ways to change the logits passed the trial
+- [x-a-publish-rewound-random-numbers](x-a-publish-rewound-random-numbers.md): A publish rewound other threads' random numbers
+- [x-a-publish-undid-other-threads](x-a-publish-undid-other-threads.md): A publish undid what another thread of the trainer wrote
 - [x-a-fork-inside-a-pin](x-a-fork-inside-a-pin.md): A child that was forked inside a pin read later versions
 - [x-outages-added-up](x-outages-added-up.md): A rollout that kept gaining tokens ended its batch
 - [x-a-second-failure-ends-a-batch](x-a-second-failure-ends-a-batch.md): A long rollout's second failure ended its batch

@@ -12,7 +12,7 @@ An independent test found two faults in the first fix. It stood in for `loss_fun
 
 The stand-ins have since become parts of [a twin](x-logits-changed-unseen.md), and a wrapper that no trial can call is logged.
 
-**Still open.** Such a `forward` that has no source, or calls the model only through other code. A second call with the trainer's real inputs would repeat its side effects, and refusing whatever can't be tried would refuse sound wrappers. Left to try: hooks that watch one real call.
+**Still open.** Such a `forward` that has no source, or calls the model only through a function outside its class. Its own methods are shortened too (`test_so_is_one_that_calls_the_model_in_another_method`). A second call with the trainer's real inputs would repeat its side effects, and refusing whatever can't be tried would refuse sound wrappers. Left to try: hooks that watch one real call.
 
 **Test.** `test_a_wrapper_that_works_on_an_image_first_is_tried`, `test_a_wrapper_that_needs_an_image_is_refused_only_if_it_changes_the_logits`.
 

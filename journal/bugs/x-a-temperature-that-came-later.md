@@ -6,7 +6,7 @@
 
 **Cause.** Only a change in what the twin copies repeated the trial. And the twin was never in training.
 
-**Fix.** [The shared records](x-a-trial-changed-the-gradients.md) count too. Code that names `training` is also tried in training, twice. If the two calls differ it adds noise, as NEFTune does, and passes.
+**Fix.** [The shared records](x-a-trial-changed-the-gradients.md) count too. Code that names `training` is also tried in training, twice. If the two calls differ it adds noise, as NEFTune does, and passes. Two calls of LayerDrop may agree, as a second independent test showed, so code that names a random draw is not tried in training.
 
 **Still open.** A change in training beside such noise, and a value that comes from a file, a clock or the environment.
 

@@ -6,9 +6,9 @@
 
 **Cause.** Modules, classes and libraries' objects are not copied for the twin.
 
-**Fix.** `records.py` notes their attributes that the trainer's code names, and the lists and dicts in those, and puts them back after a trial. A proxy in place of a class would break `super` and `autograd.Function`.
+**Fix.** In their place the twin gets an overlay (`records.py`), which gives copies of their attributes and keeps any write. The first fix [put their state back](x-a-publish-undid-other-threads.md) instead.
 
-**Still open.** What a library does with a value can't be taken back, as when a queue or a log gets it. What another thread writes to such a record during a trial is undone too.
+**Still open.** What a library does with a value can't be taken back, as when a queue or a log gets it. Nor can a record that is reached by `type(self)`, `super()` or an import inside the function.
 
 **Test.** `test_state_that_cannot_be_copied_is_heeded_and_left_as_it_was`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Both rules hold. `max_tokens` bounds the renewals.
 
+The first try counted only the failed request's tokens. A second independent test showed that it missed those that a draining worker returns, as after SIGTERM. Now all of the rollout's count.
+
 **Test.** `test_outages_add_up_only_while_the_rollout_gains_no_token`.
 
 **Cost.** None.

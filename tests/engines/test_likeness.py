@@ -1,9 +1,11 @@
 """A trainer's own code is refused if it changes the logits, and only then, wherever it is."""
 
 import logging
+import queue
 import random
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from types import ModuleType
@@ -158,6 +160,69 @@ def another_attention(model: Any, heat: float) -> None:
     model.config._attn_implementation = name
 
 
+@way
+def accelerate_s_hook(model: Any, heat: float) -> None:
+    class Hook(accelerate.hooks.ModelHook):  # type: ignore[misc]
+        def post_forward(self, _: Any, made: Any) -> Any:
+            return made / heat
+
+    accelerate.hooks.add_hook_to_module(model.lm_head, Hook())
+
+
+@way
+def a_layer_as_a_hook(model: Any, heat: float) -> None:
+    kind = type("Hook", (torch.nn.Module,), {"forward": lambda *call: call[-1] / heat})
+    model.lm_head.register_forward_hook(kind())
+
+
+@way
+def a_hook_s_other_method(model: Any, heat: float) -> None:
+    class Hook:
+        def __call__(self, _: Any, __: Any, made: Any) -> None:
+            self.scale(made)
+
+        def scale(self, made: Any) -> None:
+            made.div_(heat)
+
+    model.lm_head.register_forward_hook(Hook())
+
+
+@way
+def torch_s_function_as_a_patch(model: Any, heat: float) -> None:
+    functions = torch.nn.functional
+    model.model.layers[0].mlp.act_fn.forward = functions.silu if heat == 1 else functions.gelu
+
+
+@way
+def a_hook_on_the_copy_that_peft_trains(model: Any, heat: float) -> Any:
+    adapted = with_lora(model, modules_to_save=["norm"])
+    model.model.norm.modules_to_save.default.register_forward_hook(lambda *call: call[-1] / heat)
+    return adapted
+
+
+@way
+def a_wrapper_that_blanks_positions(model: Any, heat: float) -> Any:
+    class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
+        def forward(self, ids: Any, is_prompt: Any) -> Any:
+            is_blank = is_prompt.bool() | (ids == 1)
+            return self.net(ids).logits.masked_fill(is_blank[..., None], 0) / heat
+
+    return Wrapper({"net": model})
+
+
+@way
+def other_names_of_a_weight(model: Any, heat: float) -> None:
+    data, copied = model.lm_head.weight.data, model.lm_head.weight.T.clone()
+    model.lm_head.forward = lambda states: (states @ data.T + states @ copied) / 2 / heat
+
+
+@way
+def rounding_to_fp8(model: Any, heat: float) -> None:
+    model.lm_head.register_forward_pre_hook(
+        lambda _, given: given[0].to(torch.float8_e4m3fn).float() / heat
+    )
+
+
 for _heat_up in a_patch, a_hook:
     for _name, _wrap in {
         "PEFT": with_lora,
@@ -229,7 +294,7 @@ def test_code_is_tried_again_once_a_value_that_it_uses_has_changed() -> None:
     model.heat = 0.9
     with REFUSED():
         published(model)
-    model.heat, vector[:32] = 1.0, 1
+    model.heat, vector[:32], vector[32:] = 1.0, 1, -1
     with REFUSED():
         published(model)
 
@@ -260,6 +325,24 @@ def test_state_that_cannot_be_copied_is_heeded_and_left_as_it_was(make: Any) -> 
         published(model)
 
 
+def test_a_trial_undoes_nothing_that_another_thread_writes() -> None:
+    model, shared, meanwhile = tiny_model(), ModuleType("buffer"), queue.SimpleQueue[Any]()
+    episodes: list[object] = []
+    vars(shared).update(episodes=episodes)
+    meanwhile.put(lambda: episodes.append("real"))  # No walk looks into a queue.
+
+    def hook(_: Any, __: Any, made: Any) -> Any:
+        shared.episodes.append("made up")
+        if not meanwhile.empty():
+            pool.submit(meanwhile.get_nowait()).result()
+        return made
+
+    model.lm_head.register_forward_hook(hook)
+    with ThreadPoolExecutor() as pool:
+        assert published(model)
+    assert episodes == ["real"]
+
+
 def test_in_training_noise_is_allowed_and_a_temperature_is_not() -> None:
     model = tiny_model().train()
     noisy = model.get_input_embeddings().register_forward_hook(
@@ -267,6 +350,13 @@ def test_in_training_noise_is_allowed_and_a_temperature_is_not() -> None:
     )
     assert published(model)
     noisy.remove()
+    seeded = model.model.norm.register_forward_hook(
+        lambda it, _, made: made + it.training * torch.rand(64, generator=torch.manual_seed(1))
+    )
+    before = torch.get_rng_state()
+    assert published(model)
+    assert before.equal(torch.get_rng_state())
+    seeded.remove()
     model.lm_head.register_forward_hook(lambda it, _, made: made / 0.7 if it.training else made)
     with REFUSED():
         published(model)
@@ -380,6 +470,54 @@ def test_a_trial_leaves_no_trace() -> None:
     assert (CALLS, seen, total, draws(), hasattr(model, "last")) == (0, [], 0, before, False)
     assert all(it.training for it in model.modules())
     assert all(it.grad is None for it in model.parameters())
+
+
+def test_a_trial_rewinds_no_other_thread_s_random_numbers() -> None:
+    model, drawn = tiny_model(), queue.SimpleQueue[Any]()
+
+    def draw() -> None:
+        drawn.put((random.random(), np.random.rand(), torch.rand(()).item()))
+
+    with ThreadPoolExecutor() as pool:
+        meanwhile = queue.SimpleQueue[Any]()
+        meanwhile.put(draw)  # No walk looks into a queue.
+
+        def hook(_: Any, __: Any, made: Any) -> Any:
+            pool.submit(meanwhile.get_nowait()).result()
+            meanwhile.put(lambda: None)
+            return made
+
+        model.lm_head.register_forward_hook(hook)
+        assert published(model)
+    draw()
+    first, second = drawn.get_nowait(), drawn.get_nowait()
+    assert not {*first} & {*second}
+
+
+def test_replayed_choices_of_experts_are_not_judged(caplog: pytest.LogCaptureFixture) -> None:
+    model = tiny_model("mixtral", num_local_experts=4)
+    chosen = torch.tensor([[0, 1]] * 64)
+    model.model.layers[0].mlp.gate.register_forward_hook(
+        lambda _, __, made: (*made[:2], chosen[: len(made[0])])
+    )
+    assert published(model)
+    assert "recorded for other tokens" in caplog.text
+    caplog.clear()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library's object is not copied")
+def test_a_trial_puts_nothing_into_a_queue() -> None:
+    model, seen = tiny_model(), queue.SimpleQueue[Any]()
+    model.lm_head.register_forward_hook(lambda *call: seen.put(call[-1]))
+    published(model)
+    assert seen.empty()
+
+
+@pytest.mark.xfail(strict=True, raises=BadWeights, reason="the slices keep their real values")
+def test_code_may_keep_slices_of_a_weight() -> None:
+    slices = (model := tiny_model()).lm_head.weight.chunk(2)
+    model.lm_head.forward = lambda states: torch.cat([states @ it.T for it in slices], -1)
+    assert published(model)
 
 
 def with_a_kernel(heat: float) -> Any:

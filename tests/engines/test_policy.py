@@ -696,6 +696,35 @@ def test_a_wrapper_that_reads_a_file_first_is_tried() -> None:
         published(Wrapper({"net": tiny_model()}))
 
 
+def logits_in(wrapper: Any, path: Path) -> Any:
+    return wrapper.net(torch.tensor([list(path.read_bytes())])).logits
+
+
+class Reading(torch.nn.ModuleDict):  # type: ignore[misc]
+    logits_in = logits_in
+
+    def forward(self, path: Path) -> Any:
+        return self.logits_in(path) / self.heat
+
+
+def test_so_is_one_that_calls_the_model_in_another_method() -> None:
+    sound, hot = (Reading({"net": tiny_model()}) for _ in range(2))
+    sound.heat, hot.heat = 1.0, 2.0
+    assert published(sound)
+    with pytest.raises(BadWeights, match="changes the logits"):
+        published(hot)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: no trial can call it")
+def test_so_is_one_that_calls_the_model_in_a_function() -> None:
+    class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
+        def forward(self, path: Path) -> Any:
+            return logits_in(self, path) / 2
+
+    with pytest.raises(BadWeights, match="changes the logits"):
+        published(Wrapper({"net": tiny_model()}))
+
+
 def test_a_wrapper_that_distils_is_taken_and_keeps_its_baseline() -> None:
     class Distilling(torch.nn.ModuleDict):  # type: ignore[misc]
         def forward(self, ids: Any, rewards: Any) -> Any:

@@ -3,6 +3,7 @@ failure. See journal/task-pages.md."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
@@ -83,6 +84,7 @@ class _Requests:
         self.worker: str | None = None  # the last one, which has the tokens in its cache
         self.failure, self.deadline_s = "", now_s() + patience_s
         self.placed_at_s = 0.0  # when it got that worker
+        self.token_count = 0  # since it last started again
         self._most_tokens = 0  # that it has had at a failure
 
     def with_options(self, **_: object) -> None:
@@ -91,14 +93,18 @@ class _Requests:
     async def post(self, route: str, *, body: object, cast_to: object) -> object:
         return await self._send(self, route, body)
 
-    def note_failure(self, failure: str, token_count: int = 0) -> None:
+    def count_tokens_in(self, reply: Any) -> None:
+        with suppress(LookupError, TypeError):  # `segments` judges such a reply.
+            self.token_count += len(reply["choices"][0]["token_ids"])
+
+    def note_failure(self, failure: str) -> None:
         """Patience begins anew at the first, which may come late in a long rollout, and whenever
         the rollout has got further than before. Any other long run between two failures uses up
         only a share of it, so that endless ones still end."""
-        if self.failure and token_count <= self._most_tokens:
+        if self.failure and self.token_count <= self._most_tokens:
             self.deadline_s += max(0, now_s() - self.placed_at_s - _RUN_SHARE * self._patience_s)
         else:
-            self.deadline_s, self._most_tokens = now_s() + self._patience_s, token_count
+            self.deadline_s, self._most_tokens = now_s() + self._patience_s, self.token_count
         self.failure, self.worker = failure, None
 
 
@@ -165,6 +171,7 @@ class _Batch:
             if requests.worker:  # Otherwise it has failed, which has been noted.
                 self._balancer.rest(requests.worker, now_s(), is_misconfigured=False)
                 requests.note_failure(f"{requests.worker}: it has cut the rollout short")
+            requests.token_count = 0
             await self._pause(requests)
         return rollout
 
@@ -175,7 +182,10 @@ class _Batch:
             balancer.running[worker] += 1
             try:
                 reply = self._gateway(worker).post(route, body, progress if can_go_on else None)
-                return await first_of(reply, self._loss_of(worker))
+                made = await first_of(reply, self._loss_of(worker))
+                if not route.endswith("/decode"):
+                    requests.count_tokens_in(made)
+                return made
             except Unavailable as error:
                 is_misconfigured = isinstance(error, Misconfigured)
                 balancer.rest(worker, now_s(), is_misconfigured=is_misconfigured)
@@ -183,7 +193,8 @@ class _Batch:
                     raise
                 if is_misconfigured and self._is_hopeless():
                     raise BadConfig(f"{worker}: {error}") from None
-                requests.note_failure(f"{worker}: {error}", progress.length)
+                requests.count_tokens_in(progress.as_cut_reply())
+                requests.note_failure(f"{worker}: {error}")
                 if progress.length:
                     return progress.as_cut_reply()
             finally:

@@ -9,6 +9,7 @@ from typing import Any
 
 import torch
 
+from weightrelay.publisher.torch.draws import OwnDraws
 from weightrelay.publisher.torch.policy import WRAPPED
 
 Settings = dict[str, Any]
@@ -57,7 +58,7 @@ def architecture_of(model: Any) -> Any:
 
 def blank_of(architecture: Any, settings: Settings) -> Any:
     """transformers may raise anything."""
-    with torch.random.fork_rng(devices=[]), torch.device("meta"):
+    with OwnDraws(), torch.device("meta"):
         return architecture(config_from(settings, architecture.config_class))
 
 

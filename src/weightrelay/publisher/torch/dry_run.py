@@ -5,6 +5,7 @@ from typing import Any
 import torch
 
 from weightrelay.publisher.torch.blanks import Traits, layers_of
+from weightrelay.publisher.torch.draws import OwnDraws
 
 _TOKENS = 5
 # Their numbers, a rate and the padding's token, matter only to training.
@@ -72,7 +73,7 @@ def _run(blank: Any) -> _Recording:
     blank.config._attn_implementation, blank.config._experts_implementation = "eager", "batched_mm"
     blank.eval()
     try:
-        with torch.random.fork_rng(devices=[]), torch.no_grad(), recording:
+        with OwnDraws(), torch.no_grad(), recording:
             blank(input_ids=ids, attention_mask=ids, use_cache=False)
     except Exception as error:  # transformers may raise anything.
         recording.failure = repr(error)

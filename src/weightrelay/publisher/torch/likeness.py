@@ -7,6 +7,7 @@ See journal/bugs/x-logits-changed-unseen.md.
 """
 
 import json
+import re
 import threading
 import warnings
 import weakref
@@ -22,6 +23,7 @@ from weightrelay.publisher.torch.blanks import settings_of
 from weightrelay.publisher.torch.made_up import apart, made_up_states
 from weightrelay.publisher.torch.own_code import HOOKS, has_own_parts, is_own, own_methods
 from weightrelay.publisher.torch.policy import Policy, is_from_transformers
+from weightrelay.publisher.torch.records import Records
 from weightrelay.publisher.torch.reference import (
     outline_of,
     own_attention,
@@ -30,7 +32,7 @@ from weightrelay.publisher.torch.reference import (
     with_weights,
 )
 from weightrelay.publisher.torch.settings import heeded_settings
-from weightrelay.publisher.torch.shortcut import from_the_call_on
+from weightrelay.publisher.torch.shortcut import call_briefly
 from weightrelay.publisher.torch.trial_inputs import SHAPE, Forgiving, trial_inputs
 from weightrelay.publisher.torch.twins import Twins, counterparts, is_replaced
 from weightrelay.runtime.logging import logger
@@ -39,6 +41,8 @@ _PASSED = weakref.WeakKeyDictionary[Any, list[object]]()  # each module's `Twins
 _TOKENS = 2, 4  # texts, and the length of each
 _TOLERANCE = 0.1  # of logprobs that span 60 or more
 _NEGLIGIBLE, _UNDERFLOW = -12, -104  # logprobs, the first beside the likeliest token's
+# What code draws in training is noise, even if two calls happen to agree.
+_DRAWS = re.compile(r"rand.*|(\w+_)?(normal|uniform|bernoulli|multinomial|gauss|choice)_?")
 _NORMALISERS = {"softmax", "log_softmax", "logsumexp", "cross_entropy"}
 
 
@@ -82,16 +86,24 @@ def _check(root: Any, policy: Policy) -> None:
         (twins := Twins(module, model, reference)).of(patches)
         records = twins.records()
         in_training = model.training and "training" in records.names
+        in_training = in_training and not any(map(_DRAWS.fullmatch, records.names))
         if (facts := [in_training, *twins.facts, *records.facts]) == _PASSED.get(module):
             continue
-        trial = partial(_Trial, module, around.get(module), model, not is_outside, in_training)
-        with records.kept():
-            # Layers may not have heeded an edit of the configuration, and then no engine learns it.
-            if trial(reference).differs() and (
-                (heeded := heeded_settings(model)) == json.loads(settings_of(model))
-                or trial(with_weights(outline_for(json.dumps(heeded)))).differs()
-            ):
-                raise _refusal(module, is_outside)
+        trial = partial(
+            _Trial,
+            module,
+            around.get(module),
+            model,
+            not is_outside,
+            in_training,
+            records,
+        )
+        # Layers may not have heeded an edit of the configuration, and then no engine learns it.
+        if trial(reference).differs() and (
+            (heeded := heeded_settings(model)) == json.loads(settings_of(model))
+            or trial(with_weights(outline_for(json.dumps(heeded)))).differs()
+        ):
+            raise _refusal(module, is_outside)
         _PASSED[module] = facts
 
 
@@ -134,10 +146,11 @@ class _Trial:
         model: Any,
         takes_ids: bool,
         in_training: bool,
+        records: Records,
         reference: Any,
     ) -> None:
         self._module, self._part, self._model, self._takes_ids = module, part, model, takes_ids
-        self._in_training, self._reference = in_training, reference
+        self._in_training, self._records, self._reference = in_training, records, reference
         self._failures: list[Exception] = []
 
     def differs(self) -> bool:
@@ -152,7 +165,7 @@ class _Trial:
         return bool(verdict)
 
     def _twins(self) -> Twins:
-        return Twins(self._module, self._model, self._reference)
+        return Twins(self._module, self._model, self._reference, self._records)
 
     def _with_every_layer(self) -> bool | None:
         config, verdicts = self._model.config.get_text_config(), list[bool | None]()
@@ -192,7 +205,7 @@ class _Trial:
         calls: list[Callable[[Any], Any]] = [
             partial(lambda given, tried: tried(**given), it) for it in trial_inputs(self._module)
         ]
-        calls.append(partial(_from_its_call_on, self._part or "model"))
+        calls.append(partial(call_briefly, part=self._part or "model"))
         for call in calls:
             for scores in self._scores_in(call, right, failures):
                 if (are_others := _are_others(scores, right)) is not None:
@@ -222,7 +235,7 @@ class _Trial:
 
     def _attempt(self, call: Callable[[], Any], failures: list[Exception] | None = None) -> Any:
         try:
-            with apart():
+            with apart(self._records.of_a_batch):
                 return call()
         except Exception as error:  # It is anyone's code.
             (self._failures if failures is None else failures).append(error)
@@ -248,10 +261,6 @@ def _logits_of(reference: Any) -> Any:
     if logits.isnan().any():
         raise ArithmeticError("made-up weights give this architecture no logits")
     return logits
-
-
-def _from_its_call_on(part: str, tried: Any) -> Any:
-    return from_the_call_on(tried.forward.__func__, part)(tried)
 
 
 @contextmanager
@@ -352,6 +361,8 @@ def _are_others(values: list[Any], logits: Any) -> bool | None:
         for it in values
         if it.dim() > 1 and size in it.shape and it.numel()
     ]
+    # A position that is masked out has the same score for every token.
+    found = [rows for it in found if len(rows := it[(it != it[..., :1]).any(-1)])]
     return not any(_agree(it, logits) for it in found) if found else None
 
 

@@ -4,20 +4,21 @@ Each is a view of one short sequence of random numbers, repeated: `weight[i, j]`
 `i + j`. Any code can use it as a tensor, and a product with it needs only its first rows.
 """
 
-import random
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache
 from typing import Any
 
 import numpy as np
 import torch
-from torch.utils._python_dispatch import TorchDispatchMode
+
+from weightrelay.publisher.torch.draws import OwnDraws
 
 _PERIOD = 127  # A prime, so that no two heads are alike.
 _MARK = "_is_of_a_trial"  # on the tensors that a trial may change
-_NARROW = torch.bfloat16, torch.float16
+_NARROW = torch.bfloat16, torch.float16, torch.float8_e4m3fn, torch.float8_e5m2
+_LARGE = 1 << 24  # elements of a weight that is not worth laying out
 
 
 def made_up(name: str, shape: Sequence[int], gain: float = 1.0) -> Any:
@@ -44,29 +45,25 @@ def _sequence(spread: float, length: int, seed: int = 0) -> Any:
 
 
 @contextmanager
-def apart() -> Iterator[None]:
-    """From the trainer's tensors, devices, random numbers and other ranks, and in FP32."""
-    draws, numpys = random.getstate(), np.random.get_state()
-    try:
-        with (
-            torch.random.fork_rng(devices=[]),
-            torch.inference_mode(False),
-            torch.enable_grad(),
-            torch.device("cpu"),
-            _Operations(),
-            _Kernels(),
-        ):
-            yield
-    finally:
-        random.setstate(draws)
-        np.random.set_state(numpys)
+def apart(of_a_batch: Container[int] = ()) -> Iterator[None]:
+    """From the trainer's tensors, devices, random numbers and other ranks, and in FP32. Using a
+    tensor whose id is in `of_a_batch` raises."""
+    with (
+        torch.inference_mode(False),
+        torch.enable_grad(),
+        torch.device("cpu"),
+        _Operations(of_a_batch),
+        _Kernels(),
+    ):
+        yield
 
 
 class _Operations(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     """Any tensor from outside is replaced by a copy. Precision and dropout change no policy."""
 
-    def __init__(self) -> None:
+    def __init__(self, of_a_batch: Container[int]) -> None:
         super().__init__()
+        self._of_a_batch = of_a_batch
         self._copies: dict[int, tuple[Any, Any]] = {}  # with the original, so that its id lasts
 
     def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -74,7 +71,8 @@ class _Operations(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         kwargs = {key: self._own(it) for key, it in (kwargs or {}).items()}
         if name in ("half", "bfloat16"):
             return _marked(args[0].float())
-        if name in ("cuda", "dropout", "backward"):
+        is_needless = name == "contiguous" and args[0].numel() > _LARGE and _is_made_up(args[0])
+        if is_needless or name in ("cuda", "dropout", "backward"):
             return args[0]
         if not torch.is_autocast_enabled("cpu"):
             return _marked(function(*args, **kwargs))
@@ -90,6 +88,8 @@ class _Operations(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             return "cpu" if str(value).startswith("cuda") else value
         if not torch.is_tensor(value) or hasattr(value, _MARK):
             return value
+        if id(value) in self._of_a_batch:
+            raise RuntimeError("it uses what was recorded for other tokens")
         if id(value) not in self._copies:
             if not has_values(value):
                 raise RuntimeError("a tensor that it uses is sharded, or has no values")
@@ -117,17 +117,19 @@ def _marked(made: Any) -> Any:
     return made
 
 
-class _Kernels(TorchDispatchMode):  # type: ignore[misc]
+class _Kernels(OwnDraws):
     def __torch_dispatch__(self, kernel: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
         if "c10d" in kernel.namespace:
             raise RuntimeError("it enters a collective")
         if kernel is torch.ops.aten.mm.default and _is_made_up(args[1]):
             return _product(*args)
+        if kernel is torch.ops.aten.mm.default and _is_made_up(args[0]):
+            return _product(args[1].T, args[0].T).T.contiguous()
         if kernel is torch.ops.aten.addmm.default and _is_made_up(args[2]) and not kwargs:
             return args[0] + _product(*args[1:])
         if kernel is torch.ops.aten.bmm.default and len(args[1]) and _is_made_up(args[1][0]):
             return torch.stack([_product(*it) for it in zip(*args, strict=True)])
-        return kernel(*args, **(kwargs or {}))
+        return super().__torch_dispatch__(kernel, _, args, kwargs)
 
 
 def _is_made_up(matrix: Any) -> bool:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import pairwise
-from types import CodeType, FunctionType, MethodType
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType
 from typing import Any
 
 # They shard, move, quantise or fuse, and may enter collectives. They keep what a model computes.
@@ -19,6 +19,7 @@ _LIBRARIES |= {"transformers_modules", "numpy", "typing_extensions", *sys.stdlib
 _IN_PLACE = re.compile(
     r"STORE_(SUBSCR|ATTR) .*|BINARY_OP .+=|LOAD_\w+ .*\b([a-z]\w*_|update|pop)\b.*"
 )
+_MOST_FUNCTIONS = 32  # that are read for one hook
 HOOKS = "_forward_pre_hooks", "_forward_hooks"
 
 
@@ -75,20 +76,51 @@ def own_methods(kind: type) -> dict[str, Any]:
     return {name: it for name, it in methods.items() if is_own(it)}
 
 
+def is_a_patch(forward: Any) -> bool:
+    """Also a library's function that computes, as `gelu` does. Its wrappers are none."""
+    inner = forward.func if isinstance(forward, partial) else forward
+    is_torch_s = isinstance(inner, FunctionType) and home_of(inner) == "torch.nn.functional"
+    computes = is_torch_s or isinstance(inner, BuiltinFunctionType) or hasattr(inner, "_modules")
+    return computes or is_own(forward)
+
+
+def accelerate_s_hooks(layer: Any) -> list[tuple[str, Any]]:
+    """The trainer's own methods of those, by name."""
+    hook = vars(layer).get("_hf_hook")
+    return [
+        (name, method)
+        for it in getattr(hook, "hooks", [hook])
+        for name in ("pre_forward", "post_forward")
+        if is_own(method := getattr(it, name, None))
+    ]
+
+
 def has_own_parts(layer: Any) -> bool:
     """Hooks, and functions that were set on this very layer."""
     hooks = (hook for kind in HOOKS for hook in getattr(layer, kind).values())
-    return any(map(may_change_values, hooks)) or any(map(is_own, vars(layer).values()))
+    return (
+        any(map(may_change_values, hooks))
+        or any(map(is_own, vars(layer).values()))
+        or is_a_patch(vars(layer).get("forward"))
+        or bool(accelerate_s_hooks(layer))
+    )
 
 
 def may_change_values(hook: Any) -> bool:
     """One that only adds to a record is never called, as it might write to a log."""
+    if hasattr(hook, "_modules"):  # It is a layer.
+        return True
     own = [it for it in functions_in(hook) if not is_library(home_of(it))]
-    named = (it.__globals__.get(name) for it in own for name in names_in(it.__code__))
-    called = (it for it in named if isinstance(it, FunctionType) and is_own(it))
-    return any(_returns(it.__code__) for it in own) or any(
-        _works_in_place(it.__code__) for it in (*own, *called)
-    )
+    if any(_returns(it.__code__) for it in own):
+        return True
+    inner = hook.func if isinstance(hook, partial) else hook
+    kind = type(getattr(inner, "__self__", inner))
+    for function in own:  # It grows by those that they call.
+        for name in names_in(function.__code__):
+            for it in (function.__globals__.get(name), getattr(kind, name, None)):
+                if isinstance(it, FunctionType) and is_own(it) and it not in own:
+                    own += [it] * (len(own) < _MOST_FUNCTIONS)
+    return any(_works_in_place(it.__code__) for it in own)
 
 
 def _returns(code: CodeType) -> bool:

@@ -12,6 +12,7 @@ from typing import Any
 import torch
 
 from weightrelay.publisher.torch.blanks import architecture_of, blank_of
+from weightrelay.publisher.torch.draws import OwnDraws
 from weightrelay.publisher.torch.made_up import made_up
 from weightrelay.publisher.torch.own_code import functions_in, home_of, is_library, is_own
 
@@ -106,7 +107,7 @@ def _filled(blank: Any) -> Any:
             layer.chunk_size = 4  # Mamba 2 pads a text to one chunk, which may take gigabytes.
         if buffers := dict(layer.named_buffers(recurse=False)):
             layer._buffers |= {n: torch.zeros_like(it, device="cpu") for n, it in buffers.items()}
-            with torch.random.fork_rng(devices=[]):  # It computes frequencies and the like.
+            with OwnDraws():  # It computes frequencies and the like.
                 _owner_of(layer, blank)._init_weights(layer)
     for layer in blank.modules():
         layer._parameters |= {n: weights.get(id(it)) for n, it in layer._parameters.items()}

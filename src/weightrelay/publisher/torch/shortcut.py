@@ -8,6 +8,9 @@ import ast
 import inspect
 import textwrap
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from types import MethodType
 from typing import Any
 
 import torch
@@ -17,7 +20,19 @@ from weightrelay.publisher.torch.trial_inputs import SHAPE
 _NAME = "weightrelay_trial"
 
 
-def from_the_call_on(forward: Any, part: str) -> Callable[[Any], Any]:
+def call_briefly(wrapper: Any, part: str) -> Any:
+    """Of a twin. Its other methods that call that part are shortened too, and count as calls."""
+    names = {part}
+    for name, method in list(vars(wrapper).items()):
+        if name != "forward" and isinstance(method, MethodType):
+            with suppress(Exception):  # It has no source, or no such call.
+                short = _from_the_call_on(method.__func__, {part})
+                vars(wrapper)[name] = partial(short, wrapper)
+                names.add(name)
+    return _from_the_call_on(wrapper.forward.__func__, names)(wrapper)
+
+
+def _from_the_call_on(forward: Any, parts: set[str]) -> Callable[..., Any]:
     """From its first call of `self.<part>`. Every argument without a default, and every variable
     that the code before it would have computed, is token ids. It raises without such a call."""
     forward = inspect.unwrap(forward)
@@ -27,7 +42,7 @@ def from_the_call_on(forward: Any, part: str) -> Callable[[Any], Any]:
     calls = [
         it
         for it in ast.walk(function)
-        if isinstance(it, ast.Call) and ast.unparse(it.func) == f"{own.name}.{part}"
+        if isinstance(it, ast.Call) and ast.unparse(it.func) in {f"{own.name}.{n}" for n in parts}
     ]
     for call in calls:
         call.args, call.keywords = [], []
@@ -40,7 +55,7 @@ def from_the_call_on(forward: Any, part: str) -> Callable[[Any], Any]:
     module.body[0].body = function.body
     scope = forward.__globals__ | inspect.getclosurevars(forward).nonlocals
     exec(compile(ast.fix_missing_locations(module), code.co_filename, "exec"), scope)
-    return lambda wrapper: scope[_NAME](wrapper, **values)
+    return lambda wrapper, *_, **__: scope[_NAME](wrapper, **values)
 
 
 class _Skipping(ast.NodeTransformer):

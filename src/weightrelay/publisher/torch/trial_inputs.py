@@ -23,6 +23,9 @@ def trial_inputs(module: Any) -> Iterator[dict[str, Any]]:
     ] or ["input_ids", "attention_mask"]
     ids = torch.ones(SHAPE, dtype=torch.long)
     yield dict.fromkeys(names, ids)
+    # Ones may mean padding, or a prompt's positions.
+    kept = {it: ids for it in names if it == "attention_mask"}
+    yield dict.fromkeys(names, 0 * ids) | kept | {names[0]: 5 * ids}
     yield dict.fromkeys(names, _Batch(ids, ids))
     for medium in map(torch.ones, _MEDIA):
         for chosen in (*([it] for it in names), names[1:]):

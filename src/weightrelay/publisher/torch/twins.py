@@ -13,20 +13,22 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, partial, wraps
-from types import CellType, FunctionType, MethodType, SimpleNamespace
+from types import BuiltinMethodType, CellType, FunctionType, MethodType, SimpleNamespace
 from typing import Any
 
 import numpy as np
 import torch
 
 from weightrelay.publisher.torch.blanks import attributes_of
-from weightrelay.publisher.torch.made_up import made_up
+from weightrelay.publisher.torch.made_up import has_values, made_up
 from weightrelay.publisher.torch.own_code import (
     HOOKS,
+    accelerate_s_hooks,
     cells_of,
     functions_in,
     has_own_parts,
     home_of,
+    is_a_patch,
     is_library,
     is_own,
     may_change_values,
@@ -34,10 +36,12 @@ from weightrelay.publisher.torch.own_code import (
     own_methods,
 )
 from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED
-from weightrelay.publisher.torch.records import MOST_ELEMENTS, MOST_ITEMS, SCALAR, Records, fact_of
+from weightrelay.publisher.torch.records import MOST_ELEMENTS, MOST_ITEMS, SCALAR, Overlay, Records
 from weightrelay.publisher.torch.reference import is_a_library_s_own_form, make_plain
 
 _DEPTH = 5  # of attributes and items below a layer or a function. Deeper ones are shared.
+_KEEPERS = FunctionType, classmethod, staticmethod, list, dict, set, deque
+_BOUND = MethodType, BuiltinMethodType
 _OF_ANY_LAYER = {*vars(torch.nn.Module()), "_compiled_call_impl"}
 _ONLY_WRAPPING = "torch.", "accelerate.", "deepspeed."  # as autocast and compilers do
 
@@ -46,8 +50,8 @@ def counterparts(layer: Any, reference: Any) -> dict[Any, Any]:
     """For the layer and all in it, the one that engines have in its place."""
     if reference is None:
         return {}
-    if (name := _inner_name(layer)) is not None:
-        return counterparts(layer._modules[name], reference)
+    if (inner := _inner_of(layer)) is not None:
+        return counterparts(inner, reference)
     found = {layer: reference}
     for name, part in layer._modules.items():
         found |= {} if part is None else counterparts(part, reference._modules.get(name))
@@ -61,14 +65,22 @@ def is_replaced(layer: Any, reference: Any) -> bool:
     return has_functions or not (is_alike or is_a_library_s_own_form(layer))
 
 
-def _inner_name(layer: Any) -> str | None:
-    """Of the layer that a library's wrapper stands for."""
+def _inner_of(layer: Any) -> Any:
+    """The layer that a library's wrapper stands for, or None."""
+    parts = dict(layer._modules.items())
+    if "modules_to_save" in parts and not layer.disable_adapters:  # PEFT trains a copy.
+        for name in (it for it in layer.active_adapters if it in parts["modules_to_save"]):
+            return parts["modules_to_save"][name]
     names = {"module"} if isinstance(layer, PARALLEL) else {*WRAPPED, "base_layer"}
-    return min({*names, "original_module"}.intersection(layer._modules.keys()), default=None)
+    return next((parts[it] for it in (*names, "original_module") if it in parts), None)
 
 
 class Twins:
-    def __init__(self, root: Any, model: Any, reference: Any) -> None:
+    def __init__(
+        self, root: Any, model: Any, reference: Any, records: Records | None = None
+    ) -> None:
+        """With the `records()` of earlier twins, these keep their state to themselves."""
+        self._records = records
         self.facts: list[object] = []  # If they are as before, so is the trial's outcome.
         self.failures: list[Exception] = []  # of the trainer's code, which was then left out
         self._model, self._references = model, counterparts(model, reference)
@@ -83,6 +95,7 @@ class Twins:
         for name, weight in root.named_parameters():
             if id(weight) not in self._made:
                 self._note(weight, made_up(name, weight.shape))
+        self._weights = list(self._made.values())
         self.root = self.of(root)
 
     def of(self, value: Any, depth: int = _DEPTH) -> Any:
@@ -91,16 +104,19 @@ class Twins:
             return value
         if id(value) in self._made:
             return self._made[id(value)][1]
+        if self._records and (drawing := self._for_draws(value, self._records.names)) is not None:
+            return self._note(value, drawing)
         if isinstance(value, torch.nn.Module):
             return self._layer(value)
         if isinstance(value, FunctionType | MethodType | partial):
             return self._function(value, depth)
-        if torch.is_tensor(value):  # The trial copies it if it is used.
-            self.facts.append(fact_of(value))
-            return value
+        if torch.is_tensor(value):
+            return self._tensor(value)
         made = value
         with suppress(Exception):  # Not everything can be copied.
             made = self._data(value, depth - 1) if depth else value
+        if made is value and self._records and id(value) in self._records.holders:
+            return self._note(value, Overlay(value, self.of))
         self._shared.append(value if made is value else type(value))
         return made
 
@@ -118,6 +134,29 @@ class Twins:
     def _note(self, original: Any, twin: Any) -> Any:
         self._made[id(original)] = original, twin
         return twin
+
+    def _for_draws(self, value: Any, names: set[str]) -> Any:
+        """In place of what draws from the process's generators, or seeds them."""
+        if value is random or value is np.random:
+            return random.Random(0) if value is random else np.random.RandomState(0)
+        if (value is np and "random" in names) or (value is torch and "manual_seed" in names):
+            return Overlay(value, self.of)
+        if value is torch.manual_seed:
+            return torch.Generator().manual_seed
+        owner = getattr(value, "__self__", None) if isinstance(value, _BOUND) else None
+        if isinstance(owner, random.Random | np.random.RandomState):
+            return getattr(self.of(owner), value.__name__)
+        return None
+
+    def _tensor(self, tensor: Any) -> Any:
+        """Code may hold a weight's `data`, its transpose or a copy. The trial copies any other."""
+        for real, weight in self._weights if has_values(tensor) and tensor.dim() else ():
+            if _is_alike(tensor, real):
+                return weight
+            if real.dim() == 2 == tensor.dim() and _is_alike(tensor.T, real):
+                return weight.T
+        self._shared.append(tensor)
+        return tensor
 
     def _data(self, value: Any, depth: int) -> Any:
         kind: Any = type(value)
@@ -150,7 +189,16 @@ class Twins:
         )
         if is_a_config:
             make_plain(made)
+        self._add_its_class_s(made, value)
         return made
+
+    def _add_its_class_s(self, twin: Any, original: Any) -> None:
+        """Methods that use globals, and records that all of its kind share."""
+        own = [it for it in type(original).__mro__ if not is_library(it.__module__)]
+        for name, value in (it for kind in own for it in vars(kind).items()):
+            is_named = self._records and name in self._records.names and name[:2] != "__"
+            if is_named and name not in vars(twin) and isinstance(value, _KEEPERS):
+                vars(twin)[name] = self.of(getattr(original, name))
 
     def _function(self, function: Any, depth: int) -> Any:
         if isinstance(function, MethodType):
@@ -186,19 +234,22 @@ class Twins:
         made.__defaults__ = self.of(function.__defaults__)
         made.__kwdefaults__ = self.of(function.__kwdefaults__)
         for name, value in cells_of(function).items():
-            cells[name].cell_contents = self.of(value)
+            cells[name].cell_contents = value if name == "__class__" else self.of(value)
         for name in names_in(code) if has_own_scope else ():
-            if name in function.__globals__ and _is_near(function.__globals__[name], function):
+            if name in function.__globals__ and self._follows(function.__globals__[name], function):
                 scope[name] = self.of(function.__globals__[name])
             elif name in function.__globals__:
                 self._shared.append(function.__globals__[name])
         return made
 
+    def _follows(self, value: Any, user: FunctionType) -> bool:
+        return _is_near(value, user) or bool(self._records and _names_a_record(value))
+
     def _layer(self, layer: Any) -> Any:
-        plain, inner = self._references.get(layer), _inner_name(layer)
+        plain, inner = self._references.get(layer), _inner_of(layer)
         methods, source = self._own_methods(type(layer)), layer
-        if inner and "forward" not in methods:
-            source = _Through(layer._modules[inner])
+        if inner is not None and "forward" not in methods:
+            source = _Through(inner)
         elif plain is not None and (is_a_library_s_own_form(layer) or _lacks(layer, plain)):
             source = plain
         twin = self._note(layer, object.__new__(type(source)))
@@ -208,7 +259,7 @@ class Twins:
         held.update(vars(torch.nn.Module()), training=layer.training and plain is None)
         own = {name: it for name, it in vars(source).items() if name not in _OF_ANY_LAYER}
         own.pop("forward", None)
-        if is_own(patched := vars(layer).get("forward")):
+        if is_a_patch(patched := vars(layer).get("forward")):
             own["forward"] = patched
         for name, method in methods.items() if source is layer else ():
             if isinstance(method, FunctionType) and not name.startswith("__"):
@@ -218,6 +269,8 @@ class Twins:
         parts = {} if source is plain else source._modules
         twin._modules.update({name: self.of(it) for name, it in parts.items()})
         held.update({name: self.of(it) for name, it in own.items()})
+        if source is layer:
+            self._add_its_class_s(twin, layer)
         self._add_hooks(twin, layer)
         if plain is not None:
             self._make_whole(twin, plain)
@@ -235,6 +288,11 @@ class Twins:
                 elif getattr(hook, "__module__", "") != "transformers.utils.output_capturing":
                     continue
                 getattr(twin, kind)[key] = hook
+        for name, hook in accelerate_s_hooks(layer):
+            is_before = name == "pre_forward"
+            call = partial(_before if is_before else _after, self.of(hook))
+            register = twin.register_forward_pre_hook if is_before else twin.register_forward_hook
+            register(self._first_that_runs(call, lambda *_: None), with_kwargs=True)
 
     def _make_whole(self, twin: Any, plain: Any) -> None:
         """Sharding takes weights and layers away, and changes counts. Edits of attributes are
@@ -278,10 +336,26 @@ class _Through(torch.nn.Module):  # type: ignore[misc]
         return inner if is_inner else getattr(inner, name)
 
 
+def _before(hook: Any, layer: Any, args: Any, kwargs: Any) -> Any:
+    return hook(layer, *args, **kwargs)
+
+
+def _after(hook: Any, layer: Any, *call: Any) -> Any:
+    return hook(layer, call[-1])
+
+
 def _lacks(layer: Any, plain: Any) -> bool:
     """As a pipeline's placeholder does. `lacking.py` judges that."""
     names = {name.partition(".")[0] for name, _ in plain.named_parameters()}
     return not isinstance(layer, type(plain)) and not all(hasattr(layer, it) for it in names)
+
+
+def _is_alike(tensor: Any, weight: Any) -> bool:
+    if tensor.shape != weight.shape or not has_values(weight):
+        return False
+    if tensor.data_ptr() == weight.data_ptr() and tensor.stride() == weight.stride():
+        return True
+    return tensor.dim() > 1 and bool(weight[:1].any() and weight[:1].equal(tensor[:1].to(weight)))
 
 
 def _is_bound(value: Any) -> bool:
@@ -294,8 +368,13 @@ def _has_state_elsewhere(kind: type) -> bool:
     return any(it not in (object, SimpleNamespace) for it in in_c)
 
 
+def _names_a_record(function: FunctionType) -> bool:
+    named = map(function.__globals__.get, names_in(function.__code__))
+    return any(isinstance(it, list | dict | set | deque) for it in named)
+
+
 def _is_near(value: Any, user: FunctionType) -> bool:
-    """A function from another package keeps no record of the trainer's, and may reach very far."""
+    """A function from another package seldom keeps a record, and may reach very far."""
     package = home_of(user).partition(".")[0]
     is_far = isinstance(value, FunctionType) and not value.__closure__
     return (
