@@ -347,6 +347,7 @@
 - [x-six-more-ways-to-change-logits](x-six-more-ways-to-change-logits.md): Six more ways to change the logits passed the trial
 - [x-a-publish-rewound-random-numbers](x-a-publish-rewound-random-numbers.md): A publish rewound other threads' random numbers
 - [x-a-publish-undid-other-threads](x-a-publish-undid-other-threads.md): A publish undid what another thread of the trainer wrote
+- [x-a-child-kept-a-deleted-buffer](x-a-child-kept-a-deleted-buffer.md): A forked child kept a deleted buffer's memory
 - [x-a-fork-inside-a-pin](x-a-fork-inside-a-pin.md): A child that was forked inside a pin read later versions
 - [x-outages-added-up](x-outages-added-up.md): A rollout that kept gaining tokens ended its batch
 - [x-a-second-failure-ends-a-batch](x-a-second-failure-ends-a-batch.md): A long rollout's second failure ended its batch

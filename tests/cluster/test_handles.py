@@ -1,12 +1,14 @@
 """A program opens or maps a pin's file by itself, and keeps that after the block."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import subprocess
 import sys
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 
 import numpy as np
 import pytest
@@ -18,7 +20,7 @@ from tests.waiting import wait_until
 from weightrelay.config import Settings
 from weightrelay.worker import handles, views
 from weightrelay.worker.loans import Loans
-from weightrelay.worker.mapping import is_reserved
+from weightrelay.worker.mapping import MappedFile, is_reserved
 
 WORKER, PATIENT = "us-worker-1", Settings(cutoff_s=6.0)
 
@@ -278,3 +280,32 @@ def test_a_forked_child_loses_no_write_to_its_copy_or_to_a_smaller_model(launch:
             for number in range(3):
                 publish(np.full(1000 + number, number))
             assert reader.communicate(b"\n")[0] == b"0\n"
+
+
+def copied_under_writes(path: Path) -> MappedFile:
+    path.write_bytes(b"a" * 200_000)
+    file = MappedFile.open_private(path)
+    file.copy_under_writes(*file.uncopied([range(400)]))
+    return file
+
+
+def test_a_child_s_copy_lets_go_of_a_deleted_file(tmp_path: Path) -> None:
+    file = copied_under_writes(path := tmp_path / "buffer")
+    file.release()
+    assert str(path) not in Path("/proc/self/maps").read_text()
+    assert file.view[:400] == b"a" * 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pages are copied, then swapped")
+def test_no_write_is_lost_as_a_child_lets_go_of_a_deleted_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    file, move = copied_under_writes(tmp_path / "buffer"), ctypes.memmove
+
+    def overtaken(*places: Any) -> None:
+        move(*places)
+        file.view[:1] = b"b"
+
+    monkeypatch.setattr(ctypes, "memmove", overtaken)
+    file.release()
+    assert file.view[:1] == b"b"
