@@ -293,7 +293,7 @@ def test_a_child_s_copy_lets_go_of_a_deleted_file(tmp_path: Path) -> None:
     file = copied_under_writes(path := tmp_path / "buffer")
     file.release()
     assert str(path) not in Path("/proc/self/maps").read_text()
-    assert file.view[:400] == b"a" * 400
+    assert bytes(file.view[:400]) == b"a" * 400
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pages are copied, then swapped")
@@ -308,4 +308,4 @@ def test_no_write_is_lost_as_a_child_lets_go_of_a_deleted_file(
 
     monkeypatch.setattr(ctypes, "memmove", overtaken)
     file.release()
-    assert file.view[:1] == b"b"
+    assert bytes(file.view[:1]) == b"b"
