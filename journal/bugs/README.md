@@ -455,3 +455,4 @@
 - [x-retracted-at-a-cut](x-retracted-at-a-cut.md): SGLang dropped the tokens of a request that it had retracted, at a swap
 - [x-a-signal-counted-twice](x-a-signal-counted-twice.md): A signal could count twice, and cut a drain short
 - [x-penalties-a-step-late](x-penalties-a-step-late.md): SGLang's penalties counted each token a step late
+- [x-sound-experts-refused](x-sound-experts-refused.md): The self-check refuses a sound model with experts, now and then (open)

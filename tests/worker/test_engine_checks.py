@@ -35,6 +35,12 @@ def test_an_engine_that_is_wrong_only_after_the_prompt_is_refused() -> None:
     assert not known.departure([-1.0] * 32 + [-1.08] * 15)  # Another expert may explain that.
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one run measures rounding poorly")
+def test_sound_experts_that_round_unluckily_are_not_refused() -> None:
+    """These are the medians of a real vLLM and of transformers on such a model."""
+    assert not reference.Reference([-1.0] * 47, [-1.010] * 47).departure([-1.062] * 47)
+
+
 def test_a_parameter_that_the_engine_itself_writes_costs_only_one_load() -> None:
     async def finds_rot(watch: scrub.Scrub) -> bool:
         passes = itertools.count()
