@@ -456,3 +456,4 @@
 - [x-a-signal-counted-twice](x-a-signal-counted-twice.md): A signal could count twice, and cut a drain short
 - [x-penalties-a-step-late](x-penalties-a-step-late.md): SGLang's penalties counted each token a step late
 - [x-sound-experts-refused](x-sound-experts-refused.md): The self-check refuses a sound model with experts, now and then (open)
+- [x-a-goodbye-from-another-port](x-a-goodbye-from-another-port.md): A second `run` on another port ended a first host's lease

@@ -15,7 +15,8 @@ from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.monitor.fleet import WorkerReport
 from weightrelay.monitor.roster import Roster, is_heard
 from weightrelay.net.client import _SMALL_REPLY_BYTES
-from weightrelay.protocol import messages
+from weightrelay.protocol import election, messages
+from weightrelay.protocol.replica import Host
 from weightrelay.protocol.reports import Condition, RegistryReport, Report, Row, Spread
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.relay.registry import WorkerRegistry
@@ -414,3 +415,24 @@ def test_a_second_run_changes_nothing_for_a_worker_that_may_be_running(
         registry.take_goodbye(failed, "w:1", may_run=True)
     assert [row.condition.state for row, _ in registry._newest_rows().values()] == [after]
     claims.drop.assert_not_called()
+
+
+@pytest.mark.parametrize(("address", "still_leads"), [("w:2", True), ("w:1", False), (None, False)])
+def test_a_goodbye_from_another_address_ends_no_first_host_s_lease(
+    tmp_path: Path, address: str | None, still_leads: bool
+) -> None:
+    """A second `run` may have been given its name, and another port."""
+    registry = WorkerRegistry(tmp_path, cast(Any, Mock(state=Mock(lease_s=15))), Traffic())
+    own = Condition("w", 3, "hash", "serving", None, False, 9, replica="r", part="1/2")
+    registry.take_copies([Row(replace(own, is_first=True), "w:1", 0, None, None)])
+    first, spare = Host("w", "w:1", "1/2"), Host("spare", "spare:1", "1/2")
+
+    def ask(host: Host) -> election.Roster:
+        body = messages.encode(election.Candidacy("r", host, claims=host == first))
+        reply = asyncio.run(registry.get_replica(Mock(read=AsyncMock(return_value=body))))
+        return messages.decode(cast(bytes, reply.body), election.Roster)
+
+    ask(first)
+    registry.take_goodbye(Condition("w", 0, None, "restarting", None, False, 0), address)
+    roster = ask(spare)
+    assert roster.claimants == roster.leading == [first] * still_leads

@@ -102,10 +102,17 @@ class Claims:
         since_s = now_s - term_s(head_lease_s) * DRIFT_MARGIN
         return {key: claim for key, (claim, at_s) in self._by_address.items() if at_s > since_s}
 
-    def drop(self, name: str, may_speak_for: Callable[[str], bool] = lambda _: True) -> None:
-        """That worker has said goodbye, with the keys of the replicas that it may speak for."""
+    def drop(
+        self,
+        name: str,
+        address: str | None = None,
+        may_speak_for: Callable[[str], bool] = lambda _: True,
+    ) -> None:
+        """That worker has said goodbye, with the keys of the replicas that it may speak for.
+        One of its name at another address may still be running."""
         for key, (claim, _) in list(self._by_address.items()):
-            if claim.host.name == name and may_speak_for(claim.replica):
+            is_its_own = claim.host.name == name and address in (None, claim.host.address)
+            if is_its_own and may_speak_for(claim.replica):
                 del self._by_address[key]
 
 

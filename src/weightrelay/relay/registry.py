@@ -212,7 +212,8 @@ class WorkerRegistry:
         """It is taken for the worker last heard from under that name, or of namesakes, for the one
         at that address. If that is another worker, its next question puts the registry right.
 
-        A replica that the caller may not speak for is left alone, whatever `condition` says.
+        A replica that the caller may not speak for is left alone, whatever `condition` says,
+        and so is a first host at another address.
         If the caller thinks that the worker `may_run`, it ends no lease, and replaces no row of a
         worker that was last known to.
         """
@@ -220,18 +221,22 @@ class WorkerRegistry:
         def is_meant(key: tuple[str, str]) -> bool:
             return key[0] == condition.name and (key[1] == address or key not in self._namesakes)
 
+        def may_replace(key: tuple[str, str], said: Condition) -> bool:
+            leads_elsewhere = said.part and said.is_first and address not in (None, key[1])
+            return is_meant(key) and may_speak_for(said.replica) and not leads_elsewhere
+
         if not may_run:
-            self._claims.drop(condition.name, may_speak_for)
+            self._claims.drop(condition.name, address, may_speak_for)
         elif any(
             is_meant(key) and _is_running(row.condition)
             for key, (row, _) in self._newest_rows().items()
         ):
             return
         for key, (row, _) in self._copies.items():
-            if is_meant(key) and may_speak_for(row.condition.replica):
+            if may_replace(key, row.condition):
                 self._copies[key] = replace(row, condition=condition), now_s()
         for key, entry in reversed(self._entries.items()):
-            if is_meant(key) and may_speak_for(entry.condition.replica):
+            if may_replace(key, entry.condition):
                 entry.condition, entry.heard_at_s = condition, now_s()
                 return
         is_known = any(map(is_meant, (*self._copies, *self._entries)))
