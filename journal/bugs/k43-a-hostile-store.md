@@ -38,6 +38,8 @@ Starved cores may explain those six, but that was not shown. Look at them first:
 - The signed statement names neither the cluster nor the log. So one store can replay a later commit of another log that had the same keys, and a relay then refuses the true head until it restarts.
 - After `retire --force` has dropped the key of a lost head, a node that starts refuses the log until that head is over three versions old.
 
+The patch applies to 45023e3c. `LogState` has since gained a field, which its `head_signature` must follow.
+
 An earlier form of the patch, which 1b157338 has, raised neither number, and also restarted etcd's members unsafely. Don't apply that one.
 
 ## An old head
