@@ -407,6 +407,7 @@
 - [x-restore-under-a-retired-key](x-restore-under-a-retired-key.md): `restore` took versions under a retired key for lost
 - [x-an-old-log-s-gaps](x-an-old-log-s-gaps.md): After an upgrade, versions were taken for numbers that a restore had skipped
 - [x-restored-from-an-old-copy](x-restored-from-an-old-copy.md): Stores followed a log that was restored from an old copy of their data, and deleted its later versions
+- [x-published-on-an-old-copy](x-published-on-an-old-copy.md): Stores followed a log that had been published on from an old copy, and deleted their own head (partly open)
 - [x-run-exits-unannounced](x-run-exits-unannounced.md): `wait` passed a restart whose `run` exited at once
 - [j35-a-job-that-a-task-submits](j35-a-job-that-a-task-submits.md): A Slurm job that a task submitted took itself for a rank (J35)
 - [k12-a-wrapper-with-an-image](k12-a-wrapper-with-an-image.md): A wrapper that needs an image was not judged (K12)

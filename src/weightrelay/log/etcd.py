@@ -294,7 +294,8 @@ class Log:
         self._known = None
         writes = [self._put("state", encode_state(new))]
         if new.head != old.head:
-            writes += self._append(_history_key, new.version, new.head, _HISTORY_VERSIONS)
+            kept = new.version + 1 - new.oldest_of_last(_HISTORY_VERSIONS)  # with skipped numbers
+            writes += self._append(_history_key, new.version, new.head, kept)
         if holder:
             writes += self._append(_holder_key, new.fence, holder, _HISTORY_FENCES)
         unchanged = {"key": self._key("state"), "target": "MOD", "mod_revision": revision}

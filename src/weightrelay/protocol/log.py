@@ -60,6 +60,7 @@ class Gap(msgspec.Struct, frozen=True, array_like=True):
 class Restore(msgspec.Struct, frozen=True, array_like=True):
     attempt: Attempt  # of its commit
     knew: Natural  # the highest number of which any store told it
+    head: Attempt | None = None  # the last commit that they had seen
 
 
 class LogState(msgspec.Struct, frozen=True, array_like=True):

@@ -292,13 +292,16 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         manifest = await _upload_again(stores, newest, source, attempt, client.keys.sign)
         origin = survey.origin or attempt
         await stores.replicate(Replicate(attempt, keyframes[-1], epoch=state.epoch, origin=origin))
-        entry = manifest.entry
+        entry, last_head = manifest.entry, survey.last.head.attempt if survey.last.head else None
         carried = msgspec.structs.replace(
             _carried_over(choice, survey.last),
             skipped=version - newest.version,
             earlier_gaps=gaps,
             origin=origin,
-            restores=(*survey.last.restores, Restore(attempt, survey.highest_told.version)),
+            restores=(
+                *survey.last.restores,
+                Restore(attempt, survey.highest_told.version, last_head),
+            ),
         )
         finish = partial(
             finish_restore, token=token, entry=entry, keyframes=keyframes, carried=carried

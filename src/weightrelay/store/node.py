@@ -92,6 +92,7 @@ class Store:
         self._async_bucket = bucket = (
             AsyncBucket(cluster, self._keys.sign) if cluster.bucket else None
         )
+        self._history = VersionHistory(folder, Publication)
         self._reader = reader = Reader(
             node.name,
             cluster.settings,
@@ -100,6 +101,7 @@ class Store:
             Stores(cluster, client),
             self._tethers,
             has_bucket=bucket is not None,
+            account=self._history.account_of(self._high_water.seen.version),
         )
         self._bucket_place = cluster.bucket.place if cluster.bucket else ""
         self._scheduler = Scheduler()
@@ -159,7 +161,6 @@ class Store:
             lambda: {it.address: it.region for it in client.cluster.relays},
         )
         self._pending_version: PendingVersion | None = None
-        self._history = VersionHistory(folder, Publication)
         self._commits = Commits(log, reader, self._history, cache, durables, client.keys.sign)
         self._stores = Stores(cluster, client)
         self._registries = Registries(folder, client)

@@ -14,19 +14,20 @@ from functools import partial
 from typing import Any
 
 from weightrelay.config import Settings
-from weightrelay.errors import BadLog, Unavailable, WeightRelayError
+from weightrelay.errors import BadLog, OtherLog, Unavailable, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.tethers import PROMPT_S, Tethers
 from weightrelay.protocol.freshness import read_period_s
 from weightrelay.protocol.log import LogState, check_follows, commit_prepared
 from weightrelay.protocol.messages import Mark
-from weightrelay.protocol.reports import OPEN_VERSIONS
+from weightrelay.protocol.reports import OPEN_VERSIONS, Publication
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import SingleFlight, first_of
 from weightrelay.storage.stores import Stores
+from weightrelay.store.forks import ForkCheck
 
 _READY_S = 5.0
 _SLOW_LOG_S = 2.0  # with no prompt read, though one is begun every second
@@ -46,7 +47,10 @@ class Reader:
         stores: Stores,
         tethers: Tethers,
         has_bucket: bool = False,
+        account: Publication | None = None,
     ) -> None:
+        """`account` is the history's, of the version that the mark names."""
+        self._forks = ForkCheck(log, high_water.seen, account)
         self._name = name
         self._log = log
         self._high_water = high_water
@@ -167,7 +171,9 @@ class Reader:
     async def _compare(self) -> None:
         for mark in await self._stores.marks_in_reach(but=self._compared):
             if self._high_water.caught_up:
-                self._high_water.adopt(mark.seen)
+                with suppress(OtherLog):
+                    await self._forks.check_mark(mark.seen)
+                    self._high_water.adopt(mark.seen)
             self._compared.add(mark.store)
             self._has_heard_one_that_counts |= mark.caught_up
         if self._has_bucket and not self._has_compared:
@@ -246,13 +252,15 @@ class Reader:
             state = await self._log.read()
             if now_s() - asked_at_s < PROMPT_S:
                 self._prompt_at_s = now_s()
+            await self._forks.check(state)
             try:
                 accept(state)
             except BadLog:
                 if state.restoring:
                     raise
                 self._log.doubt()  # It may have been one member's word alone.
-                state = accept(await self._log.read())
+                await self._forks.check(state := await self._log.read())
+                accept(state)
         except WeightRelayError as error:
             self._trouble = str(error)
             raise
