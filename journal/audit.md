@@ -390,6 +390,18 @@ The same record was judged again, and D67 held.
 
 No scenario here has a bucket, a rotation or a `restore` under `run`, a kept version across a `restore`, the headers that name a version, or the alerts under preemption.
 
+## Independent checks, at 2edbd77d and 99860fa1
+
+An independent load and checker recorded 11 runs at 2edbd77d, with 890 versions and 405 faults. It judged 79 of 232 promises, some in part, and tried no power cut, full etcd or weights over 48 MB.
+Three known bugs showed, and no new one: [rot before a scrub](bugs/w48-rot-until-a-scrub.md), [a paused reader](bugs/h8-paused-reader.md), and `Uncertain` where D3 promises `Fenced`.
+One lead is unexplained: a replica refused 6 requests 3 to 4 s after a host woke from a pause.
+
+Two more runs at 99860fa1, with seed 90417, had 86 versions and 42 faults. Rot before a scrub showed again, in 9 pins.
+The checker also flagged one `FencedMidway` under D4 and D5, since it compares the names of errors. That one is a `Fenced`, and is D3's fix.
+
+The scripts that first showed the known bugs ran at 0a79f4e6. Of the latest 64, 62 behaved, and two failed by themselves and prove nothing. One lacks the keys that a replica now needs, and the other's worker never listened.
+An older script, about SGLang's rounding of a router's bias, fails by itself too, as it does at 573ce650: its server stops answering at the first load. We did not trace why.
+
 ## How long it takes
 
 In seconds, with the cluster's start: 204 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
