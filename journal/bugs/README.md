@@ -458,3 +458,6 @@
 - [x-penalties-a-step-late](x-penalties-a-step-late.md): SGLang's penalties counted each token a step late
 - [x-sound-experts-refused](x-sound-experts-refused.md): The self-check refuses a sound model with experts, now and then (open)
 - [x-a-goodbye-from-another-port](x-a-goodbye-from-another-port.md): A second `run` on another port ended a first host's lease
+- [x-a-lagging-store-refuses-a-restore](x-a-lagging-store-refuses-a-restore.md): A store that was behind refuses the log restored from its own branch (open)
+- [x-a-smaller-model-killed-a-child](x-a-smaller-model-killed-a-child.md): A smaller model killed a forked child
+- [x-the-trial-s-stand-ins](x-the-trial-s-stand-ins.md): The trial's stand-ins hid temperatures, and refused sound code

@@ -282,6 +282,26 @@ def test_a_forked_child_loses_no_write_to_its_copy_or_to_a_smaller_model(launch:
             assert reader.communicate(b"\n")[0] == b"0\n"
 
 
+def test_a_pin_s_torch_tensors_keep_its_file_from_shrinking(launch: Launch) -> None:
+    """A child's copies of them would go with the pages, whatever became of its other tensors."""
+    pytest.importorskip("torch")
+    local = launch(settings=PATIENT)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        local.wait_for_version(publisher.publish({"a": np.ones(1000, np.float32)}).number)
+
+    def locks() -> int:
+        lines = Path("/proc/locks").read_text().splitlines()
+        inode = weights._path.stat().st_ino
+        return sum(
+            "FLOCK" in it and f" {os.getpid()} " in it and f":{inode} " in it for it in lines
+        )
+
+    with weightrelay.attach(local.config_path, WORKER).pin() as weights:
+        assert weights.tensors["a"].all()
+        before = locks()
+        assert weights.torch_tensors["a"].all() and locks() == before + 1
+
+
 def copied_under_writes(path: Path) -> MappedFile:
     path.write_bytes(b"a" * 200_000)
     file = MappedFile.open_private(path)

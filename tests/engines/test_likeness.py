@@ -53,6 +53,32 @@ def a_hook(model: Any, heat: float) -> None:
 
 
 @way
+def a_hook_that_makes_generators(model: Any, heat: float) -> None:
+    def hook(_: Any, __: Any, made: Any) -> Any:
+        np.random.default_rng(0), random.Random(0)
+        return scaled(made, heat)
+
+    model.register_forward_hook(hook)
+
+
+@way
+def a_hook_that_asks_a_container_with_slots(model: Any, heat: float) -> None:
+    class Heats:
+        __slots__ = ("items",)
+
+        def __init__(self) -> None:
+            self.items = [heat] * (heat != 1)
+
+        def __len__(self) -> int:
+            return len(self.items)
+
+    heats = Heats()
+    model.register_forward_hook(
+        lambda _, __, made: scaled(made, 0.5) if heats else scaled(made, 1 + len(heats.items))
+    )
+
+
+@way
 def a_head_in_fp32(model: Any, heat: float) -> None:
     class Own(llama.LlamaForCausalLM):  # type: ignore[misc]
         def forward(self, input_ids: Any, **_: Any) -> Any:
@@ -492,6 +518,17 @@ def test_a_trial_rewinds_no_other_thread_s_random_numbers() -> None:
     draw()
     first, second = drawn.get_nowait(), drawn.get_nowait()
     assert not {*first} & {*second}
+
+
+def test_a_trial_does_not_seed_the_trainer_s_generators() -> None:
+    def hook(_: Any, __: Any, made: Any) -> Any:
+        transformers.set_seed(3)
+        return made
+
+    (model := tiny_model()).lm_head.register_forward_hook(hook)
+    random.seed(4)
+    before = random.getstate()
+    assert published(model) and random.getstate() == before
 
 
 def test_replayed_choices_of_experts_are_not_judged(caplog: pytest.LogCaptureFixture) -> None:

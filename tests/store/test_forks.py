@@ -76,3 +76,9 @@ def test_it_follows_a_restore_only_from_its_own_branch(
 def test_a_fork_is_noticed_though_etcd_has_lost_its_history(tmp_path: Path) -> None:
     restore = Restore(entry(8).attempt, 7, entry(7).attempt)
     assert _head_after(tmp_path, replace(log_of(8), epoch=5, restores=(restore,)), None) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore names only its own head")
+def test_a_store_that_was_behind_follows_a_restore_from_its_own_branch(tmp_path: Path) -> None:
+    restore = Restore(entry(8).attempt, 5, entry(5).attempt)
+    assert _head_after(tmp_path, replace(log_of(8), epoch=5, restores=(restore,)), _RIVAL) == 8

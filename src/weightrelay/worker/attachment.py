@@ -99,7 +99,7 @@ class Weights:
         """
         self._check_is_pinned()
         with self._opening():
-            file = MappedFile.open_private(self._path)
+            file = MappedFile.open_private(self._path, keeps_size=True)
         views = Views(file, self._header, as_torch)
         self._views.append(views)
         return views

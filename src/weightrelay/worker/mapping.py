@@ -95,10 +95,13 @@ class MappedFile:
             return cls(file.fileno(), writable=False)
 
     @classmethod
-    def open_private(cls, path: Path) -> "MappedFile":
+    def open_private(cls, path: Path, *, keeps_size: bool = False) -> "MappedFile":
         """It shows the file as that changes, except for pages that are written through it. Those
-        become copies, until `drop_pages`."""
+        become copies, until `drop_pages`, or the file shrinks, which `keeps_size` prevents."""
         with path.open("rb") as file:
+            if keeps_size:
+                with contextlib.suppress(BlockingIOError):  # It is going, and no pin holds it.
+                    fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             return cls(file.fileno(), writable=True, sharing=mmap.MAP_PRIVATE | _MAP_NORESERVE)
 
     @classmethod

@@ -129,6 +129,18 @@ class Overlay:
     def __getitem__(self, key: object) -> Any:
         return self._twin_of(self._real[key])
 
+    def __bool__(self) -> bool:
+        return bool(self._real)
+
+    def __len__(self) -> int:
+        return len(self._real)
+
+    def __iter__(self) -> Any:
+        return map(self._twin_of, self._real)
+
+    def __contains__(self, item: object) -> bool:
+        return item in self._real
+
     def __enter__(self) -> Any:
         return self._real.__enter__()
 

@@ -13,7 +13,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, partial, wraps
-from types import BuiltinMethodType, CellType, FunctionType, MethodType, SimpleNamespace
+from types import BuiltinMethodType, CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -42,6 +42,7 @@ from weightrelay.publisher.torch.reference import is_a_library_s_own_form, make_
 _DEPTH = 5  # of attributes and items below a layer or a function. Deeper ones are shared.
 _KEEPERS = FunctionType, classmethod, staticmethod, list, dict, set, deque
 _BOUND = MethodType, BuiltinMethodType
+_SEEDERS = {"manual_seed", "set_seed"}
 _OF_ANY_LAYER = {*vars(torch.nn.Module()), "_compiled_call_impl"}
 _ONLY_WRAPPING = "torch.", "accelerate.", "deepspeed."  # as autocast and compilers do
 
@@ -138,11 +139,12 @@ class Twins:
     def _for_draws(self, value: Any, names: set[str]) -> Any:
         """In place of what draws from the process's generators, or seeds them."""
         if value is random or value is np.random:
-            return random.Random(0) if value is random else np.random.RandomState(0)
-        if (value is np and "random" in names) or (value is torch and "manual_seed" in names):
+            return _Random(0) if value is random else _NumpyRandom(0)
+        is_a_library = isinstance(value, ModuleType) and is_library(value.__name__)
+        if (value is np and "random" in names) or (is_a_library and names & _SEEDERS):
             return Overlay(value, self.of)
-        if value is torch.manual_seed:
-            return torch.Generator().manual_seed
+        if isinstance(value, FunctionType) and value.__name__ in _SEEDERS and not is_own(value):
+            return lambda seed, *_, **__: torch.Generator().manual_seed(seed)
         owner = getattr(value, "__self__", None) if isinstance(value, _BOUND) else None
         if isinstance(owner, random.Random | np.random.RandomState):
             return getattr(self.of(owner), value.__name__)
@@ -319,6 +321,18 @@ class Twins:
             return others[-1](*args, **kwargs)
 
         return wraps(first)(call)
+
+
+class _Random(random.Random):
+    """The module `random`, with a generator of its own."""
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(random, name)
+
+
+class _NumpyRandom(np.random.RandomState):
+    def __getattr__(self, name: str) -> Any:
+        return getattr(np.random, name)
 
 
 class _Through(torch.nn.Module):  # type: ignore[misc]
