@@ -36,6 +36,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [policy](policy.md): which module is the policy, new steps from ranks, and a resumed trainer's rollouts
 - [lora](lora.md): an adapter beside its base, in place of a merge
 - [fp8-quantizing](fp8-quantizing.md): FP8 made in two passes, with the same bits on any ranks
+- [fp8-powers-of-two](fp8-powers-of-two.md): scales that an engine does not round again
 - [folders](folders.md): which files are the model, and whether a copy is finished
 - [files](files.md): carrying the configuration and tokenizer
 - [keeping](keeping.md): holding one old version until it is let go

@@ -26,6 +26,7 @@ from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.fp8.quantized import Quantized
+from weightrelay.publisher.fp8.scheme import FP8_BLOCK, FP8_BLOCK_UE8M0
 from weightrelay.publisher.ranks.replicas import extents_of
 from weightrelay.publisher.tensors import Arrays, Tensors
 from weightrelay.weights.arrays import as_array
@@ -71,8 +72,8 @@ def projections(path: str) -> Tensors:
     return Arrays(arrays)
 
 
-def measured(tensors: Tensors) -> Tensors:
-    quantized = Quantized(tensors, (("*.weight", True),))
+def measured(tensors: Tensors, form: str = FP8_BLOCK) -> Tensors:
+    quantized = Quantized(tensors, (("*.weight", form),))
     asyncio.run(quantized.measure(None, 1))
     return quantized
 
@@ -138,8 +139,43 @@ def race_codecs(old: Bytes, new: Bytes, extents: Extents) -> dict[str, int]:
     return sizes_bytes
 
 
+def error_of(given: Tensors, quantized: Tensors) -> float:
+    """Return the norm of the rounding error, as a share of the norm of the weights."""
+    plain, rounded = arrays_of(given), arrays_of(quantized)
+    errors = norms = 0.0
+    for name, weight in plain.items():
+        scales = rounded[f"{name}_scale_inv"].repeat(128, 0).repeat(128, 1)
+        values = rounded[name] * scales[: weight.shape[0], : weight.shape[1]]
+        errors += float(np.square(values - weight).sum(dtype=float))
+        norms += float(np.square(weight).sum(dtype=float))
+    return float(np.sqrt(errors / norms))
+
+
+def arrays_of(tensors: Tensors) -> dict[str, npt.NDArray[np.float32]]:
+    layout = extents_of(tensors.holdings).layout
+    datas = (
+        data_of(tensors, Extents.whole(layout, layout.chunks_of(it.name))) for it in layout.tensors
+    )
+    return {
+        tensor.name: as_array(tensor, data.data).astype(np.float32)
+        for tensor, data in zip(layout.tensors, datas, strict=True)
+    }
+
+
+def compare_forms(old: Tensors, new: Tensors) -> None:
+    for form in (FP8_BLOCK, FP8_BLOCK_UE8M0):
+        before, after = measured(old, form), measured(new, form)
+        advance(base := Base(extents_of(before.holdings)), before)
+        changed = np.mean(data_of(before, base.extents) != data_of(after, base.extents))
+        print(
+            f"{form}: an error of {error_of(new, after):.3%}; {changed:.4%} of the bytes change,"
+            f" in a delta of {advance(base, after):,} bytes"
+        )
+
+
 def main(paths: list[str]) -> None:
     old, new = map(projections, paths)
+    compare_forms(old, new)
     extents = extents_of(measured(old).holdings)
     before, after = (data_of(measured(it), extents) for it in (old, new))
     print(f"{len(after):,} bytes, of which {np.mean(before != after):.4%} change")

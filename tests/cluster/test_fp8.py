@@ -128,6 +128,14 @@ def test_a_folder_gets_its_configuration_and_a_refusal_fences_nobody(
     claim = json.loads((tmp_path / "fp8/config.json").read_text())["quantization_config"]
     assert claim["ignored_layers"] == ["head", "lm_head", REPLICATED.removesuffix(".weight")]
 
+    save_file(weights := model(3), folder / "model.safetensors")
+    rounded = quantized(weights, [DOWN, EXPERT], form := "fp8_block_ue8m0")
+    published = cli(*command[:-1], form, "--unquantized", "*o_proj*")
+    assert reference.hash_of(reference.from_arrays(rounded)) in published.stdout
+    cli("export", "--folder", "-o", tmp_path / form, "--config", local.config_path)
+    marked = json.loads((tmp_path / form / "config.json").read_text())["quantization_config"]
+    assert marked == claim | {"scale_fmt": "ue8m0"}
+
 
 def test_files_that_are_kept_claim_fp8_only_while_the_weights_are(
     launch: Launch, tmp_path: Path

@@ -1,14 +1,19 @@
 """Engines behind real workers serve the FP8 that a BF16 trainer publishes."""
 
+import os
+import subprocess
+import sys
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
+from vllm.model_executor.layers.quantization.utils.fp8_utils import requant_weight_ue8m0_inplace
 from vllm.utils.deep_gemm import per_block_cast_to_fp8
 
 import weightrelay
@@ -17,7 +22,8 @@ from tests.engines import models, plain_fp8, test_sglang
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL
 from tests.publisher.fp8_reference import ANY_WIDTH
-from tests.publisher.reading import bits_of, published
+from tests.publisher.reading import Bits, bits_of, published
+from tests.publisher.test_fp8 import DOWN, FORMS, matrix, ramps_of_every_bf16
 from weightrelay.config import EngineSettings
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.publisher.files import read_files
@@ -66,13 +72,40 @@ def test_the_bits_are_those_of_vllm_s_quantiser(kind: str, config: Any, tmp_path
     assert published(model, quantize=ANY_WIDTH) == bits_of(expected)
 
 
+def tensors_from(bits: Bits) -> dict[str, Any]:
+    return {
+        name: torch.frombuffer(bytearray(data), dtype=getattr(torch, kind)).reshape(shape)
+        for name, (kind, shape, data) in bits.items()
+    }
+
+
+@pytest.mark.parametrize("engine", ["vllm", "sglang"])
+def test_only_powers_of_two_come_through_an_engine_s_requantising(
+    engine: str, tmp_path: Path
+) -> None:
+    """Engines requantise so for DeepGEMM. Every scale and every byte must stay as it was."""
+    masters = {DOWN: np.concatenate([matrix(2048, 128), ramps_of_every_bf16()[:-128]])}
+    names, versions = (DOWN, f"{DOWN}_scale_inv"), [published(masters, quantize=it) for it in FORMS]
+    pairs = [tuple(map(tensors_from(it).get, names)) for it in versions]
+    if engine == "vllm":
+        with torch.compiler.set_stance("force_eager"):
+            for pair in pairs:
+                requant_weight_ue8m0_inplace(*pair)
+    else:
+        torch.save(pairs, path := tmp_path / "matrices.pt")
+        command = [sys.executable, "-m", "tests.engines.sglang_requantise", str(path)]
+        paths = {"PYTHONPATH": f"{sys.prefix}/sglang:{Path(__file__).parents[2]}"}
+        subprocess.run(command, env=os.environ | paths, check=True)
+        pairs = torch.load(path)
+    held = [bits_of(dict(zip(names, it, strict=True))) for it in pairs]
+    unchanged = [form for form, a, b in zip(FORMS, versions, held, strict=True) if a == b]
+    assert unchanged == ["fp8_block_ue8m0"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K24: it reads 192 rows as twice 96")
 def test_transformers_alone_reads_an_export_rightly(tmp_path: Path) -> None:
     folder = models.save(model := models.tiny_model(1, "llama", **RAGGED), tmp_path)
-    tensors = {
-        name: torch.frombuffer(bytearray(data), dtype=getattr(torch, kind)).reshape(shape)
-        for name, (kind, shape, data) in published(model, quantize="fp8_block").items()
-    }
+    tensors = tensors_from(published(model, quantize="fp8_block"))
     save_file(tensors, folder / "model.safetensors", {"format": "pt"})
     with TensorFiles(folder) as weights:
         files = with_quantization(read_files(folder), weights.layout)

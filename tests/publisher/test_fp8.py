@@ -31,6 +31,7 @@ from weightrelay.weights.layout import Layout
 
 LAYER = "model.layers.0."
 DOWN = f"{LAYER}mlp.down_proj.weight"
+FORMS = ["fp8_block", "fp8_block_ue8m0"]
 
 
 def matrix(rows: int, columns: int, dtype: Any = bfloat16) -> Array:
@@ -52,8 +53,17 @@ def bits(arrays: dict[str, Array]) -> Bits:
     return {name: (it.dtype.name, it.shape, it.tobytes()) for name, it in arrays.items()}
 
 
-def fp8(weights: Any, dtype: object = None) -> Bits:
-    return published(weights, dtype, quantize=ANY_WIDTH)
+def fp8(weights: Any, dtype: object = None, form: str = "fp8_block") -> Bits:
+    return published(weights, dtype, quantize=dict.fromkeys(ANY_WIDTH, form))
+
+
+def ramps_of_every_bf16() -> Array:
+    """Return blocks whose maxima lie at each edge of the arithmetic, above all smaller values."""
+    edges = [0, 1, 0x38D1, 0x38D2, 0x38E0, 0x38E8, 0x38E9, 0x43E0, 0x43E1, 0x43E8, 0x43E9]
+    maxima = [*edges, *range(0x3000, 0x4800, 97), 0x7F7F]
+    ramps = (np.arange(it, it - 8192, -1).clip(0).astype(np.uint16) for it in maxima)
+    words = np.concatenate([np.append(it, it | 0x8000) for it in ramps])
+    return np.asarray(words.reshape(-1, 128).view(bfloat16))
 
 
 def layout_from(*ranks: dict[str, tuple[int, ...]], how: Quantize = "fp8_block") -> Layout:
@@ -69,12 +79,15 @@ def chosen(layers: dict[str, tuple[int, ...]], how: Quantize = "fp8_block") -> s
 
 @pytest.mark.parametrize("dtype", [bfloat16, np.float16, np.float32, np.float64])
 @pytest.mark.parametrize("shape", [(1, 1), (128, 128), (129, 1), (3, 257), (1111, 1999)])
-def test_every_kernel_gives_the_reference_s_bits(shape: tuple[int, int], dtype: Any) -> None:
+@pytest.mark.parametrize("form", FORMS)
+def test_every_kernel_gives_the_reference_s_bits(
+    shape: tuple[int, int], dtype: Any, form: str
+) -> None:
     weights = {DOWN: matrix(*shape, dtype), "lm_head.weight": matrix(9, 5, dtype).T}
-    expected = bits(quantized(weights, [DOWN]))
+    expected = bits(quantized(weights, [DOWN], form))
     for _ in every_isa():
-        assert fp8(weights) == expected
-    assert fp8({name: on_device(it) for name, it in weights.items()}) == expected
+        assert fp8(weights, form=form) == expected
+    assert fp8({name: on_device(it) for name, it in weights.items()}, form=form) == expected
 
 
 def test_only_a_full_device_leaves_the_work_to_the_host(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -87,15 +100,13 @@ def test_only_a_full_device_leaves_the_work_to_the_host(monkeypatch: pytest.Monk
     assert fp8({DOWN: on_device(masters)}, "bfloat16") == expected
 
 
-def test_every_finite_bf16_is_rounded_rightly_under_any_scale() -> None:
+@pytest.mark.parametrize("form", FORMS)
+def test_every_finite_bf16_is_rounded_rightly_under_any_scale(form: str) -> None:
     """A maximum of 448 gives a scale of 1, and so every tie between two FP8 values."""
-    maxima = [0, 1, 0x38D1, 0x38D2, 0x43E0, 0x7F7F, *range(0x3000, 0x4800, 97)]
-    ramps = (np.arange(it, it - 8192, -1).clip(0).astype(np.uint16) for it in maxima)
-    weights = np.concatenate([np.append(it, it | 0x8000) for it in ramps]).reshape(-1, 128)
-    given = {DOWN: weights.view(bfloat16)}
+    given = {DOWN: ramps_of_every_bf16()}
     for _ in every_isa():
-        assert fp8(given) == bits(quantized(given, [DOWN]))
-    assert fp8({DOWN: on_device(given[DOWN])}) == fp8(given)
+        assert fp8(given, form=form) == bits(quantized(given, [DOWN], form))
+    assert fp8({DOWN: on_device(given[DOWN])}, form=form) == fp8(given, form=form)
 
 
 def test_masters_views_torch_and_files_give_the_bits_of_the_bf16_weights(tmp_path: Path) -> None:
@@ -112,14 +123,15 @@ def test_masters_views_torch_and_files_give_the_bits_of_the_bf16_weights(tmp_pat
 
 @pytest.mark.parametrize("place", [np.asarray, on_device])
 @pytest.mark.parametrize("seed", range(8))
-def test_any_sharding_gives_the_same_bits(seed: int, place: Any) -> None:
+@pytest.mark.parametrize("form", FORMS)
+def test_any_sharding_gives_the_same_bits(seed: int, place: Any, form: str) -> None:
     rng = np.random.default_rng(seed)
     whole = matrix(total := int(rng.integers(1, 900)), int(rng.integers(1, 3000)))
     cuts = rng.integers(0, total + 1, rng.integers(1, 12)) // (unit := rng.choice([1, 64])) * unit
     spans = list(pairwise([0, *sorted(cuts.tolist()), total]))
     shards = [{DOWN: Rows(place(whole[a:b]), start=a, total=total)} for a, b in spans]
     shards += [{}, {DOWN: Rows(whole[:0], start=total + 200, total=total)}]
-    ranks = [Quantized(tensors_of(it, None), scheme_of(ANY_WIDTH)) for it in shards]
+    ranks = [Quantized(tensors_of(it, None), scheme_of({DOWN: form})) for it in shards]
     holdings = [it.holdings for it in ranks]
     make_plan(holdings)  # The scales' rows add up too.
     maxima = Borders(holdings).combine([asyncio.run(it.measure(None, 2)) for it in ranks])
@@ -128,7 +140,7 @@ def test_any_sharding_gives_the_same_bits(seed: int, place: Any) -> None:
         rank.settle(own)
         for holding in rank.holdings:
             found[holding.name] += read(rank, extents_of([holding]))
-    assert list(found.values()) == [it.tobytes() for it in quantize(whole)]
+    assert list(found.values()) == [it.tobytes() for it in quantize(whole, form)]
 
 
 @pytest.mark.parametrize("value", [np.nan, -np.nan, np.inf, -np.inf, 3.4e38])
@@ -174,6 +186,15 @@ def test_the_configuration_lists_every_matrix_that_is_kept() -> None:
     assert with_quantization(files, layout) == files  # or each version would have new files
     with pytest.raises(BadWeights, match="not a JSON object"):
         with_quantization({"config.json": b"[]"}, layout)
+
+
+def test_the_configuration_says_ue8m0_only_while_the_scales_are_powers_of_two() -> None:
+    layout, files = layout_from({DOWN: (9, 128)}), {"config.json": b"{}"}
+    for form, said in [("fp8_block_ue8m0", "ue8m0"), ("fp8_block", None)]:
+        files = with_quantization(files, layout, scheme_of({"*.0.o_proj.*": None, "*": form}))
+        assert json.loads(files["config.json"])["quantization_config"].get("scale_fmt") == said
+    with pytest.raises(BadWeights, match="one kind of scale for a whole model"):
+        scheme_of({DOWN: "fp8_block", "*": "fp8_block_ue8m0"})
 
 
 @pytest.mark.parametrize(

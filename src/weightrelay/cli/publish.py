@@ -34,7 +34,11 @@ def run(
         bool, typer.Option("--keep-files", help="Carry the last version's files in any case.")
     ] = False,
     quantize: Annotated[
-        str | None, typer.Option(help="fp8_block makes the layers' projections block-scaled FP8.")
+        str | None,
+        typer.Option(
+            help="fp8_block makes the layers' projections block-scaled FP8. fp8_block_ue8m0 does so"
+            " with scales that are powers of two, which Blackwell's DeepGEMM needs."
+        ),
     ] = None,
     unquantized: Annotated[
         list[str] | None, typer.Option(help="A pattern of tensors that --quantize leaves alone.")

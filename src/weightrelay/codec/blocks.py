@@ -13,6 +13,7 @@ from weightrelay.weights.layout import Column
 BLOCK = 128  # the rows, and the columns, that share a scale
 LARGEST = np.float32(448)  # of E4M3
 _LEAST_MAXIMUM = np.float32(1e-4)  # A block of zeros needs a scale too.
+_ROUNDS_TO_LARGEST = 464  # the greatest value whose nearest E4M3 is LARGEST
 
 Floats = npt.NDArray[np.float32]
 
@@ -33,7 +34,21 @@ def measure(sources: Places, runs: Runs, maxima: Floats) -> None:
 
 
 def scales_of(maxima: Floats) -> Floats:
+    """Return the scales that map each block's maximum to the largest E4M3."""
     return np.asarray(maxima.clip(_LEAST_MAXIMUM) / LARGEST)
+
+
+def power_of_two_scales_of(maxima: Floats) -> Floats:
+    """Return the least powers of two under which each block's maximum still rounds to an E4M3.
+
+    The rounded maximum is then above 224, so an engine that requantises the block to a power of
+    two finds the same scale and the same bytes. Dividing by 448 would let it round down to 224,
+    and the engine would halve the scale. See journal/fp8-powers-of-two.md.
+    """
+    fractions, exponents = np.frexp(maxima.clip(_LEAST_MAXIMUM))
+    limit_fraction, limit_exponent = np.frexp(_ROUNDS_TO_LARGEST)
+    powers = exponents - limit_exponent + (fractions > limit_fraction)
+    return np.asarray(np.ldexp(np.float32(1), powers))
 
 
 def quantize(sources: Places, runs: Runs, scales: Floats, out: memoryview) -> None:

@@ -226,6 +226,7 @@ class Publisher:
 
         With `quantize="fp8_block"`, the layers' projections then become FP8, with a scale for each
         block of 128 by 128, and config.json says so. It too may be given by patterns of names.
+        `"fp8_block_ue8m0"` makes the scales powers of two, which Blackwell's DeepGEMM needs.
 
         Workers serve up to 3 versions behind. If one of those has other weights of this step or a
         later one, as after a resume, the weights are published up to 3 more times, so that after

@@ -119,7 +119,8 @@ class Leader:
             files = await in_thread(None, options.correct_files, files)
         if options.scheme:
             await in_thread(None, check_patterns, options.scheme, self._ranks.layout)
-            files = await in_thread(None, with_quantization, files, self._ranks.layout)
+            layout = self._ranks.layout
+            files = await in_thread(None, with_quantization, files, layout, options.scheme)
         tensors = WithFiles(weights, files)
         self._ranks.add_files(tensors)
         try:

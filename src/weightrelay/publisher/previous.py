@@ -187,7 +187,7 @@ async def check_without_fencing(cluster: Cluster, weights: Tensors, options: Opt
     layout = layout_of([weights.holdings])
     if isinstance(weights, Quantized):
         check_patterns(options.scheme, layout)
-        with_quantization(options.files or {}, layout)
+        with_quantization(options.files or {}, layout, options.scheme)
         await weights.measure(None, core_count())
     timeout_s = cluster.settings.publish_timeout_s
     async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:

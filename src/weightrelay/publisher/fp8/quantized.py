@@ -19,7 +19,14 @@ from weightrelay.errors import BadWeights
 from weightrelay.publisher.casting import carrier_of
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.fp8.borders import blocks_in, borders_of, joined
-from weightrelay.publisher.fp8.scheme import FP8, SCALE_SUFFIX, Scheme, choose
+from weightrelay.publisher.fp8.scheme import (
+    FP8,
+    FP8_BLOCK_UE8M0,
+    SCALE_SUFFIX,
+    Scheme,
+    choose,
+    form_of,
+)
 from weightrelay.publisher.ranks.ownership import Holding, layout_of
 from weightrelay.publisher.ranks.replicas import extents_of
 from weightrelay.publisher.tensors import Read, Tensors
@@ -101,6 +108,8 @@ class Quantized(Tensors):
     def __init__(self, source: Tensors, scheme: Scheme) -> None:
         self._source, self._plan = source, _plan(tuple(source.holdings), scheme)
         self._maxima = self._scales = np.zeros(self._plan.block_count, np.float32)
+        is_ue8m0 = form_of(scheme) == FP8_BLOCK_UE8M0
+        self._scales_of = blocks.power_of_two_scales_of if is_ue8m0 else blocks.scales_of
         self._devices = _on_devices(source, self._plan)
         self._device_maxima: list[tuple[Column, Floats]] = []
         self._ways = np.where(self._plan.ratios > 1, _ON_HOST, _UNQUANTIZED)
@@ -121,12 +130,12 @@ class Quantized(Tensors):
                 f"{name!r} has a NaN or an infinity, which leaves its block without a scale:"
                 " check whether training has diverged"
             )
-        self._scales = blocks.scales_of(self._maxima)
+        self._scales = self._scales_of(self._maxima)
         return self._maxima[self._plan.borders].tobytes()
 
     def settle(self, border_maxima: bytes) -> None:
         """Takes those of the whole blocks."""
-        self._scales[self._plan.borders] = blocks.scales_of(np.frombuffer(border_maxima, "f4"))
+        self._scales[self._plan.borders] = self._scales_of(np.frombuffer(border_maxima, "f4"))
 
     def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
         scales, chosen = self._plan.scales, self._plan.chosen

@@ -26,7 +26,7 @@ def with_respellings(layers: Iterable[str], config: Mapping[str, Any]) -> list[s
 
 
 def check_are_told_apart(
-    kept: Sequence[str], quantised: Sequence[str], config: Mapping[str, Any]
+    kept: Sequence[str], quantised: Sequence[str], config: Mapping[str, Any], form: str
 ) -> None:
     """Zamba 2 and MiniCPM3 give several layers one name."""
     if not _own_steps(config):
@@ -37,7 +37,7 @@ def check_are_told_apart(
             pattern = f"*.{name.split('.')[-2]}.*"
             raise BadWeights(
                 f"vLLM can't tell {name!r} from a layer that is not quantised: keep all of that"
-                f" kind, as in quantize={{{pattern!r}: None, '*': 'fp8_block'}} (--unquantized)"
+                f" kind, as in quantize={{{pattern!r}: None, '*': {form!r}}} (--unquantized)"
             )
 
 

@@ -22,10 +22,14 @@ from weightrelay.weights.layout import Layout, Tensor
 
 FP8 = DTYPES["F8_E4M3"]
 FP8_BLOCK = "fp8_block"
+# This form's scales are powers of two. DeepGEMM on Blackwell needs those, and would round other
+# weights a second time. It is not the default because the layout of DeepSeek-V3's and Qwen3's
+# releases is what every engine reads. See journal/fp8-powers-of-two.md.
+FP8_BLOCK_UE8M0 = "fp8_block_ue8m0"
 SCALE_SUFFIX = "_scale_inv"
 
 Quantize = str | Mapping[str, str | None] | None  # as `publish` takes it
-Scheme = tuple[tuple[str, bool], ...]  # patterns of names, and whether those may be quantised
+Scheme = tuple[tuple[str, str | None], ...]  # patterns of names, each with its form or None
 
 # Engines join the matrices of each line into one, so either all of them are FP8 or none. The blocks
 # must stay whole in the joined matrix, so only the last of a line may end in a short one.
@@ -52,13 +56,24 @@ _PARTS_OF = {
 
 
 def scheme_of(quantize: Quantize) -> Scheme:
-    """Empty if nothing is to be quantised."""
+    """Check the `quantize` argument, and return its rules, or none if nothing is quantised."""
     rules = quantize if isinstance(quantize, Mapping) else {"*": quantize}
     for form in rules.values():
-        if form not in (FP8_BLOCK, None):
-            raise BadWeights(f"can't quantize to {form!r}: choose {FP8_BLOCK!r}")
-    scheme = tuple((pattern, form is not None) for pattern, form in rules.items())
-    return scheme if any(rules.values()) else ()
+        if form not in (FP8_BLOCK, FP8_BLOCK_UE8M0, None):
+            raise BadWeights(
+                f"can't quantize to {form!r}: choose {FP8_BLOCK!r} or {FP8_BLOCK_UE8M0!r}"
+            )
+    if {FP8_BLOCK, FP8_BLOCK_UE8M0} <= set(rules.values()):
+        raise BadWeights(
+            f"quantize has both {FP8_BLOCK!r} and {FP8_BLOCK_UE8M0!r}, but engines take one kind of"
+            " scale for a whole model: choose one"
+        )
+    return tuple(rules.items()) if any(rules.values()) else ()
+
+
+def form_of(scheme: Scheme) -> str:
+    """Return the one form that all of a scheme's quantised matrices take."""
+    return next((form for _, form in scheme if form), FP8_BLOCK)
 
 
 def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
@@ -75,9 +90,9 @@ def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
             )
         if len(tensor.shape) < 2 or is_adapter(name):
             continue
-        pattern, is_wanted = next((it for it in scheme if fnmatchcase(name, it[0])), ("*", False))
-        if is_wanted and len(tensor.shape) > 2 and (holder := _holder_of_experts(tensor)):
-            advice = {f"*.{holder.rpartition('.')[2]}.*": None, "*": FP8_BLOCK}
+        pattern, form = next((it for it in scheme if fnmatchcase(name, it[0])), ("*", None))
+        if form and len(tensor.shape) > 2 and (holder := _holder_of_experts(tensor)):
+            advice = {f"*.{holder.rpartition('.')[2]}.*": None, "*": form}
             raise BadWeights(
                 f"{name!r} holds several experts, for which engines have no common layout in FP8:"
                 " publish a matrix for each expert, as a transformers model gives if its checkpoint"
@@ -87,7 +102,7 @@ def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
             groups[name], fits = found
             # On a GPU, engines quantise a layer's input too, in whole groups of 128.
             fits &= pattern != "*" or tensor.shape[1] % BLOCK == 0
-            if not (is_wanted and fits and tensor.dtype.exponent_bits):
+            if not (form and fits and tensor.dtype.exponent_bits):
                 kept.add(groups[name])
     return {name for name, group in groups.items() if group not in kept}
 
@@ -104,9 +119,12 @@ def check_patterns(scheme: Scheme, layout: Layout) -> None:
             )
 
 
-def with_quantization(files: dict[str, bytes], layout: Layout) -> dict[str, bytes]:
-    """The model's files, as they must be for the quantised weights."""
-    layers = _unquantized_layers(layout)
+def with_quantization(
+    files: dict[str, bytes], layout: Layout, scheme: Scheme = ()
+) -> dict[str, bytes]:
+    """Return the model's files with a config.json that describes the quantised weights."""
+    form = form_of(scheme)
+    layers = _unquantized_layers(layout, form)
     files = {name: data for name, data in files.items() if name not in QUANTIZATION_FILES}
     if "config.json" not in files:
         return files
@@ -115,7 +133,7 @@ def with_quantization(files: dict[str, bytes], layout: Layout) -> dict[str, byte
     except (ValueError, TypeError) as error:
         raise BadWeights(f"config.json is not a JSON object ({error}): check it") from None
     quantised = [it.name.removesuffix(".weight") for it in layout.tensors if it.dtype == FP8]
-    check_are_told_apart(layers, quantised, config)
+    check_are_told_apart(layers, quantised, config, form)
     config["quantization_config"] = {
         "quant_method": "fp8",
         "fmt": "e4m3",
@@ -124,6 +142,8 @@ def with_quantization(files: dict[str, bytes], layout: Layout) -> dict[str, byte
         "ignored_layers": with_respellings(layers, config),  # for vLLM and SGLang
         "modules_to_not_convert": layers,  # for transformers
     }
+    if form == FP8_BLOCK_UE8M0:
+        config["quantization_config"]["scale_fmt"] = "ue8m0"
     return files | {"config.json": json.dumps(config, indent=2).encode()}
 
 
@@ -142,7 +162,7 @@ def _group_of(tensor: Tensor) -> tuple[str, bool] | None:
 
 
 @lru_cache(maxsize=1)  # Each step has the same layout.
-def _unquantized_layers(layout: Layout) -> list[str]:
+def _unquantized_layers(layout: Layout, form: str) -> list[str]:
     """Raises BadWeights unless the ranks' choices add up to what one rank would have chosen."""
     matrices = [it for it in layout.tensors if len(it.shape) > 1 and not is_adapter(it.name)]
     plain = [it for it in matrices if it.dtype != FP8 and not it.name.endswith(SCALE_SUFFIX)]
@@ -158,7 +178,7 @@ def _unquantized_layers(layout: Layout) -> list[str]:
             raise BadWeights(
                 f"engines join {groups[found[0]]!r} with {tensor.name!r}, which another rank"
                 " doesn't quantise: keep both with a pattern, as in quantize={'*.self_attn.*':"
-                " None, '*': 'fp8_block'}"
+                f" None, '*': {form!r}}}"
             )
     # A head that is tied has no tensor, and would be taken for FP8.
     return sorted({"lm_head"}.union(*map(_layer_names, plain)))
