@@ -16,6 +16,14 @@ No way of making the second draw changes that. One promise must go, and the firs
 | Go on across versions | The client has asked for one tag. |
 | Give both draws the same seed | It has no bias only while both versions pick the same tokens. A seed also ties a request's prompts to each other. |
 
-**Fixed for `Workers`.** A request that asks for progress, or resumes, comes from a client that goes on from a cut reply. So it gets that reply, and its rollout is still whole (`test_a_client_that_can_go_on_gets_the_first_tokens_of_such_a_one`).
+**Fix.** E3 was weakened, and the client gets the cut reply. That had first been done for `Workers` alone. The gateway's loop is gone, and so is the holding back of streams. Three things followed.
 
-Any other client avoids it with `across_versions`, where the engine can pause.
+- The swap used to cut such a request at twice its estimate, since it "only ran again". Now that would lose a reply before `drain_s`, against D16. So the request gets the whole drain.
+  Our first idea kept the door shut meanwhile, which lets one wrong estimate stop a worker for 10 s. Instead an overdue request counts as long, and short ones come in beside it.
+- A request that has no partial reply (a beam search, `/v1/responses`, `/v1/messages`) is never short. It waits for the load, which is decided before any token is drawn.
+- When a cut loses a request's tokens, the 503 made OpenAI's client draw again by itself, with the same bias. It now has `X-Should-Retry: false`.
+  Another status would stop routers' retries too, but programs and dashboards know a refusal by its 503.
+
+**Cost.** A wrong estimate can make a swap wait for all of `drain_s`, as one long rollout does. On virtual time, a request for the new version then waits 11.5 s where it waited under 3.
+
+**Left as it is.** A client still retries after an engine's or a worker's death. No header can stop that for a broken connection, and it is a fault, where a swap comes at every step. `Workers` goes on from the tokens in both cases.

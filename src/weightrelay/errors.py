@@ -37,6 +37,10 @@ class Declined(Unavailable):
     """A node has answered, and can't do it just now."""
 
 
+class Cut(Unavailable):
+    """A swap has cut a rollout whose tokens could not be returned. A retry would bias samples."""
+
+
 class BadLog(WeightRelayError):
     """The version log is another cluster's, or has gone backwards."""
 

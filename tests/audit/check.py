@@ -1658,6 +1658,9 @@ class Checker(History):
         for worker in self.workers:
             asked = self.admissions[worker]
             for cut in (e for e in asked if e.get("finish") == "abort"):
+                # One that the drain itself let in doesn't show that it was open all that time.
+                if cut["t0"] > cut["t"] - DRAIN_S and self.highest_possible(cut["t0"]) > cut["tag"]:
+                    continue
                 # A pause slows the pace of the latest requests, and after a newer pin all must wait.
                 if self.is_sound(worker, cut["t"] - 60, cut["t"], cut["t"]):
                     pins = (

@@ -73,7 +73,8 @@ def test_a_region_restarts_its_engines_in_two_waves(launch: Launch) -> None:
 def test_an_engines_own_routes_are_tagged_and_cut(tmp_path_factory: pytest.TempPathFactory) -> None:
     with running(tmp_path_factory, EngineSettings(ROUTED)) as lab:
         version = lab.advance()
-        client = lab.client.with_options(base_url=lab.local.url(WORKER))
+        # It must not retry the cut request, whose second draw would never end.
+        client = lab.client.with_options(base_url=lab.local.url(WORKER), max_retries=2)
 
         def post(path: str, **body: object) -> Json:
             return cast(Json, client.post(path, cast_to=object, body={"prompt": "hi"} | body))

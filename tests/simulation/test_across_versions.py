@@ -3,7 +3,7 @@
 import asyncio
 import json
 import random
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from dataclasses import replace
 from itertools import islice
 from pathlib import Path
@@ -18,14 +18,16 @@ from tests.simulation.world import World
 from weightrelay.client.progress import LINES
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import Rejected, Stale, Unavailable
+from weightrelay.net.refusals import refusal
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.engine import Json, Load
+from weightrelay.worker.passing import Call, Kind
 from weightrelay.worker.serving import gateway
 from weightrelay.worker.serving.asked import parse, take_resumed
 from weightrelay.worker.serving.loader import Loader
-from weightrelay.worker.serving.replies import Progressing
+from weightrelay.worker.serving.replies import Passed, Progressing
 from weightrelay.worker.standin import generate
 from weightrelay.worker.standin_engine import StandinEngine
 from weightrelay.worker.timeline import Timeline
@@ -179,12 +181,56 @@ async def test_a_drain_holds_up_only_the_requests_that_it_might_cut(worker: Work
 
 
 @story
-async def test_a_request_that_only_seemed_short_is_run_again_and_not_cut(worker: Worker) -> None:
+async def test_a_request_that_only_seemed_short_is_cut_as_a_long_one_is(worker: Worker) -> None:
     draining = await worker.begin(**LONG)
     await worker.publish()
     await asyncio.sleep(1)
-    assert end_of(await worker.ask(max_tokens=8, token_interval_s=2)) == ("length", [2])
+    with patch.object(worker.engine, "generate", wraps=worker.engine.generate) as draws:
+        slow = await worker.ask(max_tokens=8, token_interval_s=2)
+    assert (*end_of(slow), len(slow["token_ids"]), draws.call_count) == ("abort", [1], 4, 1)
     assert (await draining)["took_s"] == pytest.approx(5 + DRAIN_S, abs=0.25)
+
+
+@story
+async def test_a_request_that_has_no_partial_reply_waits_for_the_swap(worker: Worker) -> None:
+    async def pass_on(call: Call) -> AsyncGenerator[Json, None]:
+        yield {}
+
+    async def version_from(kind: Kind) -> object:
+        with patch.object(gateway, "read", AsyncMock(return_value=b'{"max_tokens": 1}')):
+            reply = await worker.gateway._call("/own", kind, Mock(headers={}))
+        return reply.headers["X-Weights-Version"]
+
+    draining = await worker.begin(**LONG)
+    await worker.publish()
+    await asyncio.sleep(1)
+    worker.gateway._passing = Mock(pass_on=pass_on)
+    beam = asyncio.create_task(worker.ask(max_tokens=1, use_beam_search=True))
+    with patch.object(Passed, "end", AsyncMock()):
+        assert [await version_from(it) for it in ("generating", "uncuttable")] == ["1", "2"]
+    assert end_of(await beam) == ("length", [2])
+    await draining
+
+
+@story
+async def test_tokens_that_a_swap_has_lost_are_not_to_be_drawn_again(worker: Worker) -> None:
+    """A failure of the engine is no swap, and a client may try again after it."""
+
+    async def fall_silent(_: object) -> AsyncGenerator[Json, None]:
+        yield await asyncio.Future()
+
+    async def headers_after(event: Callable[[], Awaitable[object]]) -> Mapping[str, str]:
+        asking = await worker.begin(max_tokens=8)
+        await event()
+        with pytest.raises(Unavailable) as failure:
+            await asking
+        await asyncio.sleep(60)
+        return refusal(Mock(path="/v1/completions"), 503, failure.value).headers
+
+    with patch.object(worker.engine, "generate", fall_silent):
+        assert (await headers_after(worker.publish))["X-Should-Retry"] == "false"
+        with patch.object(worker.engine, "holds", AsyncMock(return_value=False)):
+            assert "X-Should-Retry" not in await headers_after(AsyncMock())
 
 
 @story
@@ -221,7 +267,6 @@ async def test_a_resumed_reply_has_tags_only_for_its_new_tokens(worker: Worker) 
     assert choice["text"] == "abc" + text_of(choice["token_ids"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J7: it is drawn again")
 def test_a_request_that_only_seemed_short_keeps_its_first_tokens(worker: Worker) -> None:
     versions: list[int] = []
 
@@ -258,18 +303,36 @@ def test_every_cut_reply_comes_though_making_them_all_takes_long(worker: Worker)
 
 
 @story
-async def test_nor_does_the_swap_wait_for_it_once_the_others_have_ended(worker: Worker) -> None:
+async def test_one_that_outlasts_its_estimate_gets_the_whole_drain(worker: Worker) -> None:
     draining = await worker.begin(max_tokens=600, token_interval_s=0.01)
     await worker.publish()
     await asyncio.sleep(0.5)
-    slow, short, newer = await asyncio.gather(
+    asking = asyncio.gather(
         worker.ask(max_tokens=8, token_interval_s=2),
         worker.ask(max_tokens=8, token_interval_s=0.09),
         worker.ask(max_tokens=1, min_weights_version=2),
     )
+    await asyncio.sleep(3)
+    later = await worker.ask(max_tokens=8)
+    assert end_of(later) == ("length", [1]) and later["took_s"] < 0.1
+    slow, short, newer = await asking
     assert end_of(await draining) == end_of(short) == ("length", [1])
-    assert end_of(slow) == ("length", [2])
-    assert newer["took_s"] < 1 + LOAD_S
+    assert end_of(slow) == ("abort", [1])
+    assert slow["took_s"] == pytest.approx(DRAIN_S - 0.5, abs=0.25)
+    assert newer["took_s"] < DRAIN_S + LOAD_S
+
+
+@story
+async def test_the_swap_waits_no_longer_than_such_a_request_takes(worker: Worker) -> None:
+    draining = await worker.begin(max_tokens=600, token_interval_s=0.01)
+    await worker.publish()
+    await asyncio.sleep(0.5)
+    slow, newer = await asyncio.gather(
+        worker.ask(max_tokens=8, token_interval_s=0.5),
+        worker.ask(max_tokens=1, min_weights_version=2),
+    )
+    assert end_of(await draining) == end_of(slow) == ("length", [1])
+    assert newer["took_s"] < slow["took_s"] + LOAD_S + 0.25
 
 
 @story

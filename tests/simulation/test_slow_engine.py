@@ -204,7 +204,7 @@ def test_slow_replies_are_waited_for_while_there_is_time(tmp_path: Path, start_s
     worker = Starting(tmp_path, 5, [7.5, 8.5])
     assert worker.longest_wait_s([60]) <= 30
     assert worker.failures[7.5] == [None]
-    assert "ask again" in str(*worker.failures[8.5])
+    assert "in time after a cut" in str(*worker.failures[8.5])
 
 
 def test_a_version_that_is_due_does_not_wait_for_a_later_one_that_is_slow_to_come(

@@ -57,12 +57,11 @@ def test_only_its_spans_name_the_versions_of_a_reply_across_versions() -> None:
     assert first == own and not last.keys() & TAG
 
 
-@pytest.mark.parametrize("holds_back", [False, True])
-def test_an_engines_own_stream_is_not_sent_while_it_may_be_run_again(holds_back: bool) -> None:
-    reply = Passed(Mock(), LOAD, Call("", "/generate", {}, asyncio.Event()), holds_back)
+def test_an_engines_own_stream_is_sent_as_it_comes() -> None:
+    reply = Passed(Mock(), LOAD, Call("", "/generate", {}, asyncio.Event()))
     reply.response = response = AsyncMock()
     asyncio.run(reply.add(Event(None, None)))
-    assert response.write.called != holds_back
+    assert response.write.called
     asyncio.run(reply.end(None))
     assert b"".join(it.args[0] for it in response.write.call_args_list) == b"data: [DONE]\n\n"
 

@@ -8,6 +8,7 @@ from aiohttp import web
 from weightrelay.errors import (
     BadLog,
     Corrupt,
+    Cut,
     Declined,
     Forbidden,
     Missing,
@@ -50,7 +51,9 @@ def _reason(body: bytes, status: int) -> str:
 
 
 def refusal(request: web.Request, status: int, error: Exception) -> web.Response:
-    headers = {"Retry-After": "1"} if status == 503 else None
+    headers = {"Retry-After": "1"} if status == 503 else {}
+    if isinstance(error, Cut):
+        headers["X-Should-Retry"] = "false"  # OpenAI's and Anthropic's clients heed it.
     body = openai_error(status, error) if request.path.startswith("/v1/") else {"error": str(error)}
     return web.json_response(body, status=status, headers=headers)
 

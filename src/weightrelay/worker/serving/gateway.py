@@ -2,7 +2,8 @@
 
 It is no proxy. A request's body is parsed, and handed to the engine under a name that it lists,
 so no path or header of a client's can reach the engine's other routes. The reply is the engine's
-own, also when a swap cuts the request: the engine is then told to abort it.
+own, also when a swap cuts the request: the engine is then told to abort it. No request is ever run
+twice, since only long draws meet a cut, and a second draw would favour short replies.
 """
 
 import asyncio
@@ -10,8 +11,7 @@ import contextlib
 import math
 import re
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
-from dataclasses import replace
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from functools import partial
 from typing import Any, NoReturn, get_args
 
@@ -19,7 +19,7 @@ from aiohttp import web
 
 from weightrelay.client.progress import LINES
 from weightrelay.config import EngineSettings
-from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
+from weightrelay.errors import Cut, Missing, Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.worker.engine import (
@@ -51,7 +51,7 @@ from weightrelay.worker.serving.asked import (
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.replies import Passed, Progressing, Reply, Stream, Whole, tag_of
 from weightrelay.worker.serving.resuming import without_resumed
-from weightrelay.worker.serving.turns import LEAST_CUT_S, Demand, Turn
+from weightrelay.worker.serving.turns import LEAST_CUT_S, UNBOUNDED, Demand, Turn
 
 _ALL_BODIES_BYTES = 1 << 30
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
@@ -149,39 +149,25 @@ class Gateway:
                 raise Rejected("across_versions is for /v1/completions and /v1/chat/completions")
             count_own_choices(body, asked)
 
-            async def run(turn: Turn) -> _Outcome:
-                call = Call(turn.load.token, path, body, asyncio.Event())
-                reply = Passed(http, turn.load, call, turn.began_in_drain)
-                answers, can_end_early = passing.pass_on(call), kind != "uncuttable"
-                failure = await self._pass_on(turn, call, answers, reply, can_end_early)
-                if isinstance(failure, Unavailable) and turn.is_cut and not can_end_early:
-                    why = f"a swap has cut this reply, and {path} has no partial ones"
-                    failure = Unavailable(why)
-                return reply, failure
-
-            is_rollout = kind != "reading"
+            is_rollout, can_end_early = kind != "reading", kind != "uncuttable"
             demand = Demand(own_max_tokens_of(body) if is_rollout else 0)
-            return await _end(http, *await self._in_turn(http, asked, demand, run, is_rollout))
-
-    async def _in_turn(
-        self,
-        http: web.Request,
-        asked: Asked,
-        demand: Demand,
-        run: Callable[[Turn], Awaitable[_Outcome]],
-        is_rollout: bool = True,
-    ) -> _Outcome:
-        """A request that a drain has let in must not fare worse than if it had waited. So if the
-        swap cuts it, it runs again after the load."""
-        while True:
-            with counted() if is_rollout else contextlib.nullcontext():
-                turn = await self._loader.admit(versions_of(http, asked), demand)
-            with turn:
+            # A request that has no partial reply is never short, since a cut would lose its tokens.
+            demand = demand if can_end_early else UNBOUNDED
+            with await self._admit(http, asked, demand, is_rollout) as turn:
                 check_files(turn.load, asked)
-                outcome = await run(turn)
-            if not (turn.began_in_drain and turn.is_cut):
-                return outcome
-            demand = replace(demand, max_tokens=math.inf)  # It was not so short after all.
+                call = Call(turn.load.token, path, body, asyncio.Event())
+                reply = Passed(http, turn.load, call)
+                answers = passing.pass_on(call)
+                failure = await self._pass_on(turn, call, answers, reply, can_end_early)
+            if isinstance(failure, Unavailable) and turn.is_cut and not can_end_early:
+                failure = Unavailable(f"a swap has cut this reply, and {path} has no partial ones")
+            return await _end(http, reply, _final_if_cut(turn, failure) if is_rollout else failure)
+
+    async def _admit(
+        self, http: web.Request, asked: Asked, demand: Demand, is_rollout: bool = True
+    ) -> Turn:
+        with counted() if is_rollout else contextlib.nullcontext():
+            return await self._loader.admit(versions_of(http, asked), demand)
 
     async def _take_body(
         self, http: web.Request, take_room: Callable[[int], None]
@@ -206,9 +192,9 @@ class Gateway:
         is_one_whole = choice_count == 1 and not (asked.stream or decoding)
         wants_progress = is_one_whole and http.headers.get("Accept") == LINES
 
-        async def run(turn: Turn) -> _Outcome:
-            # Such a client goes on from a cut reply. A second draw would favour short ones.
-            turn.began_in_drain &= not (wants_progress or resumed)
+        demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
+        with await self._admit(http, asked, demand) as turn:
+            check_files(turn.load, asked)
             request = Request(
                 *(turn.load.token, route, body, asked.return_text is not False),
                 across_versions=turn.across_versions,
@@ -221,12 +207,10 @@ class Gateway:
             )
             answers = without_resumed(answers, resumed) if resumed else answers
             failure = await self._pass_on(turn, request, answers, reply)
-            if not (failure or decoding or resumed):
-                self._loader.pace.note(reply.token_count / choice_count, now_s() - began_s)
-            return reply, failure
-
-        demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
-        return await self._in_turn(http, asked, demand, run)
+        if not (failure or decoding or resumed):
+            self._loader.pace.note(reply.token_count / choice_count, now_s() - began_s)
+        draws_tokens = not (decoding or body.get("use_beam_search"))
+        return reply, _final_if_cut(turn, failure) if draws_tokens else failure
 
     def _demand(self, route: Route, body: Json, asked: Asked) -> Demand:
         if asked.across_versions and not isinstance(self._engine, PausingEngine):
@@ -234,7 +218,9 @@ class Gateway:
                 f"the engine {self._settings.kind!r} can't pause a request: leave out"
                 " across_versions, and let weightrelay.segments continue what a swap cuts"
             )
-        return Demand(max_tokens_of(route, body), bool(asked.across_versions))
+        # A beam search has no tokens before its end, so it is never short.
+        max_tokens = math.inf if body.get("use_beam_search") else max_tokens_of(route, body)
+        return Demand(max_tokens, bool(asked.across_versions))
 
     @contextlib.contextmanager
     def _room(self) -> Iterator[Callable[[int], None]]:
@@ -289,7 +275,7 @@ class Gateway:
             self._loader.suspect()
             if not reply.is_complete:
                 is_late = turn.is_cut and isinstance(error, TimeoutError)
-                when = " in time after a cut, so ask again" if is_late else ""
+                when = " in time after a cut" if is_late else ""
                 failure = Unavailable(f"the engine failed: {describe(error)}{when}")
         if turn.unsound:
             return Stale("its weights were found damaged: discard this rollout")
@@ -339,6 +325,14 @@ class Gateway:
         return self._engine.worked_s() if isinstance(self._engine, MeteredEngine) else 0.0
 
 
+def _final_if_cut(turn: Turn, failure: WeightRelayError | None) -> WeightRelayError | None:
+    """Marks the failure of a request whose tokens were lost at a swap, so that clients don't retry
+    it. Only long draws meet a cut, so a second draw would favour short replies."""
+    if isinstance(failure, Unavailable) and turn.is_cut and not turn.is_cut_by_fault:
+        return Cut(f"{failure}. Drawing it again would favour short replies")
+    return failure
+
+
 async def _end(
     http: web.Request, reply: Reply, failure: WeightRelayError | None
 ) -> web.StreamResponse:
@@ -362,7 +356,7 @@ def _reply_to(
     if not request.is_streamed:
         return Whole(http, turn.load, request)
     wants_usage = bool(asked.stream_options and asked.stream_options.include_usage)
-    return Stream(http, turn.load, request, choice_count, wants_usage, turn.began_in_drain)
+    return Stream(http, turn.load, request, choice_count, wants_usage)
 
 
 async def _no_such_route(_: web.Request) -> NoReturn:

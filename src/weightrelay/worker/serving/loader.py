@@ -68,7 +68,7 @@ class _Held:
 class _Drain:
     ends_at_s: float = -math.inf  # at the latest
     can_pause: bool = False  # The next version is one that a request can go on with.
-    admits: bool = False  # It still waits for requests that began before it.
+    admits: bool = False  # It still waits for requests that began before it, or are overdue.
     shorts_end_at_s: float = -math.inf  # when those that it has let in should have ended
 
 
@@ -220,8 +220,7 @@ class Loader:
         assert held is not None
         self._turns.add(turn := Turn(held.load, self._end_turn))
         goes_on = demand.across_versions and self._drain.can_pause
-        turn.began_in_drain = self._closed_at_s is not None and not goes_on
-        if turn.began_in_drain:
+        if self._closed_at_s is not None and not goes_on:
             self._drain.shorts_end_at_s = max(self._drain.shorts_end_at_s, self._end_s(demand))
         try:
             await self._admission.confirm(arrived_at_s, held.load.version)
@@ -393,13 +392,17 @@ class Loader:
     async def _drain_for_load(self) -> None:
         self._closed_at_s = began_s = self._closed_at_s or now_s()
         can_pause = self._can_go_on_with(self._preflight.approved)
-        self._drain = drain = _Drain(now_s() + self._drain_limit_s(), can_pause, admits=True)
-        try:
-            await self._until_drained(drain.ends_at_s)
-        finally:
-            drain.admits = False
-        # Everyone now waits for the short ones, and one that is cut only runs again.
-        await self._finish_drain(min(drain.shorts_end_at_s, drain.ends_at_s))
+        self._drain = drain = _Drain(now_s() + self._drain_limit_s(), can_pause)
+        # Short requests come in only while a long one runs, so that they can't prolong the drain.
+        # One that outlasts its estimate counts as long from then on, and gets the whole drain.
+        while self._turns_to_end() and not self._trouble and now_s() < drain.ends_at_s:
+            drain.admits = True
+            try:
+                await self._until_drained(drain.ends_at_s)
+            finally:
+                drain.admits = False
+            await self._until_drained(min(drain.shorts_end_at_s, drain.ends_at_s))
+        await self._finish_drain(drain.ends_at_s)
         metrics.ENGINE_DRAINS.observe(now_s() - began_s)
         self._pinned_drain_s = now_s() - began_s if self._engine.maps_buffer else 0.0
 
@@ -444,7 +447,7 @@ class Loader:
         for turn in turns:
             if not turn.is_cut:
                 metrics.CUT_ROLLOUTS.inc()
-                turn.cut(patience_s)
+                turn.cut(patience_s, by_fault=bool(self._trouble))
         return patience_s
 
     def _time_to_spare_s(self, newest: int) -> float:

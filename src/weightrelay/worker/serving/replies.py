@@ -124,7 +124,7 @@ class Progressing(_Events):
 
 class Stream(_Events):
     """Server-sent events. The headers wait for the first chunk, so that an error before it has a
-    status of its own. With `holds_back` nothing is sent before `end`, so it can be discarded."""
+    status of its own."""
 
     def __init__(
         self,
@@ -133,10 +133,8 @@ class Stream(_Events):
         request: Request,
         choice_count: int,
         wants_usage: bool,
-        holds_back: bool = False,
     ) -> None:
         super().__init__(http, load, request.across_versions)
-        self._holds_back = holds_back
         self.token_count = 0  # of all choices. Until the usage comes, a chunk counts for one.
         self._request, self._wants_usage = request, wants_usage
         self._envelope = request.new_envelope()
@@ -156,7 +154,7 @@ class Stream(_Events):
         # Other chunks than the usage may have no choice either, such as SGLang's routed experts.
         if answer["choices"] or not answer.get("usage") or self._wants_usage:
             self._unsent += _event(_as_chunk(_as_asked(self._request, answer)) | self._tag)
-        if self._unsent and not (self._holds_back or self._request.cut.is_set()):
+        if self._unsent and not self._request.cut.is_set():
             await self._flush_until(
                 self._request.cut, _UNREAD_S if self._request.across_versions else None
             )
@@ -178,9 +176,9 @@ class Stream(_Events):
 class Passed(_Events):
     """From one of the engine's own routes, whose first answer shows whether it is a stream."""
 
-    def __init__(self, http: web.Request, load: Load, call: Call, holds_back: bool) -> None:
+    def __init__(self, http: web.Request, load: Load, call: Call) -> None:
         super().__init__(http, load)
-        self._load, self._cut, self._holds_back = load, call.cut, holds_back
+        self._load, self._cut = load, call.cut
         self.is_complete = False
         if call.path.endswith("/render"):
             self._tag = {}  # It is sent on as a request, which a tag would tie to one version.
@@ -189,7 +187,7 @@ class Passed(_Events):
         if isinstance(answer, Event):
             self._unsent += b"event: %b\n" % answer.name.encode() if answer.name else b""
             self._unsent += _DONE if answer.data is None else _event(answer.data | self._tag)
-            if not (self._holds_back or self._cut.is_set()):
+            if not self._cut.is_set():
                 await self._flush_until(self._cut)
             return
         tag = self._tag | {"weights_files_hash": self._load.files_hash}

@@ -34,8 +34,8 @@ class Turn:
     def __init__(self, load: Load, ended: Callable[["Turn"], None]) -> None:
         self.load = load  # the latest
         self.across_versions = False
-        self.began_in_drain = False  # So a cut may come at once, and it must then be run again.
         self.is_cut = False
+        self.is_cut_by_fault = False  # of the engine, and not by a swap or a planned stop
         self.patience_s = LEAST_CUT_S  # from its cut, for an engine that is busy making replies
         self.unsound = False  # The weights were found damaged, so even its tokens are suspect.
         self.on_cut: Callable[[], None] = lambda: None
@@ -60,8 +60,8 @@ class Turn:
         self._tags[load.token] = tag_of(load, prefix="")
         self._is_settled.set()
 
-    def cut(self, patience_s: float) -> None:
-        self.is_cut, self.patience_s = True, patience_s
+    def cut(self, patience_s: float, by_fault: bool = False) -> None:
+        self.is_cut, self.patience_s, self.is_cut_by_fault = True, patience_s, by_fault
         self._is_settled.set()
         self.on_cut()
 
