@@ -30,7 +30,7 @@ from tests.deploy.test_kubernetes import (
 )
 from tests.engines.vllm_kit import ENVIRONMENT
 from tests.waiting import wait_until
-from weightrelay.integrations.vllm.description import CPU_WORKER
+from weightrelay.integrations.vllm.wire import CPU_WORKER
 from weightrelay.local.probe import Probe
 
 _PROMPT = [504, 3575, 282, 4649, 314]

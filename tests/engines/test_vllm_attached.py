@@ -17,7 +17,7 @@ from tests.engines.contract import HI, MODEL
 from tests.engines.vllm_swaps import WORKER
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings
-from weightrelay.integrations.vllm.gate import HELD, LOAD
+from weightrelay.integrations.vllm.wire import HELD, LOAD
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.publisher.files import read_files
 from weightrelay.worker.engine import Json

@@ -19,7 +19,7 @@ from tests.faults.checker import check
 from tests.faults.history import History, Publishing, Rollout, Scored
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings
-from weightrelay.integrations.vllm.gate import HELD, LOAD
+from weightrelay.integrations.vllm.wire import HELD, LOAD
 
 ENGINES_OWN_ROUTES = (
     *(

@@ -19,7 +19,7 @@ import psutil
 from tests.engines.contract import MODEL
 from tests.ports import reserved_port
 from tests.waiting import wait_until
-from weightrelay.integrations.vllm.description import CPU_WORKER, FLAGS
+from weightrelay.integrations.vllm.wire import CPU_WORKER, FLAGS
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.worker.engine import Json
 

@@ -19,8 +19,7 @@ from vllm.model_executor.models.qwen2 import Qwen2ForCausalLM
 from tests.engines import models
 from tests.engines.references import TOKENS, in_integers, reference
 from weightrelay.integrations.vllm import rank
-from weightrelay.integrations.vllm.description import RANK
-from weightrelay.integrations.vllm.server import HALVED, OWN_FOLDER
+from weightrelay.integrations.vllm.wire import HALVED, OWN_FOLDER, RANK
 
 KINDS: dict[str, dict[str, Any]] = {
     "gpt_oss": {"num_local_experts": 4},  # Only if the first has experts can any.

@@ -21,11 +21,11 @@ from aiohttp import web
 
 from weightrelay.errors import Rejected
 from weightrelay.integrations.asgi import Message, Receive, Send, body_of, reply
-from weightrelay.integrations.vllm import gate
+from weightrelay.integrations.vllm import gate, wire
 from weightrelay.integrations.vllm.attached import AttachedVllm
-from weightrelay.integrations.vllm.description import PROTOCOL, Description
 from weightrelay.integrations.vllm.door import Door
 from weightrelay.integrations.vllm.fitness import Model
+from weightrelay.integrations.vllm.wire import PROTOCOL, Description
 from weightrelay.weights.header import LENGTH_BYTES
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Load, Request, Setup
@@ -174,7 +174,7 @@ class FakeVllm:
         body = json.loads(await body_of(receive))
         assert body["model"] == _NAME
         route, headers = scope["path"].removeprefix("/v1/"), dict(scope["headers"])
-        goes_on = gate.ACROSS_HEADER.encode() in headers
+        goes_on = wire.ACROSS_HEADER.encode() in headers
         request = Request(self._label, route, body, across_versions=goes_on)
         given = headers[b"x-request-id"].decode()
         name = f"chatcmpl-{given}" if request.is_chat else f"cmpl-{given}-0"

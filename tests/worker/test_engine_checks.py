@@ -14,7 +14,7 @@ from weightrelay.integrations import reference, scrub
 from weightrelay.integrations.sglang.departures import check_computes_as_configured
 from weightrelay.integrations.sglang.requests import check_gives_own_logprobs
 from weightrelay.integrations.sglang.settings import Settings
-from weightrelay.integrations.vllm import gate, stepping
+from weightrelay.integrations.vllm import gate, stepping, wire
 from weightrelay.integrations.vllm.self_check import mismatch
 
 
@@ -114,8 +114,8 @@ print(stepping.start(), flush=True)
     ("does", "status"),
     [
         ("execute_model(poll)", 200),
-        ("execute_model(lambda: time.sleep(99))", gate.STALLED),  # as if its device hung
-        ("poll()", gate.STALLED),  # It is the core that hangs.
+        ("execute_model(lambda: time.sleep(99))", wire.STALLED),  # as if its device hung
+        ("poll()", wire.STALLED),  # It is the core that hangs.
     ],
 )
 def test_a_long_step_is_not_taken_for_a_hang(does: str, status: int) -> None:
@@ -125,7 +125,7 @@ def test_a_long_step_is_not_taken_for_a_hang(does: str, status: int) -> None:
         own.health(engine)
         await asyncio.sleep(2.1)
         async with asyncio.timeout(20):  # Its entry into the step was a move.
-            while status == gate.STALLED and own.health(engine) == 200:
+            while status == wire.STALLED and own.health(engine) == 200:
                 await asyncio.sleep(0.1)
         return own.health(engine)
 

@@ -16,7 +16,7 @@ from aiohttp import web
 from tests.waiting import wait_until
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations import asgi
-from weightrelay.integrations.vllm import connection, gate
+from weightrelay.integrations.vllm import connection, gate, wire
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm import server as vllm_server
 from weightrelay.integrations.vllm.answers import Exchange
@@ -31,7 +31,7 @@ def vllm(**connectors: object) -> Any:
 
 
 def status_of_a_load(engine: Any) -> int:
-    scope = {"type": "http", "path": gate.LOAD, "app": Mock(state=Mock(engine_client=engine))}
+    scope = {"type": "http", "path": wire.LOAD, "app": Mock(state=Mock(engine_client=engine))}
     receive = AsyncMock(return_value={"body": json.dumps({"path": "", "token": "a"}).encode()})
     asyncio.run(asyncio.wait_for(gate.Gate(Mock())(scope, receive, send := AsyncMock()), 20))
     return int(send.call_args_list[0].args[0]["status"])
@@ -81,12 +81,12 @@ def test_a_ranks_death_is_told_before_vllm_knows_of_it() -> None:
 
 def test_a_server_with_a_cache_that_outlives_a_load_is_refused() -> None:
     assert status_of_a_load(vllm()) == 200
-    assert status_of_a_load(vllm(kv_transfer_config=Mock(kv_connector="Any"))) == gate.UNFIT
+    assert status_of_a_load(vllm(kv_transfer_config=Mock(kv_connector="Any"))) == wire.UNFIT
 
 
 @pytest.mark.parametrize(
     ("device", "speculation", "status"),
-    [("cpu", Mock(), gate.UNFIT), ("cpu", None, 200), ("cuda", Mock(), 200)],
+    [("cpu", Mock(), wire.UNFIT), ("cpu", None, 200), ("cuda", Mock(), 200)],
 )
 def test_a_server_that_speculates_on_a_cpu_is_refused(
     device: str, speculation: object, status: int
@@ -97,7 +97,7 @@ def test_a_server_that_speculates_on_a_cpu_is_refused(
 
 @pytest.mark.parametrize(
     ("timeout_s", "silent_s", "status"),
-    [(60, 20, gate.STALLED), (600, 20, 200), (600, 200, gate.STALLED), (600, 600, 503)],
+    [(60, 20, wire.STALLED), (600, 20, 200), (600, 200, wire.STALLED), (600, 600, 503)],
 )
 def test_a_raised_step_timeout_lets_a_long_step_go_by_without_refusals(
     monkeypatch: pytest.MonkeyPatch, timeout_s: int, silent_s: int, status: int
@@ -115,7 +115,7 @@ def test_streams_with_a_backlog_leave_vllm_s_event_loop_free_to_answer() -> None
 
     async def run() -> None:
         (server := gate.Gate(stream))._token = "a"
-        headers, send = [(gate.TOKEN_HEADER.encode(), b"a")], AsyncMock()
+        headers, send = [(wire.TOKEN_HEADER.encode(), b"a")], AsyncMock()
         scope = {"type": "http", "path": "/v1/completions", "headers": headers, "app": Mock()}
         streams = asyncio.gather(*(server(scope, AsyncMock(), send) for _ in range(10)))
         await asyncio.sleep(0)
@@ -152,7 +152,7 @@ def test_vllm_decodes_only_the_special_tokens_that_its_reply_would_keep(
         return "" if skip_special_tokens and ids == [0] else "a"
 
     async def call(route: str, body: Json) -> Any:
-        if route == gate.UNSKIPPED:
+        if route == wire.UNSKIPPED:
             return await gate._unskipped(Mock(renderer=Mock(tokenizer=Mock(decode=spell))), **body)
         if route.endswith("/render"):
             return {"sampling_params": {"skip_special_tokens": skips}}
@@ -219,7 +219,7 @@ def test_a_warm_up_that_vllm_refuses_fails_no_load(
 ) -> None:
     def post(route: str, **_: object) -> object:
         said = AsyncMock(return_value="too many logprobs")
-        return contextlib.nullcontext(Mock(status=200 if route == gate.LOAD else 400, text=said))
+        return contextlib.nullcontext(Mock(status=200 if route == wire.LOAD else 400, text=said))
 
     monkeypatch.setattr(vllm_engine.VllmEngine, "_model_of", AsyncMock(return_value=(Mock(), None)))
     engine = vllm_engine.VllmEngine(Setup("worker", "policy", {"self_check": False}, tmp_path))

@@ -10,7 +10,7 @@ import pytest
 
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig, NoSpace
-from weightrelay.integrations.vllm import gate
+from weightrelay.integrations.vllm import gate, wire
 from weightrelay.integrations.vllm.server import Options
 from weightrelay.runtime import host
 from weightrelay.runtime.threads import core_count
@@ -125,7 +125,7 @@ def test_a_vllm_whose_core_has_hung_for_30_seconds_is_not_said_to_be_ready(
             answers.append(door.health(engine))
         return answers
 
-    assert asyncio.run(ask()) == [200, gate.STALLED, 503]
+    assert asyncio.run(ask()) == [200, wire.STALLED, 503]
 
 
 @pytest.mark.parametrize(("limit_mb", "kept_mb"), [(200, 50), (1000, 300)])

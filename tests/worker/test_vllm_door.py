@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from tests.faults.lasting_server import FakeVllm
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.integrations.vllm import attached, description, door, gate
+from weightrelay.integrations.vllm import attached, door, gate, wire
 from weightrelay.integrations.vllm.attached import AttachedVllm
 from weightrelay.integrations.vllm.self_check import Answer
-from weightrelay.integrations.vllm.server import AS_STARTED
+from weightrelay.integrations.vllm.wire import AS_STARTED
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import Layout, Tensor
@@ -138,7 +138,7 @@ async def test_the_key_cannot_load_other_weights_under_the_workers_token(lab: La
 @in_lab
 async def test_a_server_without_the_flags_is_told_which_it_needs(lab: Lab) -> None:
     lab.vllm = Mock(handle=AsyncMock(return_value=web.Response(status=404)))
-    with pytest.raises(Unavailable, match=" ".join(description.FLAGS)):
+    with pytest.raises(Unavailable, match=" ".join(wire.FLAGS)):
         await lab.load(lab.worker())
 
 
@@ -146,7 +146,7 @@ async def test_a_server_without_the_flags_is_told_which_it_needs(lab: Lab) -> No
 async def test_no_load_reaches_a_server_that_has_replaced_the_examined_one(lab: Lab) -> None:
     worker, examined, other = lab.worker(), lab.vllm, FakeVllm(lab.folder, KEY, None)
     await lab.load(worker)
-    lab.vllm = Mock(handle=lambda it: (other if it.path == gate.LOAD else examined).handle(it))
+    lab.vllm = Mock(handle=lambda it: (other if it.path == wire.LOAD else examined).handle(it))
     with pytest.raises(Unavailable, match="has been restarted"):
         await lab.load(worker)
     lab.vllm, worker._connection.base_hash = other, "of the first server's weights"

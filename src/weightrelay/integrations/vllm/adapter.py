@@ -16,13 +16,12 @@ import numpy as np
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.factors import in_dtype, is_experts, target_of, terms_in
 from weightrelay.integrations.vllm.fitness import Model
+from weightrelay.integrations.vllm.wire import NO_PLACE, TARGETS
 from weightrelay.weights.adapter import ADAPTER_FILE, Adapter
 from weightrelay.weights.arrays import as_array, numpy_dtype
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json, Load
 
-TARGETS = "weightrelay_targets"  # in the configuration: the weight that each layer's factors adapt
-NO_PLACE = "it takes no LoRA on"  # How a rank begins that refusal.
 EXPERTS_FLAG = "--enable-mixed-moe-lora-format"
 _RANKS = (8, 16, 32, 64, 128, 256, 320, 512)  # that vLLM can make room for
 # vLLM takes factors for these, but computes from the layers' weights and so leaves them out.

@@ -14,7 +14,7 @@ from vllm.lora.request import LoRARequest
 from vllm.lora.utils import parse_fine_tuned_lora_name
 
 from weightrelay.integrations.fit import blank_model
-from weightrelay.integrations.vllm.adapter import NO_PLACE, TARGETS
+from weightrelay.integrations.vllm.wire import NO_PLACE, TARGETS
 from weightrelay.weights.adapter import ADAPTER_FILE, CONFIG_FILE, PREFIX
 
 

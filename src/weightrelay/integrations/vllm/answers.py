@@ -13,22 +13,22 @@ from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.progress_lines import PROGRESS_HEADER, read_steps
 from weightrelay.integrations.request_fields import check_are_heeded
 from weightrelay.integrations.streams import aborting, check_sizes, posting, read_chunks
-from weightrelay.integrations.vllm.gate import (
-    ABORT,
-    ACROSS_HEADER,
-    END_TOKEN,
-    IS_SPLIT,
-    TOKEN_HEADER,
-    UNSKIPPED,
-)
-from weightrelay.integrations.vllm.generations import MEDIA_LOST
 from weightrelay.integrations.vllm.limits import (
     check_rendering,
     prompt_logprob_count,
     read_limited,
 )
-from weightrelay.integrations.vllm.resuming import with_resumed
-from weightrelay.integrations.vllm.spans import NOTED
+from weightrelay.integrations.vllm.wire import (
+    ABORT,
+    ACROSS_HEADER,
+    END_TOKEN,
+    IS_SPLIT,
+    MEDIA_LOST,
+    NOTED,
+    RESUMED,
+    TOKEN_HEADER,
+    UNSKIPPED,
+)
 from weightrelay.runtime.tasks import first_of
 from weightrelay.worker.engine import SPANS, UNFINISHED, Json, Request
 
@@ -108,7 +108,7 @@ class Exchange:
             yield await first_of(search, self._fail_at_cut())
             return
         headers = self._headers | ({PROGRESS_HEADER: "1"} if self._request.wants_progress else {})
-        body = with_resumed(self._body, self._request.resumed_ids)
+        body = _with_resumed(self._body, self._request.resumed_ids)
         async with (
             aborting(self._request, self._abort),
             posting(_NAME, self._session, self._route, body, headers) as reply,
@@ -252,3 +252,9 @@ class Exchange:
             check_rendering(body)
         rendered = await self._call(f"{self._route}/render", body)
         return [rendered] if self._request.is_chat else list(rendered)
+
+
+def _with_resumed(body: Json, ids: tuple[int, ...]) -> Json:
+    if not ids or not isinstance(extras := body.get("vllm_xargs") or {}, dict):
+        return body
+    return body | {"vllm_xargs": extras | {RESUMED: " ".join(map(str, ids))}}

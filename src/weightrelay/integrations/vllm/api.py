@@ -20,7 +20,7 @@ from vllm.platforms import current_platform
 from vllm.utils.argparse_utils import FlexibleArgumentParser
 from vllm.utils.system_utils import decorate_logs
 
-from weightrelay.integrations.vllm.description import CPU_WORKER
+from weightrelay.integrations.vllm.wire import CPU_WORKER
 
 _METHOD = "VLLM_WORKER_MULTIPROC_METHOD"
 _IS_CHOSEN = _METHOD in os.environ  # by the operator

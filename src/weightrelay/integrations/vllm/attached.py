@@ -21,15 +21,6 @@ from weightrelay.integrations.reference import Question, Reference
 from weightrelay.integrations.streams import KEEP_ALIVE_S, key_in
 from weightrelay.integrations.vllm.adapter import EXPERTS_FLAG, model_for
 from weightrelay.integrations.vllm.connection import ANSWER_S, Connection
-from weightrelay.integrations.vllm.description import PROTOCOL, Description
-from weightrelay.integrations.vllm.door import (
-    CHECKED,
-    COMPARE_FILES,
-    FIT,
-    REFERENCE,
-    UNMOVED,
-    UNTESTED,
-)
 from weightrelay.integrations.vllm.engine import Vllm
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.self_check import (
@@ -40,7 +31,19 @@ from weightrelay.integrations.vllm.self_check import (
     mismatch,
     probe,
 )
-from weightrelay.integrations.vllm.server import AS_STARTED, OWN_FOLDER, Options
+from weightrelay.integrations.vllm.server import Options
+from weightrelay.integrations.vllm.wire import (
+    AS_STARTED,
+    CHECKED,
+    COMPARE_FILES,
+    FIT,
+    OWN_FOLDER,
+    PROTOCOL,
+    REFERENCE,
+    UNMOVED,
+    UNTESTED,
+    Description,
+)
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import replace_file
 from weightrelay.weights.adapter import Adapter

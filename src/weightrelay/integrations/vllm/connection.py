@@ -11,9 +11,16 @@ import msgspec
 
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.integrations.streams import broken_as_unavailable, complaint, stall_s
-from weightrelay.integrations.vllm.description import FLAGS, PROTOCOL, Description
-from weightrelay.integrations.vllm.door import DESCRIBE, STEP_TIMEOUT_HEADER, WORKER_HEADER
-from weightrelay.integrations.vllm.gate import HELD, STALLED
+from weightrelay.integrations.vllm.wire import (
+    DESCRIBE,
+    FLAGS,
+    HELD,
+    PROTOCOL,
+    STALLED,
+    STEP_TIMEOUT_HEADER,
+    WORKER_HEADER,
+    Description,
+)
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.engine import Setup

@@ -8,50 +8,18 @@ from importlib import metadata
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, Shapes, fit_in
 from weightrelay.integrations.small_files import Comparer, Files, have_changed, started_at_s
 from weightrelay.integrations.vllm.settings import longest_refused, unsound_setting
+from weightrelay.integrations.vllm.wire import CPU_WORKER, PROTOCOL, RANK, Description
 from weightrelay.publisher.files import read_files
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json
 
-PROTOCOL = 2  # of the routes under /weightrelay/. A server may outlive an upgrade of its worker.
-RANK = "weightrelay.integrations.vllm.rank.Rank"
-CPU_WORKER = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
-FLAGS = (
-    *("--middleware", "weightrelay.integrations.vllm.door.Door"),
-    *("--worker-extension-cls", RANK),
-    "--enable-scale-out",  # for the routes that tokenize and decode: see `answers`
-)
 # These arguments don't change what it computes.
 _INCIDENTAL = ("host", "port", "uds", "api_key", "load_format", "served_model_name")
 _FOLDER = ("model", "model_tag")
-
-
-class Description(msgspec.Struct, frozen=True):
-    protocol: int
-    server_id: str = ""  # No other start has it.
-    fault: str | None = None  # why no worker may use it
-    model: str = ""  # its name in requests
-    doubt: str | None = None  # why it can't tell which small files it has read
-    config: bytes = b"{}"  # config.json
-    dtype: str = ""
-    has_own_tokenizer: bool = False  # from elsewhere than its folder, or none
-    lora_rank: int = 0  # that it has room for
-    takes_experts_lora: bool = False
-    setup_hash: str = ""  # of its packages, its arguments and its configuration
-    folder_hash: str = ""  # which tells one set of weights from another
-    began_on_dummies: bool = False
-    has_quantized_cache: bool = False
-    takes_images: bool = False
-    longest_refused: int = 0  # prompt, for its rotary frequencies
-    # These change.
-    epoch: str = ""
-    weights: str = ""  # "own" or "dummy", as it started; "loading", "loaded" or "broken"
-    is_checked: bool = False
 
 
 class Start:

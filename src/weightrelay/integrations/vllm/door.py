@@ -24,28 +24,33 @@ from weightrelay.integrations.asgi import Message, Receive, Send, again, body_of
 from weightrelay.integrations.reference import Question, reference_in
 from weightrelay.integrations.vllm.byte_fallback import keep_invalid_bytes
 from weightrelay.integrations.vllm.chat_logprobs import ChatLogprobs, take_over_logprobs
-from weightrelay.integrations.vllm.description import RANK, Description, Start, keys_of
+from weightrelay.integrations.vllm.description import Start, keys_of
 from weightrelay.integrations.vllm.failures import Failures
 from weightrelay.integrations.vllm.features import render_masks
-from weightrelay.integrations.vllm.gate import LOAD, Gate, public_name
+from weightrelay.integrations.vllm.gate import Gate
 from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.queues import Queues, use_queues
 from weightrelay.integrations.vllm.routes import READS
 from weightrelay.integrations.vllm.short_prompts import ShortPrompts
-
-DESCRIBE = "/weightrelay/describe"
-PREPARE = "/weightrelay/prepare"
-COMPARE_FILES = "/weightrelay/compare-files"
-FIT = "/weightrelay/fit"
-REFERENCE = "/weightrelay/reference"
-CHECKSUMS = "/weightrelay/checksums"
-UNMOVED = "/weightrelay/unmoved"
-UNTESTED = "/weightrelay/untested"
-CHECKED = "/weightrelay/checked"
-WORKER_HEADER = "x-weightrelay-worker"
-EPOCH_HEADER = "x-weightrelay-epoch"
-STEP_TIMEOUT_HEADER = "x-weightrelay-step-timeout-s"
-TAKEN = 423  # by another worker
+from weightrelay.integrations.vllm.wire import (
+    CHECKED,
+    CHECKSUMS,
+    COMPARE_FILES,
+    DESCRIBE,
+    EPOCH_HEADER,
+    FIT,
+    LOAD,
+    PREPARE,
+    RANK,
+    REFERENCE,
+    STEP_TIMEOUT_HEADER,
+    TAKEN,
+    UNMOVED,
+    UNTESTED,
+    WORKER_HEADER,
+    Description,
+    public_name,
+)
 
 _CLAIM_S = 15.0  # A worker asks every second, and at least every 10 s while its loads fail.
 _POLL_S = 0.02

@@ -24,7 +24,6 @@ from weightrelay.integrations.scrub import Scrub
 from weightrelay.integrations.small_files import Comparer
 from weightrelay.integrations.streams import broken_as_unavailable, complaint, getting
 from weightrelay.integrations.vllm.adapter import (
-    NO_PLACE,
     lacks_a_place,
     made_up,
     model_for,
@@ -34,9 +33,7 @@ from weightrelay.integrations.vllm.adapter import (
 from weightrelay.integrations.vllm.answers import Exchange, check_options
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.connection import Connection
-from weightrelay.integrations.vllm.door import CHECKSUMS, EPOCH_HEADER, PREPARE
 from weightrelay.integrations.vllm.fitness import Model, ask_vllm, start_failure
-from weightrelay.integrations.vllm.gate import HELD, LOAD, STALLED, UNFIT, public_name
 from weightrelay.integrations.vllm.passing import OTHER_ROUTES, pass_on
 from weightrelay.integrations.vllm.pipeline import (
     OtherStages,
@@ -54,6 +51,17 @@ from weightrelay.integrations.vllm.self_check import (
 )
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.integrations.vllm.share import write_share
+from weightrelay.integrations.vllm.wire import (
+    CHECKSUMS,
+    EPOCH_HEADER,
+    HELD,
+    LOAD,
+    NO_PLACE,
+    PREPARE,
+    STALLED,
+    UNFIT,
+    public_name,
+)
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread

@@ -10,7 +10,6 @@ such a request and drops its cache, as it does when it is short of memory.
 
 import asyncio
 import contextlib
-import hashlib
 import json
 import logging
 import os
@@ -27,30 +26,24 @@ from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.progress import sending_progress
 from weightrelay.integrations.vllm.routes import ROUTES
 from weightrelay.integrations.vllm.spans import has_spans, sending_spans
-
-LOAD = "/weightrelay/load"
-HELD = "/weightrelay/held"
-ABORT = "/weightrelay/abort"
-END_TOKEN = "/weightrelay/end-token"
-IS_SPLIT = "/weightrelay/is-split"
-UNSKIPPED = "/weightrelay/unskipped"
-TOKEN_HEADER = "x-weightrelay-load"
-ACROSS_HEADER = "x-weightrelay-across-versions"
-# The load ran to its end and the server is sound, but the weights were not the model's.
-UNFIT = 422
-# It has its load, but a step stands still. That may be a hang, or a kernel being compiled.
-STALLED = 202
+from weightrelay.integrations.vllm.wire import (
+    ABORT,
+    ACROSS_HEADER,
+    END_TOKEN,
+    HELD,
+    IS_SPLIT,
+    LOAD,
+    STALLED,
+    TOKEN_HEADER,
+    UNFIT,
+    UNSKIPPED,
+    public_name,
+)
 
 _VLLM_ROUTES = frozenset(["/v1/completions", "/v1/chat/completions", *ROUTES])
 _POLL_S = 0.1
 
 log = logging.getLogger(__name__)
-
-
-def public_name(token: str) -> str:
-    """All that the server tells of its token. Whoever has its key and knew the token could load
-    other weights under that, and so under a version's tag."""
-    return token and hashlib.sha256(token.encode()).hexdigest()
 
 
 class Gate:

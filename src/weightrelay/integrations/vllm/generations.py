@@ -19,16 +19,13 @@ from weightrelay.integrations.vllm.features import restore_masks
 from weightrelay.integrations.vllm.progress import reply_with_progress
 from weightrelay.integrations.vllm.settings import longest_refused
 from weightrelay.integrations.vllm.spans import reply_across_versions
+from weightrelay.integrations.vllm.wire import IS_PROBE, MEDIA_LOST
 
-IS_PROBE = "weightrelay_probe"  # in `vllm_xargs` of the self-check's request
 _NONE_ALLOWED = (
     "bad_words or min_tokens leave none of allowed_token_ids, or of a grammar's tokens: allow more"
 )
 _TURNS_FOR_A_REPLY = 10  # of the event loop: to make it and send it, and to notice a hang-up
 NO_NUMBERS = "its logits are not numbers: roll this version back"
-# The API server leaves out an image that it believes the core to have, and a load makes the two
-# forget theirs one after the other. vLLM mends that for whoever asks again.
-MEDIA_LOST = "it failed a prompt with an image or a sound before the first token"
 
 
 class Generations:

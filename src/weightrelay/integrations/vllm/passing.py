@@ -10,8 +10,8 @@ from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.streams import aborting, posting, read_events
 from weightrelay.integrations.vllm import features, limits
 from weightrelay.integrations.vllm.answers import Exchange, check_options
-from weightrelay.integrations.vllm.gate import ABORT, TOKEN_HEADER
 from weightrelay.integrations.vllm.routes import ROUTES, TOKENS
+from weightrelay.integrations.vllm.wire import ABORT, TOKEN_HEADER
 from weightrelay.worker.engine import Json, Request
 from weightrelay.worker.passing import Call, Event, Kind
 

@@ -39,7 +39,6 @@ from vllm.utils.torch_utils import set_default_torch_dtype, set_random_seed
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, fit_of
 from weightrelay.integrations.vllm import heartbeat, stepping
-from weightrelay.integrations.vllm.adapter import NO_PLACE
 from weightrelay.integrations.vllm.adapter_rank import (
     Unfit,
     add_adapter,
@@ -65,9 +64,9 @@ from weightrelay.integrations.vllm.packing import (
 )
 from weightrelay.integrations.vllm.reads import Reads, Watch
 from weightrelay.integrations.vllm.resuming import force_resumed
-from weightrelay.integrations.vllm.server import AS_STARTED, HALVED, OWN_FOLDER, START_ON
 from weightrelay.integrations.vllm.share import SHARE, Share
 from weightrelay.integrations.vllm.truncation import put_min_p_last
+from weightrelay.integrations.vllm.wire import AS_STARTED, HALVED, NO_PLACE, OWN_FOLDER, START_ON
 from weightrelay.weights.difference import some_of
 from weightrelay.worker.engine import Json
 

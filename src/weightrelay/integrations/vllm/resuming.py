@@ -1,4 +1,4 @@
-"""Makes vLLM draw a resumed rollout's tokens once more, one in each step.
+"""Runs in vLLM's ranks, and makes them draw a resumed rollout's tokens again, one in each step.
 
 Its core keeps a grammar's state, its ranks a penalty's counts, and its API server the text. Only
 real steps bring all of those up to date. So each rank bars every other token, by the masks that
@@ -12,19 +12,11 @@ from typing import Any
 
 import numpy as np
 
-from weightrelay.worker.engine import Json
-
-_KEY = "weightrelay_resumed"  # in `vllm_xargs`
-
-
-def with_resumed(body: Json, ids: tuple[int, ...]) -> Json:
-    if not ids or not isinstance(extras := body.get("vllm_xargs") or {}, dict):
-        return body
-    return body | {"vllm_xargs": extras | {_KEY: " ".join(map(str, ids))}}
+from weightrelay.integrations.vllm.wire import RESUMED
 
 
 def force_resumed(runner: Any) -> None:
-    """In a rank. Call it once, after `unmask_logprobs`, which must see these masks too."""
+    """Call it once, after `unmask_logprobs`, which must see these masks too."""
     forcing = _Forcing(runner.model_config.get_vocab_size())
     runner.execute_model = partial(forcing.execute, runner.execute_model)
     runner.sample_tokens = partial(forcing.sample, runner.sample_tokens)
@@ -40,7 +32,7 @@ class _Forcing:
         for name in step.finished_req_ids:
             self._resumed.pop(name, None)
         for new in step.scheduled_new_reqs:
-            if given := (getattr(new.sampling_params, "extra_args", None) or {}).get(_KEY):
+            if given := (getattr(new.sampling_params, "extra_args", None) or {}).get(RESUMED):
                 with contextlib.suppress(ValueError):  # A client may have sent it.
                     ids = list(map(int, str(given).split()))
                     if all(0 <= it < self._vocabulary_size for it in ids):
@@ -66,7 +58,7 @@ class _Forcing:
         return due
 
     def _with_masks(self, grammars: Any, forced: dict[str, list[int]], step: Any) -> Any:
-        from vllm.v1.core.sched.output import GrammarOutput  # The worker imports this module too.
+        from vllm.v1.core.sched.output import GrammarOutput
 
         given = grammars.structured_output_request_ids if grammars else []
         names = given + sorted(forced.keys() - set(given))

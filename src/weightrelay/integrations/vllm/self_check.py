@@ -19,9 +19,8 @@ from weightrelay.integrations.reference import LATER_TOKENS
 from weightrelay.integrations.streams import posting
 from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.fitness import Model
-from weightrelay.integrations.vllm.gate import TOKEN_HEADER
-from weightrelay.integrations.vllm.generations import IS_PROBE
-from weightrelay.integrations.vllm.server import HALVED, Options
+from weightrelay.integrations.vllm.server import Options
+from weightrelay.integrations.vllm.wire import HALVED, IS_PROBE, TOKEN_HEADER
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json, Load

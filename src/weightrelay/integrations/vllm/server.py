@@ -32,8 +32,8 @@ from weightrelay.errors import Unavailable
 from weightrelay.integrations.rotary_lengths import steady_length
 from weightrelay.integrations.vllm import heartbeat
 from weightrelay.integrations.vllm.connection import Connection
-from weightrelay.integrations.vllm.description import FLAGS
 from weightrelay.integrations.vllm.share import SHARE, share_path
+from weightrelay.integrations.vllm.wire import FLAGS, START_ON
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.folder import write_files
 from weightrelay.worker.engine import Setup
@@ -42,11 +42,6 @@ _POLL_S = 0.1
 _LOG_PREFIX = re.compile(r"^(\(.*? pid=\d+\) )*(\[rank\d+\]: )?(ERROR .*?\[\S+:\d+\] )?")
 _ASIDE = re.compile(r"(DEBUG|INFO|WARNING) |\S+ \w*Warning: ")
 _CAUSE = re.compile(r"[\w.]*\w(Error|Exception)(: |$)|\S+: error: |!+ Segfault")
-# The loader of a server that reads weights as it starts, and their path in its environment.
-START_ON = "weightrelay_start_on"
-# In place of a load's path: keep the weights of the start, or load those of the server's folder.
-AS_STARTED, OWN_FOLDER = "/?as-started", "/?own-folder"
-HALVED = "?halved"  # after a load's path: a rank then loads half of each value
 _ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
     # Its event loop gives way only between two such chunks of a step's requests. With its default

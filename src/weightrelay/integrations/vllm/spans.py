@@ -12,10 +12,7 @@ from contextvars import ContextVar
 from typing import Any
 
 from weightrelay.integrations.asgi import Message, Send
-
-# Each choice's spans, by its index. It is a field of a whole reply. In a stream it is an event of
-# its own, which comes before the last chunk of those choices.
-NOTED = "weightrelay_spans"
+from weightrelay.integrations.vllm.wire import NOTED
 
 _reply: ContextVar["_Reply | None"] = ContextVar("reply", default=None)
 
