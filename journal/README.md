@@ -24,7 +24,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 **Publishing, and keeping it safe**
 
 - [log](log.md): the log as one record in etcd
-- [last-store](last-store.md): when one store may vouch for the log alone
+- [last-store](last-store.md): when one store could vouch for the log alone
+- [lone-store](lone-store.md): why it no longer may
 - [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
 - [ranks-at-scale](ranks-at-scale.md): a sharded publisher at 140 GB
 - [contradictions](contradictions.md): where the documents contradicted each other

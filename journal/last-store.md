@@ -1,5 +1,7 @@
 # The last store, after a break
 
+The tethers of this page have since been deleted: [a lone store signs no read](lone-store.md).
+
 Since [W3](bugs/w3-step-back.md) and [W16](bugs/w16-last-store-fooled.md), every read counts as coming after a break, and an old
 disk or a proxy no longer fools the last store.
 
@@ -17,7 +19,7 @@ What else can show that no commit was lost during the break? These were decided 
 | The other stores refuse connections | That shows that they are down now, and not that they were throughout. |
 | Leases among the stores | They run out in the very outage that they are for. |
 | A majority's start times, from `/metrics` | Much like the next, but by wall clocks, which we trust nowhere else. |
-| **A majority answer on connections from before the break** | Chosen (`log/tethers.py`). Every commit is on a majority, so on one of those, and that process has forgotten nothing. |
+| **A majority answer on connections from before the break** | Chosen, and called a tether. Every commit is on a majority, so on one of those, and that process has forgotten nothing. |
 
 Each store holds one connection to each member, asks on it once a second, and never gives up a request
 there. After a break it asks the other stores first, and 0.1 s later makes a linearizable read on each

@@ -20,6 +20,8 @@ Nor would it help if all three are resumed. Relays and workers that saw the comm
 
 ## Why the last 15 s stay open
 
+They were closed later, at the price that this section names: see [lone-store](../lone-store.md).
+
 Take two runs. In each, stores A and B die at time T, and store S has been unable to hear from them for the 10 s before, as has the trainer from S.
 
 1. Nothing is committed.

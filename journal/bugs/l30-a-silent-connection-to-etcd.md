@@ -6,7 +6,7 @@ Found by reading the journal, and shown by the test.
 
 **Fix.** Only connections that answer promptly count.
 
-**Tests.** `tests/store/test_tethers.py`.
+**Tests.** They were deleted with [the tethers](../lone-store.md).
 
 **Cost.** `wait` also waits while most members take over a second to answer.
 

@@ -33,6 +33,7 @@ class Net:
         }
         self.bad_log = sure and any(f["kind"] == "log" for f in faults)
         self.stores = {store for store in self.named("store") if self.reads_log(store)}
+        self.signing = self.with_a_second(set(self.named("store")))
 
     def named(self, role, region=None):
         return [
@@ -59,11 +60,19 @@ class Net:
     def reads_log(self, host):
         return not self.bad_log and len(self.members(host)) >= 1 + self.sure
 
+    def with_a_second(self, counting):
+        """A lone store signs no read of the head."""
+        return {
+            store
+            for store in self.stores & counting
+            if any(self.talks(store, other) for other in counting - {store})
+        }
+
     def fed(self, region):
         return [
             relay
             for relay in self.named("relay", region)
-            if any(self.talks(relay, store) for store in self.stores)
+            if any(self.talks(relay, store) for store in self.signing)
         ]
 
     def connected(self, worker):
@@ -182,12 +191,12 @@ class History:
             self._segments("t0", "until", True),
             self._segments("t", "sure_until", False),
         )
-        # By the documents a lone store counts only if it and all of etcd have stayed up since there were two.
-        for (_, _, before), (_, _, net) in itertools.pairwise(self.sure):
-            if len(net.stores) == 1 and not (
-                net.stores <= before.stores and len(net.members(*net.stores)) == 3
-            ):
-                net.stores = set()
+        # A store with an empty disk counts only once it has heard from all the others.
+        stores, emptied = set(self.sure[0][2].named("store")), set()
+        for _, _, net in self.sure:
+            emptied |= stores & {f["node"] for f in net.faults if f.get("disk") == "empty"}
+            emptied -= {s for s in emptied if all(net.talks(s, other) for other in stores)}
+            net.signing = net.with_a_second(stores - emptied)
         self.spans = {
             w: self.spans_of(self.sure, lambda net: net.connected(w))
             for w in self.sure[0][2].named("worker")

@@ -1,4 +1,4 @@
-"""With two stores down, the third misses the log for a while."""
+"""With two stores down, the third signs no read of the head, whatever etcd says."""
 
 import asyncio
 import base64
@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.kit import Train, Trainer
+from tests.cluster.kit import Train, Trainer, cli
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.errors import BadLog, Unavailable
@@ -67,11 +67,15 @@ def assert_it_reads_and_will_not_vouch(local: LocalCluster) -> None:
     assert [vouched_version(local) for _ in range(2)] == [None, None]
 
 
-def test_it_vouches_again_if_two_members_ran_on(trainer: Trainer) -> None:
+def test_it_says_why_it_refuses_and_vouches_again_with_a_second_store(trainer: Trainer) -> None:
     local = trainer.local
     with last_store_asleep(local):
         trainer.publish()
         local.kill("etcd-1")
+    assert_it_reads_and_will_not_vouch(local)
+    said = "no second store answers store-1, and a lone store signs no read of the head"
+    wait_until(lambda: said in cli("status", "--json", "--config", local.config_path).stdout)
+    local.start("store-2")
     wait_until(lambda: vouched_version(local) == 4, timeout_s=20)
 
 

@@ -59,7 +59,7 @@ def test_they_outlast_a_member_that_has_stopped_applying_writes(
     wait_until(lambda: local.probe("etcd-1").answers("/health"), "the member")
     local.kill("store-1")  # After its start, it asks that member first.
     local.start("store-1")
-    wait_until(lambda: not local.status("store-1")["needs_a_second"], "the store to read the log")
+    wait_until(lambda: local.status("store-1")["state"] == "up", "the store to read the log")
     local.kill("store-3")
     assert trainer.publish(3).number == HEAD + 3
     wait_until(lambda: "is damaged" in cli("status", "--json", *config).stdout, "status to tell")

@@ -15,7 +15,7 @@ from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.log.tethers import PROMPT_S, Tethers
+from weightrelay.log.slow_members import PROMPT_S, SlowMembers
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.runtime.retries import forever
@@ -39,8 +39,8 @@ def leads(local: LocalCluster, name: str) -> bool:
 class LateReplies(Client):
     slow: tuple[str, ...] = ()
 
-    def apart(self, address: str, sockets: Any) -> Any:
-        post = super().apart(address, sockets)
+    def apart(self, address: str) -> Any:
+        post = super().apart(address)
 
         async def ask(path: str, body: bytes, **more: Any) -> bytearray:
             reply = await post(path, body, **more)
@@ -62,12 +62,12 @@ def test_a_store_that_gets_no_prompt_read_has_a_slow_leader_hand_over(
     async def watch() -> None:
         cluster = local.cluster
         async with LateReplies(cluster, Keyring(cluster, Role.STORE)) as client:
-            client.slow, tethers = (local.address(leader),), Tethers(cluster, client)
+            client.slow, watcher = (local.address(leader),), SlowMembers(cluster, client)
             mark, stores = HighWaterMark(cluster.cluster, tmp_path), Stores(cluster, client)
-            reader = Reader("store", cluster.settings, Log(cluster, client), mark, stores, tethers)
+            reader = Reader("store", cluster.settings, Log(cluster, client), mark, stores, watcher)
             watching = forever("watch", reader.watch_the_leader)
             async with asyncio.timeout(60):
-                await first_of(tethers.keep(), watching, until_replaced())
+                await first_of(watcher.watch(), watching, until_replaced())
 
     asyncio.run(watch())
 
@@ -91,9 +91,9 @@ def test_a_leader_is_asked_to_hand_over_only_if_a_prompt_majority_wait_for_it(
         it: AsyncMock(member=it, address=it, is_slow=it in slow, is_prompt=it not in slow)
         for it in "abc"
     }
-    tethers: Any = Tethers(Mock(), client)
-    tethers._tether_to = members.get
-    asyncio.run(tethers.replace_slow_leader())
+    watcher: Any = SlowMembers(Mock(), client)
+    watcher._probe_of = members.get
+    asyncio.run(watcher.replace_slow_leader())
     assert [it for it in "abc" if members[it].hand_over.called] == ["a"] * is_asked
 
 

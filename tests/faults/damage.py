@@ -78,11 +78,12 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
     members, workers = fleet.having("etcd"), fleet.having("worker")
     majority = damage.reaching(members, members)  # Of three, any two will do.
     stores = damage.reaching(fleet.having("store"), majority)
+    signing = damage.reaching(stores, fleet.having("store"))  # A lone store signs no read.
     connected = {
         worker
         for region in fleet.regions
         for worker in damage.reaching(
-            fleet.within(region, "worker"), damage.reaching(fleet.within(region, "relay"), stores)
+            fleet.within(region, "worker"), damage.reaching(fleet.within(region, "relay"), signing)
         )
     }
     sound = [store for store in stores if store not in damage.erased]

@@ -62,9 +62,15 @@ def test_one_full_store_alone_must_cost_no_version() -> None:
     assert older_may_go(FLEET, Damage(full=Names(["store-1", "store-2"])), well)
 
 
-def test_workers_must_go_on_serving_with_one_store_left() -> None:
+def test_workers_must_refuse_with_one_store_left() -> None:
     both = {"publishing_may_fail": True, "exports_may_fail": True}
-    assert excused(down("store-1", "store-2")) == both | {"publishing_must_fail": True}
+    refusing = dict.fromkeys(["unconnected", "cut_off"], FLEET.having("worker"))
+    assert excused(down("store-1", "store-2")) == both | refusing | {"publishing_must_fail": True}
+
+
+def test_workers_must_serve_while_one_store_reaches_both_etcd_and_a_second_store() -> None:
+    parted = frozenset(Names(["store-2", member]) for member in FLEET.having("etcd"))
+    assert "unconnected" not in excused(Damage(severed=parted), down("store-3"))
 
 
 def test_without_its_bucket_a_cluster_serves_on_and_publishes_nothing() -> None:

@@ -45,7 +45,7 @@ def reasons(name: str, lost_workers: int = 0, **changes: Any) -> list[str]:
     [
         ("etcd", {"state": "unready"}, "is unready"),
         ("etcd", {"state": "unknown"}, "is unknown"),
-        ("store", {"needs_a_second": True}, "can't yet vouch"),
+        ("store", {"needs_a_second": True}, "can't vouch"),
         ("store", {"is_rotting": True}, "has found damage"),
         ("relay", {"is_filling": True}, "is still copying"),
         ("worker", {"state": "starting", "members_tag": 6}, "goes by"),

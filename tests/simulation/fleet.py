@@ -3,7 +3,6 @@
 import contextlib
 import random
 from abc import ABC, abstractmethod
-from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -76,14 +75,11 @@ class Fleet(ABC):
         # etcd's keys, each with its value and revision, after every write so far.
         self.log_history: list[dict[str, tuple[Any, int]]] = [{}]
         self.log_era = 0  # Requests that were under way when the log was lost never land.
-        self.log_edits = 0  # how often an old record was put back into members that ran on
-        self.starts = Counter[str]()  # of each process
         self._signed_s: dict[bytes, float] = {}
 
     def start(self, name: str) -> None:
         if not self.processes[name].alive:
             process = self.processes[name] = Process(name, self.rng)
-            self.starts[name] += 1
             if name.startswith("worker"):
                 self.ledger.started(name)
             self.world.after(0, process, self.boot, name)

@@ -17,9 +17,6 @@ _STATE_KEY = base64.b64encode(b"/weightrelay/sim/state").decode()
 async def answer(fleet: Fleet, request: Request) -> Reply:
     if request.socket:  # A lie may name any node as a peer.
         return Reply(404)
-    if request.path == "/metrics":
-        started = fleet.starts[fleet.world.current.name]
-        return Reply(200, f"process_start_time_seconds {started}\n".encode())
     if request.path.endswith(("status", "list")):  # Its members agree without a leader.
         return Reply(200, json.dumps({"header": {}}).encode())
     arguments, is_write = json.loads(request.body), request.path.endswith("txn")
@@ -46,8 +43,7 @@ def _range(fleet: Fleet, arguments: Any) -> dict[str, object]:
     log = fleet.log_history[-1]
     if not (pair := log.get(arguments["key"])):
         return {}
-    writes = state_in(log).revision + fleet.log_edits
-    return {"kvs": [{"value": pair[0], "mod_revision": str(pair[1]), "version": str(writes)}]}
+    return {"kvs": [{"value": pair[0], "mod_revision": str(pair[1])}]}
 
 
 def _transaction(fleet: Fleet, arguments: Any) -> dict[str, object]:

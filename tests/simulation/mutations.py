@@ -105,7 +105,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("an unconfirmed head is activated", "amnesia", "store/head_server.py",
      "await self._reader.is_confirmed_soon(state)", "True"),
     ("a store vouches alone", "amnesia", "store/reader.py",
-     "await first_of(self._ask_a_second(is_alone), self._ask_etcd(is_alone))", "[]"),
+     "mark = await self._ask_a_second()", "mark = state"),
     ("pre-applied chunks are trusted without comparing hashes", "roles",
      "worker/contents.py", "differ(self.hashes[rows], wanted)", "~self.hashes[rows].any(axis=1)"),
     ("what was pre-applied is not hashed again", "roles", "worker/building/builder.py",

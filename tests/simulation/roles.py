@@ -295,7 +295,6 @@ class RealFleet(Fleet):
         """A majority start again from old disks, or else all run on and the record is put back."""
         super().lose_log(backup)
         survivors = self.rng.choice((0, 1, len(MEMBERS))) if survivors is None else survivors
-        self.log_edits += survivors == len(MEMBERS)
         for member in self.rng.sample(MEMBERS, len(MEMBERS) - survivors):
             if self.processes[member].alive:
                 self.kill(member)

@@ -22,7 +22,7 @@ from tests.simulation.world import Trouble, World
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Missing
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.log.tethers import Tethers
+from weightrelay.log.slow_members import SlowMembers
 from weightrelay.protocol.announcements import Series, Stalled
 from weightrelay.protocol.timing import TIMING
 from weightrelay.publisher.leader import Leader
@@ -155,9 +155,9 @@ def test_a_store_that_lagged_does_not_vouch_for_a_log_that_went_back(survivors: 
     assert play(partial(_wake_a_fenced_publisher_in_a_log_that_went_back, survivors=survivors)) > 0
 
 
-def _admitting_after_the_last_store_lagged(fleet: RealFleet, frozen: tuple[str, ...]) -> int:
+def _admitting_after_two_stores_lagged(fleet: RealFleet, frozen: tuple[str, ...]) -> int:
     world, nodes = fleet.world, fleet.processes
-    for name in (*STORES[1:], MEMBERS[0]):
+    for name in (STORES[2], MEMBERS[0]):
         fleet.kill(name)
     for name in frozen:
         nodes[name].freezes += 1
@@ -170,10 +170,8 @@ def _admitting_after_the_last_store_lagged(fleet: RealFleet, frozen: tuple[str, 
 
 
 @pytest.mark.parametrize("frozen", [STORES[:1], MEMBERS[1:]])
-def test_the_last_store_vouches_after_a_break_if_most_of_etcd_ran_on(
-    frozen: tuple[str, ...],
-) -> None:
-    assert play(partial(_admitting_after_the_last_store_lagged, frozen=frozen)) > 0
+def test_the_last_two_stores_vouch_after_a_break(frozen: tuple[str, ...]) -> None:
+    assert play(partial(_admitting_after_two_stores_lagged, frozen=frozen)) > 0
 
 
 def _have_the_relays_ask_as_a_publisher_does(fleet: RealFleet) -> int:
@@ -438,10 +436,10 @@ def test_what_rots_between_its_building_and_the_swap_is_never_activated(in_heade
 def _stores_that_look_for_a_slow_leader_once_etcd_is_silent(fleet: RealFleet) -> set[str]:
     looked = set[str]()
 
-    async def note(_: Tethers) -> None:
+    async def note(_: SlowMembers) -> None:
         looked.add(fleet.world.current.name)
 
-    with patch.object(Tethers, "replace_slow_leader", note):
+    with patch.object(SlowMembers, "replace_slow_leader", note):
         fleet.network.troubles.append(Trouble(frozenset(STORES), frozenset(MEMBERS)))
         fleet.world.run(5)
     return looked

@@ -2,6 +2,8 @@
 
 import asyncio
 import errno
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 from unittest.mock import patch
 
@@ -12,11 +14,9 @@ from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from tests.simulation.wire import Reply, Request
 from tests.simulation.world import Trouble
-from weightrelay.log.etcd import process_of
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol.log import LogState
 from weightrelay.storage.stores import Stores
-from weightrelay.store.reader import Reader
 
 
 def _wipe(fleet: RealFleet, store: str) -> None:
@@ -49,7 +49,9 @@ def test_publish_does_not_return_a_version_whose_commit_was_lost() -> None:
     assert play(_lose_a_commit_that_no_store_has_read) == (0, 1)
 
 
-def _publish_while_marks_cannot_be_written(fleet: RealFleet) -> tuple[bool, bool]:
+@contextmanager
+def _two_stores_failing_to_save(fleet: RealFleet) -> Iterator[None]:
+    """They still answer the first store, which can therefore sign reads and confirm nothing."""
     write = HighWaterMark._write
 
     def fail_on_two(*arguments: Any) -> None:
@@ -57,8 +59,13 @@ def _publish_while_marks_cannot_be_written(fleet: RealFleet) -> tuple[bool, bool
             raise OSError(errno.EIO, "Input/output error")
         write(*arguments)
 
-    fleet.world.run(2)
     with patch.object(HighWaterMark, "_write", fail_on_two):
+        yield
+
+
+def _publish_while_marks_cannot_be_written(fleet: RealFleet) -> tuple[bool, bool]:
+    fleet.world.run(2)
+    with _two_stores_failing_to_save(fleet):
         meanwhile = _publishes_within(fleet, 60)
     return meanwhile, _publishes_within(fleet, 60)
 
@@ -159,27 +166,29 @@ def _admitted(fleet: RealFleet) -> list[int | None]:
     return versions
 
 
-def _commit_beside_the_last_store(fleet: RealFleet) -> list[list[int | None]]:
-    """How far behind the head each worker admits: at first, and when a second store is back."""
+def _commit_what_one_store_alone_can_save(fleet: RealFleet) -> list[list[int | None]]:
+    """How far behind the head each worker admits: at first, and once the others can save it."""
     _end_the_pins(fleet)
-    world, ledger, behind = fleet.world, fleet.ledger, []
+    world, ledger = fleet.world, fleet.ledger
     head, fleet.publishing = ledger.head + 1, False
-    for store in STORES[1:]:
-        fleet.kill(store)
-    assert world.run_until(lambda: ledger.head == head, 10)
-    for name in (TRAINERS[0], *fleet.relays, fleet.workers[1]):
-        fleet.kill(name)
-    for names in ((*fleet.relays, fleet.workers[1]), STORES[1:2]):
-        for name in names:
-            fleet.start(name)
+
+    def behind() -> list[int | None]:
         world.run(30)
-        behind.append([version and head - version for version in _admitted(fleet)])
-    return behind
+        return [version and head - version for version in _admitted(fleet)]
+
+    with _two_stores_failing_to_save(fleet):
+        assert world.run_until(lambda: ledger.head == head, 10)
+        for name in (TRAINERS[0], *fleet.relays, fleet.workers[1]):
+            fleet.kill(name)
+        for name in (*fleet.relays, fleet.workers[1]):
+            fleet.start(name)
+        at_first = behind()
+    return [at_first, behind()]
 
 
 def test_workers_serve_on_and_activate_nothing_that_only_one_store_has_saved() -> None:
     """The worker that has restarted can't know that it had not served it, so it waits."""
-    assert play(_commit_beside_the_last_store) == [[1, None], [0, 0]]
+    assert play(_commit_what_one_store_alone_can_save) == [[1, None], [0, 0]]
 
 
 def _part_the_relays_store_from_the_others(fleet: RealFleet) -> float:
@@ -217,28 +226,48 @@ def test_a_commit_is_confirmed_only_once_most_members_have_applied_it() -> None:
     assert play(_publish_while_one_member_alone_has_applied_it) == (False, True)
 
 
-def _roll_back_behind_a_proxy(fleet: RealFleet) -> list[int | None]:
-    """The members start again, and no connection to them breaks."""
+def _resume_etcd_from_a_snapshot(fleet: RealFleet) -> tuple[float, list[int | None]]:
+    """The members lose a commit within seconds, and no connection to them breaks."""
+    _end_the_pins(fleet)
     world, sleepers = fleet.world, [STORES[0], *fleet.relays, *fleet.workers]
-    world.run(2)
-    backup = fleet.log_history[-1]
+    backup, began_s = fleet.log_history[-1], world.now_s
     for name in sleepers:
         fleet.processes[name].freezes += 1
     assert _publishes_within(fleet, 30)
     for name in (TRAINERS[0], *STORES[1:]):
         fleet.kill(name)
-    edits = fleet.log_edits
     fleet.lose_log(backup, survivors=len(MEMBERS))
-    fleet.log_edits = edits
-    fleet.starts.update(MEMBERS)
     for name in sleepers:
         world.thaw(fleet.processes[name])
+    age_s = world.now_s - began_s
     world.run(30)
-    return _admitted(fleet)
+    return age_s, _admitted(fleet)
 
 
-def test_a_proxy_cannot_hide_from_the_last_store_that_etcd_started_again() -> None:
-    assert play(_roll_back_behind_a_proxy) == [None, None]
+def test_a_member_that_was_resumed_from_a_recent_snapshot_is_noticed() -> None:
+    age_s, admitted = play(_resume_etcd_from_a_snapshot)
+    assert age_s < 10
+    assert admitted == [None, None]
+
+
+def _lose_two_stores_and_regain_one(fleet: RealFleet) -> tuple[list[bool], list[bool], str]:
+    world = fleet.world
+    for store in STORES[1:]:
+        fleet.kill(store)
+    world.run(fleet._cluster.settings.lease_s)
+    at_the_lease = _admitted(fleet)
+    fleet.refusals.clear()
+    world.run(10)
+    reasons = str(fleet.refusals)
+    fleet.start(STORES[1])
+    world.run(10)
+    return list(map(bool, at_the_lease)), list(map(bool, _admitted(fleet))), reasons
+
+
+def test_workers_refuse_while_two_stores_are_down_and_say_why() -> None:
+    alone, with_two, reasons = play(_lose_two_stores_and_regain_one)
+    assert (alone, with_two) == ([False, False], [True, True])
+    assert "a lone store signs no read of the head" in reasons
 
 
 def _wake_a_worker_beside_an_unconfirmed_head(fleet: RealFleet) -> list[int | None]:
@@ -246,12 +275,11 @@ def _wake_a_worker_beside_an_unconfirmed_head(fleet: RealFleet) -> list[int | No
     sleeper.freezes += 1
     _end_the_pins(fleet)
     head, fleet.publishing = ledger.head + 1, False
-    for store in STORES[1:]:
-        fleet.kill(store)
-    assert world.run_until(lambda: ledger.head == head, 10)
-    world.run(10)
-    world.thaw(sleeper)
-    world.run(60)
+    with _two_stores_failing_to_save(fleet):
+        assert world.run_until(lambda: ledger.head == head, 10)
+        world.run(10)
+        world.thaw(sleeper)
+        world.run(60)
     return [version and head - version for version in _admitted(fleet)]
 
 
@@ -293,42 +321,3 @@ def _refusals_while_etcd_has_no_leader(fleet: RealFleet) -> dict[str, str]:
 
 def test_two_split_votes_in_a_row_cost_no_rollout() -> None:
     assert play(_refusals_while_etcd_has_no_leader) == {}
-
-
-def _count_fetches_of_metrics(fleet: RealFleet) -> int:
-    fleet.publishing = False
-    fleet.world.run(10)
-    with patch("weightrelay.log.tethers.process_of", wraps=process_of) as fetch:
-        fleet.world.run(30)
-    return fetch.call_count
-
-
-def test_an_idle_store_does_not_fetch_etcd_s_metrics() -> None:
-    assert play(_count_fetches_of_metrics) == 0
-
-
-def _lose_two_stores_once_the_third_says_it_can_stand_alone(fleet: RealFleet) -> list[int | None]:
-    world, readers = fleet.world, dict[str, Reader]()
-    fleet.publishing = False
-    world.run(10)
-
-    async def watched(reader: Reader) -> None:
-        await reader.vouch()
-        readers[world.current.name] = reader
-        await asyncio.sleep(1)
-
-    fleet.kill(STORES[0])
-    with patch.object(Reader, "poll", watched):
-        fleet.start(STORES[0])
-        for _ in range(1000):
-            world.run(0.01)
-            if STORES[0] in readers and not readers[STORES[0]].needs_a_second:
-                break
-    for store in STORES[1:]:
-        fleet.kill(store)
-    world.run(30)
-    return _admitted(fleet)
-
-
-def test_a_restarted_store_says_that_it_can_stand_alone_only_once_it_can() -> None:
-    assert all(play(_lose_two_stores_once_the_third_says_it_can_stand_alone))

@@ -36,7 +36,7 @@ from weightrelay.net.hedging import Patience, Sources
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.holder import Holder
 from weightrelay.protocol.log import LogState, check_follows
-from weightrelay.protocol.manifest import Entry, Natural
+from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.reports import ALARMED, NO_MAJORITY
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import cancel
@@ -68,8 +68,6 @@ class _Unfit(Unavailable):
 class _Pair(msgspec.Struct):
     value: bytes
     mod_revision: str
-    create_revision: str = ""
-    version: Natural = 0  # how often it has been written
 
 
 class _Nothing(msgspec.Struct):
@@ -116,9 +114,6 @@ class Sighting(NamedTuple):
     cluster_id: str
     member: str
     state: LogState
-    created: str | None  # the revision at which the record was, if there is one
-    # Each change writes the record once, so this moves only if it is put back by hand.
-    extra_writes: int
 
 
 class Log:
@@ -189,7 +184,7 @@ class Log:
             return sighting
 
         try:
-            return await from_most(map(ask, self._members.addresses))
+            return await _from_most(map(ask, self._members.addresses))
         except Unavailable:
             if len(refusals) > len(self._members.addresses) // 2:
                 raise refusals[0] from None
@@ -385,7 +380,7 @@ class Log:
         return _key(self._name, key)
 
 
-async def from_most(asks: Iterable[Awaitable[Sighting]]) -> list[LogState]:
+async def _from_most(asks: Iterable[Awaitable[Sighting]]) -> list[LogState]:
     """Given a question to each member, the answers of a majority."""
     reads, trouble = list(map(asyncio.ensure_future, asks)), "they are not several of one cluster"
     clusters = defaultdict[str, dict[str, LogState]](dict)  # each by member
@@ -413,10 +408,9 @@ async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sightin
                 state = decode_state(pair.value)
             except BadLog:
                 raise Unavailable(DAMAGED) from None
-            extra_writes = pair.version - state.revision
-            return Sighting(cluster, member, state, pair.create_revision, extra_writes)
+            return Sighting(cluster, member, state)
         case _Range({"cluster_id": cluster, "member_id": member}, []):
-            return Sighting(cluster, member, LogState(cluster_name), None, 0)
+            return Sighting(cluster, member, LogState(cluster_name))
     raise Unavailable("that is not an answer of etcd's")
 
 
@@ -446,17 +440,6 @@ async def hand_over(post: PostWithHeaders, successor: str) -> None:
     """Only the leader takes this. It tries for a second, but unless told would wait for ever."""
     briefly = partial(post, headers={"Grpc-Timeout": "1S"})
     await _call(briefly, "maintenance/transfer-leadership", {"targetID": successor}, _Nothing)
-
-
-async def process_of(post: Post) -> bytes:
-    """Tells one run of a member from the next. It is a time of day, but is only ever compared."""
-    try:
-        found = re.search(rb"^process_start_time_seconds (\S+)", await post("/metrics", b""), re.M)
-    except WeightRelayError as error:
-        raise Unavailable(str(error)) from None
-    if found is None:
-        raise Unavailable("the member doesn't say when it started")
-    return bytes(found[1])
 
 
 async def _call(post: Post, verb: str, arguments: object, kind: type[V]) -> V:

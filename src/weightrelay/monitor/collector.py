@@ -174,7 +174,9 @@ class StatusCollector:
             async with asyncio.timeout(TIMEOUT_S):
                 return await self._stores.read_head()
         except TimeoutError:
-            raise Unavailable("no store could read it from etcd in time") from None
+            raise Unavailable(
+                "no store could read it from etcd, and check it with a second store, in time"
+            ) from None
 
     def _member(self, address: str, reports: list[LogReport]) -> NodeReport:
         """Only the stores and the trainer have keys for etcd."""

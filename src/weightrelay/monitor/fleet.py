@@ -13,7 +13,7 @@ from rich.filesize import decimal
 
 from weightrelay.protocol.keeps import MAX_KEEPS, name_keeps
 from weightrelay.protocol.manifest import Natural
-from weightrelay.protocol.reports import RESTARTING, printable
+from weightrelay.protocol.reports import LONE_STORE, RESTARTING, printable
 from weightrelay.storage.stores import COPIES
 
 LATE_S = 20.0  # of the 30 s in which a connected worker is to serve a version
@@ -78,7 +78,7 @@ class StoreReport(DiskReport, kw_only=True):
     keeps: list[int] = []  # the versions that `keep` holds, as far as it has read the log
     lacking_keeps: list[int] = []  # of those, on its disk or in the bucket
     is_rotting: bool = False  # It has found damage, and can't yet say that all the rest is whole.
-    needs_a_second: bool = False  # It can't yet vouch for the head without another store.
+    needs_a_second: bool = False  # It signs no read of the head, since no second store answers it.
     compaction_shortfall_bytes: Natural = 0
     bucket_place: str | None = None  # as of its start, if it answers
     bucket_version: int = 0  # the newest that it has found whole in the bucket, if there is one
@@ -335,6 +335,8 @@ def _risks_to_versions(fleet_status: FleetStatus) -> Iterator[Risk]:
 
 
 def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
+    if alone := [store for store in fleet_status.stores if store.needs_a_second]:
+        yield Risk("fresh", f"no second store answers {_names(alone)}, and {LONE_STORE}")
     for region in fleet_status.regions:
         relays = [relay for relay in fleet_status.relays if relay.region == region.name]
         down = [relay for relay in relays if relay.state != "up"]

@@ -49,7 +49,7 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
         if store.lacking_keeps and not store.lacks_room_for_older:
             yield f"{store.name} is still copying the kept version {store.lacking_keeps[0]}"
         if store.needs_a_second:
-            yield f"{store.name} can't yet vouch for the head without another store"
+            yield f"{store.name} can't vouch for the head, as no second store answers it"
         if store.bucket_trouble:
             yield f"{store.name} can't use the bucket: {store.bucket_trouble}"
         elif fleet_status.bucket and (

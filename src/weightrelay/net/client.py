@@ -156,9 +156,9 @@ class Client:
             raise Unavailable(f"{address}: no answer in time")
         return reply.result()
 
-    def apart(self, address: str, sockets: aiohttp.SocketFactoryType) -> PostWithHeaders:
+    def apart(self, address: str) -> PostWithHeaders:
         """For requests that share no connection with any others, and have no timeout."""
-        self._pools.append(pool := _ConnectionPool(sockets, self._resolver))
+        self._pools.append(pool := _ConnectionPool(make_socket, self._resolver))
         return lambda path, body, headers=None: self._send(
             pool, address, "POST", path, body, None, _SMALL_REPLY_BYTES, headers
         )

@@ -17,6 +17,7 @@ from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.weights.parts import MAX_PATTERN_LENGTH
 
 MAX_TEXT = 300
+LONE_STORE = "a lone store signs no read of the head: start a second store, or let the two connect"
 MAX_WORD = 64
 MAX_REPORT_BYTES = 32 << 20
 MEMBER_TIMEOUT_S = 1.2  # for which a store that is asked for its report waits for a member of etcd

@@ -19,7 +19,7 @@ from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import BadLog, Missing, NoSpace, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.log.tethers import Tethers
+from weightrelay.log.slow_members import SlowMembers
 from weightrelay.log.trimming import TRIM_EVERY, trim_if_filling
 from weightrelay.net.access import Routes
 from weightrelay.net.client import Client
@@ -84,8 +84,8 @@ class Store:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._node, self._name, self._client, self._keys = node, node.name, client, client.keys
         self._boot_id = " ".join([boot_id(), *file_servers(folder)])
-        self._tethers = Tethers(cluster, client)
-        log = Log(cluster, client, cluster.stores.index(node), self._tethers.is_lagging)
+        self._slow_members = SlowMembers(cluster, client)
+        log = Log(cluster, client, cluster.stores.index(node), self._slow_members.is_lagging)
         self._high_water = HighWaterMark(
             cluster.cluster, folder, of_store=True, has_bucket=bool(cluster.bucket)
         )
@@ -99,7 +99,7 @@ class Store:
             log,
             self._high_water,
             Stores(cluster, client),
-            self._tethers,
+            self._slow_members,
             has_bucket=bucket is not None,
             account=self._history.account_of(self._high_water.seen.version),
         )
@@ -183,7 +183,7 @@ class Store:
             forever("check deadlines", self._fetcher.tick),
             forever("announce to stores", self._for_stores.send_announcements),
             forever("announce to relays", self._for_relays.send_announcements),
-            forever("watch etcd's members", self._tethers.keep),
+            forever("watch etcd's members", self._slow_members.watch),
             forever("replace a slow leader of etcd", self._reader.watch_the_leader),
             self._on_change("collect garbage", disk, replicator.collect),
             self._on_change("repair", disk, self._repair_disk),

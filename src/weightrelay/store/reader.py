@@ -2,13 +2,13 @@
 
 etcd can lose commits, and a store may have missed them, however briefly it looked away. But one of
 any two stores has seen each confirmed commit (`store/witness.py`). So every read that is signed for
-workers is checked against a second store's mark. With no second store, etcd's members must show
-that they have run ever since the last such check (`log/tethers.py`).
+workers is checked against a second store's mark. A lone store signs no such read, because etcd's
+members can be resumed from a snapshot without any sign of it in their answers.
 """
 
 import asyncio
 import math
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -17,22 +17,21 @@ from weightrelay.config import Settings
 from weightrelay.errors import BadLog, OtherLog, Unavailable, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.log.tethers import PROMPT_S, Tethers
+from weightrelay.log.slow_members import PROMPT_S, SlowMembers
 from weightrelay.protocol.freshness import read_period_s
 from weightrelay.protocol.log import LogState, check_follows, commit_prepared
 from weightrelay.protocol.messages import Mark
-from weightrelay.protocol.reports import OPEN_VERSIONS, Publication
+from weightrelay.protocol.reports import LONE_STORE, OPEN_VERSIONS, Publication
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import SingleFlight, first_of
+from weightrelay.runtime.tasks import SingleFlight
 from weightrelay.storage.stores import Stores
 from weightrelay.store.forks import ForkCheck
 
 _READY_S = 5.0
 _SLOW_LOG_S = 2.0  # with no prompt read, though one is begun every second
 _SECOND_TIMEOUT_S = 2.0
-_SECOND_HEAD_START_S = 0.15  # A second store's word is better: it assumes nothing of etcd.
 _CONFIRM_TIMEOUT_S = 4.0
 _CONFIRMING_S = 0.5  # For so long after a commit, a read waits for it to be confirmed.
 
@@ -45,7 +44,7 @@ class Reader:
         log: Log,
         high_water: HighWaterMark,
         stores: Stores,
-        tethers: Tethers,
+        slow_members: SlowMembers,
         has_bucket: bool = False,
         account: Publication | None = None,
     ) -> None:
@@ -55,13 +54,10 @@ class Reader:
         self._log = log
         self._high_water = high_water
         self._stores = stores
-        self._tethers = tethers
+        self._slow_members = slow_members
         self._has_bucket = has_bucket
         self._period_s = min(1.0, read_period_s(settings.lease_s))
-        self._checked_at_s = -math.inf  # Its mark includes all that was confirmed before then.
-        self._asking_etcd = SingleFlight[int, list[LogState]]()
-        self._etcd_turn = asyncio.Lock()
-        self._etcd_round = 0
+        self._alone_at_s = -math.inf  # when no second store answered, unless one has since
         self._confirmed = Recent[int, str](OPEN_VERSIONS)  # each version's hash
         self._catching_up = SingleFlight[None, None]()
         # A disk that has a mark may be an old one. One that has none must hear from all anyway.
@@ -95,8 +91,8 @@ class Reader:
 
     @property
     def needs_a_second(self) -> bool:
-        """Whether it would refuse without the other stores, as it does just after its start."""
-        return not self._tethers.are_tied_since(self._checked_at_s)
+        """Tells whether this store is refusing reads because no second store answers it."""
+        return now_s() - self._alone_at_s < _READY_S
 
     async def compare_marks(self) -> None:
         """Once with each other store, as soon as that is in reach."""
@@ -105,18 +101,14 @@ class Reader:
 
     async def vouch(self) -> LogState:
         """Includes every commit that was confirmed before the call. It needs no disk."""
-        asked_at_s = now_s()
         await self._compare_first()
         state = await self._read()
         await self.catch_up()
-        is_alone = asyncio.Event()
-        marks = await first_of(self._ask_a_second(is_alone), self._ask_etcd(is_alone))
-        if any(mark.is_after(state) for mark in marks):  # The log may just have moved on.
+        mark = await self._ask_a_second()
+        if mark.is_after(state):  # The log may just have moved on.
             self._log.doubt()
             state = await self._read()
-        for mark in marks:
-            check_follows(state, mark)
-        self._checked_at_s = max(self._checked_at_s, asked_at_s)
+        check_follows(state, mark)
         # A slow read was checked only against what had been seen when it was issued.
         return state.or_later(self._high_water.seen)
 
@@ -127,7 +119,7 @@ class Reader:
     async def watch_the_leader(self) -> None:
         await asyncio.sleep(PROMPT_S / 2)
         if now_s() - self._prompt_at_s > _SLOW_LOG_S:
-            await self._tethers.replace_slow_leader()
+            await self._slow_members.replace_slow_leader()
 
     async def confirm_the_head(self) -> None:
         """The publisher does the same, but may die first, or be out of this store's reach."""
@@ -213,37 +205,19 @@ class Reader:
                 f" them, with an empty disk if one is lost for good; {error}"
             ) from None
 
-    async def _ask_a_second(self, is_alone: asyncio.Event) -> list[LogState]:
-        async def ask() -> Mark:
-            try:
-                return await self._stores.second_mark(but=self._name, own=self._high_water.seen)
-            except Unavailable:
-                is_alone.set()
-                raise
+    async def _ask_a_second(self) -> LogState:
+        def ask() -> Awaitable[Mark]:
+            return self._stores.second_mark(but=self._name, own=self._high_water.seen)
 
-        mark = await retry(ask, _SECOND_TIMEOUT_S)
+        try:
+            mark = await retry(ask, _SECOND_TIMEOUT_S)
+        except Unavailable as error:
+            self._alone_at_s = now_s()
+            raise Unavailable(f"{LONE_STORE} ({error})") from None
+        self._alone_at_s = -math.inf
         if mark.is_confirmed and mark.seen.head:
             self.note_confirmed(mark.seen.version, mark.seen.head.hash)
-        return [mark.seen]
-
-    async def _ask_etcd(self, is_alone: asyncio.Event) -> list[LogState]:
-        """All who come while one round of questions is out share the next."""
-
-        async def ask() -> list[LogState]:
-            async with self._etcd_turn:
-                self._etcd_round += 1
-                try:
-                    async with asyncio.timeout(_SECOND_TIMEOUT_S):
-                        return await self._tethers.read(self._checked_at_s, _SECOND_TIMEOUT_S)
-                except TimeoutError:
-                    raise Unavailable("too few of etcd's members answer") from None
-
-        head_start_s = self._log.patience.at_least(_SECOND_HEAD_START_S)
-        await first_of(asyncio.sleep(head_start_s), is_alone.wait())
-        # A failure here would end the wait for a second store too, so this gives up later.
-        return await retry(
-            lambda: self._asking_etcd.join(self._etcd_round, ask), 2 * _SECOND_TIMEOUT_S
-        )
+        return mark.seen
 
     async def _read(self) -> LogState:
         try:
