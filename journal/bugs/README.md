@@ -375,6 +375,7 @@
 - [x-mamba-2-dies-of-a-long-prompt](x-mamba-2-dies-of-a-long-prompt.md): On a CPU, one long prompt killed vLLM for a Mamba-2 model
 - [x-vllm-gives-a-barred-token](x-vllm-gives-a-barred-token.md): vLLM gave a token that the request had barred
 - [k80-a-dropped-sharded-publisher](k80-a-dropped-sharded-publisher.md): A sharded publisher that was dropped logged an unexpected error (K80)
+- [x-a-name-was-taken-for-an-identity](x-a-name-was-taken-for-an-identity.md): a reader attached to the worker of another cluster of the same name
 - [j7-a-short-request-runs-again](j7-a-short-request-runs-again.md): J7, a request that only seemed short is drawn again, which favours short replies
 - [t40-cut-chats-lose-their-tokens](t40-cut-chats-lose-their-tokens.md): T40, cut chats with `top_logprobs` lost their tokens
 - [t47-a-model-split-in-several-ways](t47-a-model-split-in-several-ways.md): T47, a relay sent over 4 copies if its region split the model in several ways

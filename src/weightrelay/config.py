@@ -180,6 +180,8 @@ class ConfigFile(_Section, frozen=True):
 
 class Cluster(_Section, frozen=True, kw_only=True):
     cluster: Name  # Unique to this cluster: nodes refuse a log that has another name.
+    # Random, from `init`. It tells this cluster from another that was given the same name.
+    id: Name | None = None
     etcd: list[Address]
     # With it `weightrelay run` starts no etcd, which saves three servers if you have them already.
     # It is off because you must then guard that etcd against empty disks yourself. Set it for an
@@ -215,6 +217,10 @@ class Cluster(_Section, frozen=True, kw_only=True):
     def members(self) -> list[str]:
         """The addresses of all but the workers, who needn't be listed."""
         return [*self.etcd, *(node.address for node in (*self.stores, *self.relays))]
+
+    def may_be(self, name: str, id: str | None) -> bool:
+        """Returns False if this name or id proves another cluster. An older file has no id."""
+        return name == self.cluster and (id == self.id or None in (id, self.id))
 
     @property
     def members_tag(self) -> int:

@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 from collections.abc import Iterator
+from pathlib import Path
 from unittest.mock import patch
 
 import msgspec
@@ -19,9 +20,10 @@ from tests.net.test_client import plain_client
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.compatibility import HEADERS, OtherRelease
+from weightrelay.net.membership import with_members
 from weightrelay.release import PROTOCOL, RELEASE
 from weightrelay.worker.attachment import Attachment
-from weightrelay.worker.grants import Grant, socket_path
+from weightrelay.worker.grants import Grant, Greeting, socket_path
 
 WORKER = "us-worker-1"
 (HEADER,) = HEADERS
@@ -90,6 +92,33 @@ def test_a_reader_of_another_release_gets_no_pin(local: LocalCluster) -> None:
         with link.makefile("rb") as lines:
             taken_for_the_grant = msgspec.json.decode(lines.readline(), type=Grant)
     assert "incompatible releases" in str(taken_for_the_grant.refusal)
+
+
+def test_a_reader_gets_no_pin_from_another_cluster_of_the_same_name(
+    local: LocalCluster, tmp_path: Path
+) -> None:
+    own, config = local.cluster, tmp_path / "cluster.toml"
+    stores = [replace(it, address=f"b{at}.lab:1") for at, it in enumerate(own.stores)]
+    config.write_text(
+        replace(own, etcd=["b0.lab:2"], stores=stores, relays=[], workers=[]).to_toml()
+    )
+    worker = weightrelay.attach(config, WORKER)
+    with pytest.raises(weightrelay.Stale, match="belongs to another cluster"), worker.pin():
+        pass
+    # The same reader goes on if its file says that the servers have moved, even all but one.
+    config.write_text(replace(own, etcd=["b0.lab:2"], stores=stores).to_toml())
+    with worker.pin() as weights:
+        assert weights.version == 1
+
+
+def test_a_name_or_an_id_tells_clusters_apart_whose_servers_have_the_same_addresses(
+    local: LocalCluster,
+) -> None:
+    own = replace(local.cluster, id="1")
+    others = [replace(own, id="2"), replace(own, cluster="other"), replace(own, id=None), own]
+    assert [Greeting.of(own).is_of(it) for it in others] == [False, False, True, True]
+    with pytest.raises(weightrelay.BadConfig, match="that of another cluster"):
+        with_members(own, others[0], None)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")

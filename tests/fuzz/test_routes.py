@@ -64,7 +64,7 @@ from weightrelay.protocol.restarts import Restart
 from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.storage import requests
 from weightrelay.weights.header import encode_header
-from weightrelay.worker.grants import GREETING, socket_path
+from weightrelay.worker.grants import Greeting, socket_path
 
 STORE, RELAY, WORKER = "store-1", "us-relay-1", "us-worker-1"
 SEGMENTS = ["..", "%2e%2e", "..%2fseen", "%2fetc%2fpasswd", "%00", "%ff", "9" * 19, "k0", "p999"]
@@ -468,7 +468,9 @@ def test_no_grant_harms_a_reader_or_leads_it_out_of_the_worker_s_folder(data: by
 
         def answer() -> None:
             with server.accept()[0] as link:
-                link.sendall(GREETING + b"\n" + line + b"\nsound\n")
+                link.sendall(
+                    msgspec.json.encode(Greeting.of(cluster)) + b"\n" + line + b"\nsound\n"
+                )
 
         threading.Thread(target=answer, daemon=True).start()
         with (

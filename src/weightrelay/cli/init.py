@@ -1,3 +1,4 @@
+import secrets
 import shlex
 from collections import Counter
 from pathlib import Path
@@ -79,6 +80,7 @@ def run(
     ports = {role: port + port_offset for role, port in PORTS.items()}
     text = Cluster(
         cluster=name,
+        id=secrets.token_hex(8),
         etcd=_addresses(etcd, (PORTS if own_etcd else ports)["etcd"]),
         own_etcd=own_etcd,
         worker_port=ports["worker"],

@@ -9,7 +9,13 @@ from weightrelay.errors import BadConfig
 from weightrelay.local.folder import locked
 from weightrelay.local.processes import Processes
 from weightrelay.machine.announcing import say_failed
-from weightrelay.machine.data import RUNNING, check_outside, in_home, load_for_machine
+from weightrelay.machine.data import (
+    RUNNING,
+    check_outside,
+    claim_default_root,
+    in_home,
+    load_for_machine,
+)
 from weightrelay.machine.folders import CONFIG, Machine, read_machine
 from weightrelay.machine.roles import check_ports, servers, workers
 from weightrelay.machine.supervisor import Role, Supervisor
@@ -72,6 +78,8 @@ def _supervise(
     # A worker of one version may have the live worker's name, but never its address.
     lock = root / RUNNING / (machine.host or roles[0].addresses[0])
     try:
+        if is_default:
+            claim_default_root(cluster)
         make_folder(lock)
     except OSError as error:
         raise BadConfig(f"can't use {root}: {error.strerror}; give another --data-root") from None

@@ -28,6 +28,24 @@ def in_home(cluster: Cluster) -> Path:
     return Path(state, "weightrelay", cluster.cluster).expanduser().absolute()
 
 
+def claim_default_root(cluster: Cluster) -> None:
+    """Marks the default root with the cluster's id, and refuses a root that has another mark.
+
+    That root is found by the cluster's name alone. A second cluster of that name would otherwise
+    start on the first one's log and versions. Raises OSError if the root can't be written.
+    """
+    if cluster.id is None:
+        return
+    own = in_home(cluster) / f"cluster-{cluster.id}.id"
+    if others := sorted(set(own.parent.glob("cluster-*.id")) - {own}):
+        raise BadConfig(
+            f"{own.parent} has the data of another cluster that is called {cluster.cluster!r}:"
+            f" give this one another name or --data-root, or delete {others[0].name} to use it"
+        )
+    make_folder(own.parent)
+    own.touch()
+
+
 def check_outside(folder: Path, places: Iterable[Path]) -> None:
     """A machine's folder may be shared or read-only, and operators replace it."""
     for place in places:

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from aiohttp import web
 from aiohttp.typedefs import Middleware
 
+from weightrelay.config import Cluster
 from weightrelay.errors import Declined
 from weightrelay.net.access import Handler
 from weightrelay.net.refusals import refusal
@@ -17,7 +18,7 @@ from weightrelay.runtime.logging import logger
 
 _HEADER = "Weightrelay"  # It is short, since a slow link carries it with every message.
 HEADERS = {_HEADER: str(PROTOCOL)}
-CLUSTER_HEADER = "Weightrelay-Cluster"
+CLUSTER_HEADER, CLUSTER_ID_HEADER = "Weightrelay-Cluster", "Weightrelay-Cluster-Id"
 
 
 class OtherRelease(Declined):
@@ -51,12 +52,13 @@ def for_this_protocol(handler: Handler) -> Handler:
     return check
 
 
-def for_this_cluster(name: str) -> Middleware:
+def for_this_cluster(cluster: Cluster) -> Middleware:
     """Without keys, nothing else shows that an address has passed to another cluster's node."""
 
     @web.middleware
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if request.headers.get(CLUSTER_HEADER, name) != name:
+        name = request.headers.get(CLUSTER_HEADER, cluster.cluster)
+        if not cluster.may_be(name, request.headers.get(CLUSTER_ID_HEADER)):
             error = Declined("this node belongs to another cluster")
             return refusal(request, web.HTTPMisdirectedRequest.status_code, error)
         return await handler(request)

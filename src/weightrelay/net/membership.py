@@ -40,8 +40,9 @@ async def follow(cluster: Cluster, node: Node | None) -> AsyncIterator[Cluster]:
 def with_members(cluster: Cluster, edited: Cluster, node: Node | None) -> Cluster:
     """Everything else in the file waits for a restart. So does a node's bucket, but not the
     monitor's, which only compares it with the stores'."""
-    if edited.cluster != cluster.cluster:
-        raise BadConfig(f"the file is that of cluster {edited.cluster!r}: put this one's back")
+    if not cluster.may_be(edited.cluster, edited.id):
+        other = f"{'another ' * (edited.cluster == cluster.cluster)}cluster {edited.cluster!r}"
+        raise BadConfig(f"the file is that of {other}: put this one's back")
     if node and _is_member(node, cluster) and not _is_member(node, edited):
         raise BadConfig(f"the file no longer has {node.name} at {node.address}: stop this node")
     if isinstance(node, RegionNode) and not edited.relays_of(node.region):

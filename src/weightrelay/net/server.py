@@ -63,7 +63,7 @@ async def serving(
     http_logger = logging.getLogger("aiohttp.server.weightrelay")
     http_logger.addFilter(_is_our_fault)
     app = make_app(node, keys, service)
-    app.middlewares.append(for_this_cluster(cluster.cluster))
+    app.middlewares.append(for_this_cluster(cluster))
     runner = web.AppRunner(
         app,
         handler_cancellation=True,

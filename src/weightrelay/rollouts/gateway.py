@@ -15,7 +15,7 @@ import msgspec
 from weightrelay.client.progress import LINES, End, Line, Progress
 from weightrelay.client.trust import worker_tls
 from weightrelay.errors import BadConfig, Rejected, Unavailable
-from weightrelay.net.compatibility import CLUSTER_HEADER
+from weightrelay.net.compatibility import CLUSTER_HEADER, CLUSTER_ID_HEADER
 from weightrelay.net.transport import make_socket
 from weightrelay.rollouts.balancer import LOST_S
 from weightrelay.runtime.threads import DaemonThread
@@ -69,9 +69,10 @@ class Credentials:
             raise BadConfig(f"can't load {trust_path} ({error}): {advice}") from None
 
 
-def open_session(cluster_name: str) -> aiohttp.ClientSession:
+def open_session(cluster_name: str, cluster_id: str | None = None) -> aiohttp.ClientSession:
+    by_id = {CLUSTER_ID_HEADER: cluster_id} if cluster_id else {}
     return aiohttp.ClientSession(
-        headers={CLUSTER_HEADER: cluster_name},
+        headers={CLUSTER_HEADER: cluster_name} | by_id,
         connector=aiohttp.TCPConnector(limit=0, socket_factory=_make_socket),
         timeout=aiohttp.ClientTimeout(connect=LOST_S),
     )

@@ -66,7 +66,10 @@ class Workers:
         options.setdefault("model", cluster.engine.model if cluster.engine else "policy")
         options |= {"min_weights_version": min_version, "max_tokens": max_tokens}
         keys = Keyring.any_of(cluster, Role.TRAINER, Role.OPERATOR)
-        async with Client(cluster, keys) as client, open_session(cluster.cluster) as session:
+        async with (
+            Client(cluster, keys) as client,
+            open_session(cluster.cluster, cluster.id) as session,
+        ):
             return await _Batch(client, session, options, self._patience_s).run(list(prompts))
 
 

@@ -270,7 +270,7 @@ class Attachment:
     """Gives any number of pins, to any number of threads."""
 
     def __init__(self, cluster: Cluster, worker_name: str) -> None:
-        self._name = worker_name
+        self._cluster, self._name = cluster, worker_name
         self._folder = cluster.shm_dir(worker_name)
         self._timeout_s = cluster.settings.lease_s + 5
         self._trusted_users = {0, os.geteuid(), _user_id(cluster.security.worker_user)}
@@ -392,9 +392,23 @@ class Attachment:
                 f"{self._folder} is user {min(strangers)}'s: remove it, or if the worker runs as"
                 " that user, set worker_user under [security]"
             )
-        protocol = msgspec.json.decode(_read_line(link), type=Greeting).protocol
-        if protocol != PROTOCOL:
-            raise Stale(mismatch("this program", self._name, protocol))
+        greeting = msgspec.json.decode(_read_line(link), type=Greeting)
+        if greeting.protocol != PROTOCOL:
+            raise Stale(mismatch("this program", self._name, greeting.protocol))
+        if not greeting.is_of(self._cluster):
+            self._follow_members()
+        if not greeting.is_of(self._cluster):
+            raise Stale(
+                f"the worker in {self._folder} belongs to another cluster, which is called"
+                f" {greeting.cluster!r}: give each cluster its own name, or its own shm_dir"
+            )
+
+    def _follow_members(self) -> None:
+        """Reads the configuration again, since every server may have moved while a program ran."""
+        with contextlib.suppress(BadConfig):
+            edited = load_cluster(source.path) if (source := self._cluster.source) else None
+            if edited and self._cluster.may_be(edited.cluster, edited.id):
+                self._cluster = edited
 
 
 def attach(config: str | Path, worker_name: str | None = None) -> Attachment:

@@ -16,6 +16,7 @@ from typing import Annotated
 
 import msgspec
 
+from weightrelay.config import Cluster
 from weightrelay.release import PROTOCOL, mismatch
 
 SOCKET, EXACT_SOCKET, LOAN_SOCKET = "socket", "exact-socket", "loan-socket"
@@ -24,13 +25,29 @@ REVOKED = b"revoked\n"
 
 
 class Greeting(msgspec.Struct, frozen=True):
+    """Says which release and which cluster a worker is of. A reader finds the socket by names
+    alone, and two clusters on one host may have been given the same ones."""
+
     protocol: int | None = None
+    # A reader that knows of no greeting takes it for the grant, and shows this refusal.
+    refusal: str | None = None
+    cluster: str = ""
+    cluster_id: str | None = None
+    members: frozenset[str] = frozenset()
 
+    @classmethod
+    def of(cls, cluster: Cluster) -> "Greeting":
+        refusal = mismatch("the worker", "this program", None)
+        return cls(PROTOCOL, refusal, cluster.cluster, cluster.id, frozenset(cluster.members))
 
-# A reader that knows of no greeting takes it for the grant, and shows this refusal.
-GREETING = msgspec.json.encode(
-    {"protocol": PROTOCOL, "refusal": mismatch("the worker", "this program", None)}
-)
+    def is_of(self, cluster: Cluster) -> bool:
+        """Returns whether the worker belongs to this cluster.
+
+        A file that was written by hand has no id, and a copy has its original's. So the two must
+        also share a server's address. One is enough, since servers are moved one at a time.
+        """
+        shares_a_server = not self.members.isdisjoint(cluster.members)
+        return cluster.may_be(self.cluster, self.cluster_id) and shares_a_server
 
 
 class Exactly(msgspec.Struct, frozen=True):

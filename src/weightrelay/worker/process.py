@@ -54,7 +54,8 @@ async def run_worker(
             async with serving(cluster, node, client.keys, worker):
                 # Freeing buffers that are of no use takes long, so the server starts first.
                 await worker.take_up_leftovers()
-                async with serving_readers(shm_dir, worker.admission) as restore_socket:
+                readers = serving_readers(shm_dir, worker.admission, lambda: client.cluster)
+                async with readers as restore_socket:
                     try:
                         await run_and_drain(_OnHost(worker, restore_folder, restore_socket))
                     finally:

@@ -10,18 +10,19 @@ from pathlib import Path
 
 import msgspec
 
+from weightrelay.config import Cluster
 from weightrelay.errors import Rejected, Stale
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.grants import (
     EXACT_SOCKET,
-    GREETING,
     LOAN_SOCKET,
     REVOKED,
     SOCKET,
     SOUND,
     Exactly,
     Grant,
+    Greeting,
     Loan,
     socket_path,
 )
@@ -54,8 +55,8 @@ class _Granted:
 
 
 class _Readers:
-    def __init__(self, admission: Admission) -> None:
-        self._admission = admission
+    def __init__(self, admission: Admission, cluster: Callable[[], Cluster]) -> None:
+        self._admission, self._cluster = admission, cluster
         self._granted: dict[bytes, _Granted] = {}  # by token
         self.links: set[asyncio.StreamWriter] = set()
 
@@ -63,7 +64,7 @@ class _Readers:
         self, socket: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         self.links.add(writer)
-        _tell(writer, GREETING + b"\n")
+        _tell(writer, msgspec.json.encode(Greeting.of(self._cluster())) + b"\n")
         # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
             try:
@@ -107,10 +108,13 @@ class _Readers:
 
 @contextlib.asynccontextmanager
 async def serving_readers(
-    folder: Path, admission: Admission
+    folder: Path, admission: Admission, cluster: Callable[[], Cluster]
 ) -> AsyncIterator[Callable[[], Awaitable[None]]]:
-    """Gives a function that makes a socket again if it has been deleted. That ends no pin."""
-    readers = _Readers(admission)
+    """Gives a function that makes a socket again if it has been deleted. That ends no pin.
+
+    `cluster` gives the configuration with its current members.
+    """
+    readers = _Readers(admission, cluster)
 
     async def listen(name: str) -> asyncio.Server:
         with socket_path(folder, name) as path:
