@@ -34,6 +34,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [resume](resume.md): a trainer starts from its checkpoint
 - [trainers](trainers.md): taking weights as trainers have them
 - [task-pages](task-pages.md): publishers that name each other, and rollouts for a trainer
+- [own-code](own-code.md): why a trainer's own code in a model needs its word, in place of a trial that ran it
 - [policy](policy.md): which module is the policy, new steps from ranks, and a resumed trainer's rollouts
 - [lora](lora.md): an adapter beside its base, in place of a merge
 - [fp8-quantizing](fp8-quantizing.md): FP8 made in two passes, with the same bits on any ranks

@@ -337,7 +337,7 @@
 - [x-replicas-publish-half-of-the-experts](x-replicas-publish-half-of-the-experts.md): Ranks that were each other's replicas published half of the experts
 - [x-restore-with-a-machine-off](x-restore-with-a-machine-off.md): Under `run`, `restore` could not work with one machine off
 - [x-logits-changed-unseen](x-logits-changed-unseen.md): Ordinary ways to change the logits passed the trial (in part open)
-- [x-a-subclass-as-architecture](x-a-subclass-as-architecture.md): The callback names a subclass that vLLM can't start (open)
+- [x-a-subclass-as-architecture](x-a-subclass-as-architecture.md): The callback named a subclass that vLLM can't start
 - [x-a-child-s-writes-were-lost](x-a-child-s-writes-were-lost.md): A forked child lost writes to its tensors
 - [x-another-cluster-s-rollouts](x-another-cluster-s-rollouts.md): `Workers` took rollouts from another cluster's worker
 - [x-fsdp1-s-buffers](x-fsdp1-s-buffers.md): FSDP1 with BF16 buffers was refused only at its second publish

@@ -1,4 +1,4 @@
-# The callback names a subclass that vLLM can't start (open)
+# The callback named a subclass that vLLM can't start
 
 **Found by** an independent test of the clients.
 
@@ -6,9 +6,9 @@
 
 **Cause.** It took the name of the model's own class.
 
-**Fix.** It names the class in transformers, unless the configuration has a class of its own, an `auto_map`, or the subclass's name.
+**Fix.** It names the class in transformers, or in a hub's remote code, unless the configuration has a `model_type` of its own.
 
-**Still open.** A save writes that name too. It then looks like an architecture that an engine has a plugin for, which must not be served as its base.
+The first fix kept the subclass's name if the configuration had it or an `auto_map`, for engines with a plugin. But one `save_pretrained` writes that name, so plain use brought the bug back. A trainer with a plugin now gives `files=`.
 
 **Test.** `test_a_trainer_s_subclass_goes_under_the_name_that_engines_know`.
 

@@ -37,9 +37,9 @@ from tests.publisher.test_fp8 import bits
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.callback import PublishCallback
-from weightrelay.integrations.head_precision import HeadWatcher
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.publisher.torch.policy import find_policy
 from weightrelay.weights.adapter import CONFIG_TENSOR, is_adapter
 
 
@@ -509,97 +509,38 @@ def wide_tensors(local: LocalCluster, callback: PublishCallback) -> Bits:
     return {name: it for name, it in served(local, callback)[2].items() if it[0] == "float32"}
 
 
-def test_a_head_that_turns_autocast_off_is_never_rounded(launch: Launch, tmp_path: Path) -> None:
-    local, model = launch(), tiny_model(tie_word_embeddings=False)
-    model.lm_head.forward = lambda states: in_fp32(states, model.lm_head)
-    callback = PublishCallback(local.config_path)
-
-    def check() -> None:
-        assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})
-
-    make_trainer(model, tmp_path, [callback, AtSteps({0: check})], max_steps=1, bf16=True).train()
-    check()
-
-
-def test_a_head_that_the_loss_takes_in_fp32_is_not_rounded_in_this_run_or_the_next(
+def test_a_head_with_code_of_its_own_needs_the_caller_s_word_and_its_dtype(
     launch: Launch, tmp_path: Path
 ) -> None:
-    local, model = launch(), tiny_model(tie_word_embeddings=False)
+    local, model = launch(settings=QUICK), tiny_model(tie_word_embeddings=False)
+    model.lm_head.forward = lambda states: in_fp32(states, model.lm_head)
 
-    def compute_loss(_: Any, inputs: Any, **__: Any) -> Any:
-        return in_fp32(model.model(inputs["input_ids"])[0], model.lm_head).logsumexp(-1).mean()
+    def train(**options: Any) -> PublishCallback:
+        callback = PublishCallback(local.config_path, **options)
+        make_trainer(model, tmp_path, [callback], max_steps=1, bf16=True).train()
+        return callback
 
-    for _ in range(2):
-        callback = PublishCallback(local.config_path)
-        trainer = make_trainer(model, tmp_path, [callback], max_steps=1, bf16=True)
-        trainer.compute_loss = compute_loss
-        trainer.train()
-        assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})
-
-
-def test_a_product_in_compiled_code_is_seen() -> None:
-    head = torch.nn.Linear(2, 2)
-    with HeadWatcher(head) as watcher:
-        torch.compile(in_fp32, backend="aot_eager")(torch.ones(1, 2), head)
-    assert watcher.is_in_fp32
+    with pytest.raises(weightrelay.BadConfig, match="in FP32") as raised:
+        train(engines_compute_the_same=True)
+    dtype = eval(str(raised.value).partition("dtype=")[2].partition(" if ")[0])
+    with pytest.raises(BadWeights, match="engines_compute_the_same=True"):
+        train(dtype=dtype)
+    callback = train(dtype=dtype, engines_compute_the_same=True)
+    assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})
 
 
 @pytest.mark.parametrize(
-    "product",
-    [
-        lambda states, weight: states @ weight.T,
-        lambda states, weight: states @ weight.t().contiguous(),
-        lambda states, weight: torch.nn.functional.linear(states, weight=weight),
-    ],
+    ("others", "level"), [(torch.float32, "INFO"), (torch.bfloat16, "WARNING")]
 )
-def test_the_loss_s_product_counts_however_it_is_written_and_whatever_follows(product: Any) -> None:
-    head, states = torch.nn.Linear(2, 2), torch.ones(1, 2)
-    with HeadWatcher(head) as watcher:
-        product(states, head.weight)
-        with torch.no_grad(), torch.autocast("cpu"):
-            head(states)
-    assert watcher.is_in_fp32
-
-
-def test_compiled_code_that_only_generates_in_fp32_keeps_no_head() -> None:
-    head, states = torch.nn.Linear(2, 2), torch.ones(1, 2)
-    compiled = torch.compile(head, backend="aot_eager")
-    with HeadWatcher(head) as watcher:
-        for without_gradients in torch.no_grad(), torch.inference_mode():
-            with without_gradients:
-                compiled(states)
-        with torch.autocast("cpu"):
-            loss = compiled(states).sum()
-        loss.backward()
-    assert not watcher.is_in_fp32
-
-
-def is_a_kernel_s_product_kept(rounded: str) -> bool:
-    def given(tensor: Any, name: str) -> Any:
-        return tensor.bfloat16() if name == rounded else tensor
-
-    class Kernel(torch.autograd.Function):  # type: ignore[misc]
-        @staticmethod
-        def forward(_: Any, states: Any, weight: Any) -> Any:
-            weight = given(weight.detach(), "the weight inside")
-            return torch.from_numpy(states.detach().float().numpy() @ weight.float().numpy())
-
-        @staticmethod
-        def backward(*_: Any) -> tuple[None, None]:
-            return None, None
-
-    head, states = torch.nn.Linear(2, 2), torch.ones(1, 2, requires_grad=True)
-    with HeadWatcher(head) as watcher:
-        made = Kernel.apply(given(states, "the states"), given(head.weight.T, "the weight"))
-        made.sum().backward()
-    return bool(watcher.is_in_fp32)
-
-
-@pytest.mark.parametrize("rounded", ["nothing", "the weight", "the weight inside"])
-def test_a_product_in_a_kernel_of_one_s_own_is_seen(rounded: str) -> None:
-    assert is_a_kernel_s_product_kept(rounded) == (rounded == "nothing")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W39: torch doesn't compute it")
-def test_a_kernel_that_widens_its_states_by_itself_is_seen() -> None:
-    assert is_a_kernel_s_product_kept("the states")
+def test_the_log_says_that_the_head_is_rounded_and_how_to_keep_it(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture, others: Any, level: str
+) -> None:
+    model = with_parameters_in(others, tiny_model(tie_word_embeddings=False))
+    model.lm_head.float()
+    args = make_trainer(model, tmp_path, [], bf16=True).args
+    with caplog.at_level("INFO", "weightrelay"):
+        PublishCallback("unused.toml")._choose_dtype(find_policy(model), args)
+    [record] = (it for it in caplog.records if "the head too" in it.message)
+    assert record.levelname == level
+    tensors = published(model, eval(record.message.partition("dtype=")[2]))
+    assert [name for name, it in tensors.items() if it[0] == "float32"] == ["lm_head.weight"]

@@ -27,6 +27,8 @@ from weightrelay.publisher.torch import checkpoint
 from weightrelay.publisher.torch.settings import corrector_for
 
 Json = dict[str, Any]
+REFUSED = partial(pytest.raises, BadWeights, match="engines_compute_the_same=True")
+vouched_for = partial(published, engines_compute_the_same=True)
 EXPERTS = {"num_experts": 2, "num_experts_per_tok": 1, "moe_intermediate_size": 128}
 FP8 = {"num_bits": 8, "type": "float", "symmetric": True}
 
@@ -322,15 +324,15 @@ class Changing(WithValueHead):
         return self._change(made.logits), self.v_head(made.hidden_states[-1])
 
 
-def test_a_wrapper_is_refused_only_if_it_changes_the_logits() -> None:
+def test_a_wrapper_is_accepted_only_on_the_caller_s_word() -> None:
     model = tiny_model()
     changes: list[Callable[[Any], Any]] = [lambda it: it / 0.9, lambda it: 30 * (it / 30).tanh()]
     for change in *changes, lambda it: it.index_fill_(-1, torch.tensor([5]), -torch.inf):
-        with pytest.raises(BadWeights, match="changes the logits"):
+        with REFUSED():
             published(torch.nn.DataParallel(Changing(model, change)))
     kept: list[Callable[[Any], Any]] = [lambda it: it[:, :-1], lambda it: it.softmax(-1)]
     for keep in *kept, lambda it: it.bfloat16().log_softmax(-1), torch.mean:
-        assert published(Changing(model, keep)) == published(model)
+        assert vouched_for(Changing(model, keep)) == published(model)
 
 
 def test_a_wrapper_that_changes_the_logits_and_gives_only_a_loss_is_refused() -> None:
@@ -367,9 +369,9 @@ def test_an_edit_of_the_configuration_counts_only_if_the_model_heeds_it() -> Non
         lambda self, ids: self.cap(self.model(ids).logits),
     ],
 )
-def test_a_wrapper_is_tried_whatever_its_inputs_and_parts(forward: Any) -> None:
+def test_a_wrapper_is_refused_whatever_its_inputs_and_parts(forward: Any) -> None:
     kind = type("Wrapper", (torch.nn.ModuleDict,), {"forward": forward})
-    with pytest.raises(BadWeights, match="changes the logits"):
+    with REFUSED():
         published(kind({"model": tiny_model(), "cap": torch.nn.Tanh()}))
 
 
@@ -442,13 +444,13 @@ def loss_of(logits: Any, labels: Any) -> Any:
         ),
     ],
 )
-def test_a_wrapper_is_judged_by_the_logits_that_its_loss_is_of(forward: Any) -> None:
+def test_a_wrapper_that_returns_a_loss_needs_the_caller_s_word(forward: Any) -> None:
     kind = type("Wrapper", (torch.nn.ModuleDict,), {"forward": forward})
     sound, hot = (kind({"model": tiny_model(), "ref": tiny_model()}) for _ in range(2))
     sound.heat, hot.heat = 1.0, 2.0
     with torch.no_grad():
-        assert published(sound) == published(sound.model)
-        with pytest.raises(BadWeights, match="changes the logits"):
+        assert vouched_for(sound) == published(sound.model)
+        with REFUSED():
             published(hot)
 
 
@@ -494,9 +496,9 @@ def by_a_subclass(model: Any, heat: float) -> None:
 def test_a_model_whose_own_code_changes_the_logits_is_refused(heat_up: Any) -> None:
     expected = published(model := tiny_model("gemma2"))  # It caps them, as engines do.
     heat_up(model, 1.0)
-    assert published(model) == expected
+    assert vouched_for(model) == expected
     heat_up(model := tiny_model("gemma2"), 0.7)
-    with pytest.raises(BadWeights, match="changes its logits"):
+    with REFUSED():
         published(model)
 
 
@@ -511,7 +513,7 @@ def test_an_actor_that_gives_chances_is_taken_and_keeps_no_trace_of_it(chances: 
 
     actor, seen = Actor({"model": tiny_model()}), list[Any]()
     actor.saved, draws = {"chances": seen}, torch.get_rng_state()
-    assert published(actor) == published(actor.model)
+    assert vouched_for(actor) == published(actor.model)
     assert not seen and torch.equal(draws, torch.get_rng_state())
 
 
@@ -535,12 +537,12 @@ def test_a_late_edit_of_a_setting_that_layers_only_derive_from_is_left_out() -> 
     assert published_settings(model)["query_pre_attn_scalar"] == 100
 
 
-def test_a_wrapper_that_calls_the_model_s_inner_layers_is_tried() -> None:
+def test_a_wrapper_that_calls_the_model_s_inner_layers_is_refused() -> None:
     class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
         def forward(self, ids: Any) -> Any:
             return self.net.lm_head(self.net.model(ids).last_hidden_state) / 0.5
 
-    with pytest.raises(BadWeights, match="changes the logits"):
+    with REFUSED():
         published(Wrapper({"net": tiny_model()}))
 
 
@@ -562,12 +564,12 @@ def test_ranks_that_all_have_the_same_experts_are_refused(
     on_two_ranks(launch(regions=0), train)
 
 
-def test_a_wrapper_that_works_on_an_image_first_is_tried() -> None:
+def test_a_wrapper_that_works_on_an_image_first_is_refused() -> None:
     class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
         def forward(self, ids: Any, image: Any) -> Any:
             return self.net(ids, pixel_values=image.permute(0, 3, 1, 2)).logits / 0.5
 
-    with pytest.raises(BadWeights, match="changes the logits"):
+    with REFUSED():
         published(Wrapper({"net": tiny_model()}))
 
 
@@ -579,12 +581,12 @@ def test_a_wrapper_that_calls_the_head_must_scale_the_logits_as_the_model_does()
     model = tiny_model("granite", logits_scaling=8.0)
     sound, forgetful = Wrapper({"net": model}), Wrapper({"net": model})
     sound.scale, forgetful.scale = 8, 1
-    assert published(sound) == published(model)
-    with pytest.raises(BadWeights, match="changes the logits"):
+    assert vouched_for(sound) == published(model)
+    with REFUSED():
         published(forgetful)
 
 
-def test_hooks_for_statistics_and_for_dropout_are_left_alone() -> None:
+def test_a_hook_for_statistics_is_left_alone() -> None:
     expected, seen = published(model := tiny_model().train()), {"calls": 0}
 
     def count(_: Any, __: Any, logits: Any) -> None:
@@ -594,10 +596,9 @@ def test_hooks_for_statistics_and_for_dropout_are_left_alone() -> None:
         logits[..., 5] = -torch.inf
 
     model.lm_head.register_forward_hook(count)
-    model.lm_head.register_forward_pre_hook(lambda it, x: torch.dropout(x[0], 0.5, it.training))
     assert (published(model), seen) == (expected, {"calls": 0})
     model.lm_head.register_forward_hook(mask)
-    with pytest.raises(BadWeights, match="changes its logits"):
+    with REFUSED():
         published(model)
 
 
@@ -652,14 +653,14 @@ def from_a_batch(self: Any, batch: Any) -> Any:
 
 
 @pytest.mark.parametrize("forward", [from_patches, from_a_batch])
-def test_a_wrapper_that_needs_an_image_is_refused_only_if_it_changes_the_logits(
+def test_a_wrapper_that_needs_an_image_is_accepted_only_on_the_caller_s_word(
     forward: Any,
 ) -> None:
     kind = type("Wrapper", (torch.nn.ModuleDict,), {"forward": forward})
     sound, hot = (kind({"net": tiny_model()}) for _ in range(2))
     sound.heat, hot.heat = 1.0, 2.0
-    assert published(sound) == published(sound.net)
-    with pytest.raises(BadWeights, match="changes the logits"):
+    assert vouched_for(sound) == published(sound.net)
+    with REFUSED():
         published(hot)
 
 
@@ -681,18 +682,18 @@ def from_files(self: Any, paths: list[Path]) -> Any:
 
 
 @pytest.mark.parametrize("forward", [from_texts, from_files])
-def test_a_wrapper_that_takes_no_tensors_is_refused_only_if_it_changes_the_logits(
+def test_a_wrapper_that_takes_no_tensors_is_accepted_only_on_the_caller_s_word(
     forward: Any,
 ) -> None:
-    test_a_wrapper_that_needs_an_image_is_refused_only_if_it_changes_the_logits(forward)
+    test_a_wrapper_that_needs_an_image_is_accepted_only_on_the_caller_s_word(forward)
 
 
-def test_a_wrapper_that_reads_a_file_first_is_tried() -> None:
+def test_a_wrapper_that_reads_a_file_first_is_refused() -> None:
     class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
         def forward(self, path: Path) -> Any:
             return self.net(torch.tensor([list(path.read_bytes())])).logits / 0.5
 
-    with pytest.raises(BadWeights, match="changes the logits"):
+    with REFUSED():
         published(Wrapper({"net": tiny_model()}))
 
 
@@ -710,18 +711,17 @@ class Reading(torch.nn.ModuleDict):  # type: ignore[misc]
 def test_so_is_one_that_calls_the_model_in_another_method() -> None:
     sound, hot = (Reading({"net": tiny_model()}) for _ in range(2))
     sound.heat, hot.heat = 1.0, 2.0
-    assert published(sound)
-    with pytest.raises(BadWeights, match="changes the logits"):
+    assert vouched_for(sound)
+    with REFUSED():
         published(hot)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K12: no trial can call it")
 def test_so_is_one_that_calls_the_model_in_a_function() -> None:
     class Wrapper(torch.nn.ModuleDict):  # type: ignore[misc]
         def forward(self, path: Path) -> Any:
             return logits_in(self, path) / 2
 
-    with pytest.raises(BadWeights, match="changes the logits"):
+    with REFUSED():
         published(Wrapper({"net": tiny_model()}))
 
 
@@ -734,11 +734,11 @@ def test_a_wrapper_that_distils_is_taken_and_keeps_its_baseline() -> None:
 
     wrapper = Distilling({"net": tiny_model()})
     wrapper.baseline = torch.zeros(())
-    assert (published(wrapper), wrapper.baseline) == (published(wrapper.net), 0)
+    assert (vouched_for(wrapper), wrapper.baseline) == (published(wrapper.net), 0)
 
 
 @pytest.mark.parametrize("way", ["device", "wraps", "autocast", "weight", "norm", "with_kwargs"])
-def test_other_code_is_refused_only_if_it_changes_the_logits(way: str) -> None:
+def test_other_code_is_accepted_only_on_the_caller_s_word(way: str) -> None:
     def heated(heat: float) -> Any:
         old = (model := tiny_model()).forward
 
@@ -760,14 +760,31 @@ def test_other_code_is_refused_only_if_it_changes_the_logits(way: str) -> None:
             model.forward = wrappers[way](forward) if way in wrappers else forward
         return model
 
-    assert published(heated(1.0))
-    with pytest.raises(BadWeights, match="changes its logits"):
+    assert vouched_for(heated(1.0))
+    with REFUSED():
         published(heated(0.7))
 
 
-def test_a_trainer_s_subclass_goes_under_the_name_that_engines_know() -> None:
-    config = tiny_model().config
-    config.architectures = None
-    model = type("LabPolicy", (transformers.LlamaForCausalLM,), {})(config)
+@pytest.mark.parametrize("auto_map", [None, {"AutoModelForCausalLM": "modeling.Remote"}])
+def test_a_trainer_s_subclass_goes_under_the_name_that_engines_know(
+    tmp_path: Path, auto_map: Json | None
+) -> None:
+    def architectures(model: Any) -> object:
+        return json.loads(_files_of(model, None, None, False)["config.json"])["architectures"]
+
+    kind: Any = type("LabPolicy", (transformers.LlamaForCausalLM,), {})
+    model = kind(tiny_model().config)
+    model.config.update({"auto_map": auto_map} if auto_map else {})
+    assert architectures(model) == ["LlamaForCausalLM"]
+    model.save_pretrained(tmp_path)
+    assert model.config.architectures == ["LabPolicy"]
+    for again in model, kind.from_pretrained(tmp_path):
+        assert architectures(again) == ["LlamaForCausalLM"]
+
+
+def test_an_architecture_with_a_model_type_of_its_own_keeps_its_name() -> None:
+    config = type("LabConfig", (transformers.LlamaConfig,), {"model_type": "lab"})
+    kind = type("LabModel", (transformers.LlamaForCausalLM,), {"config_class": config})
+    model = kind(config(hidden_size=64, num_hidden_layers=1, intermediate_size=8, vocab_size=9))
     settings = json.loads(_files_of(model, None, None, False)["config.json"])
-    assert settings["architectures"] == ["LlamaForCausalLM"]
+    assert settings["architectures"] == ["LabModel"]

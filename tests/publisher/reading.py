@@ -20,10 +20,16 @@ def tensors_of(weights: Any, dtype: object, merge_lora: bool = False) -> Tensors
 
 
 def published(
-    weights: Any, dtype: object = None, merge_lora: bool = False, quantize: Quantize = None
+    weights: Any,
+    dtype: object = None,
+    merge_lora: bool = False,
+    quantize: Quantize = None,
+    engines_compute_the_same: bool = False,
 ) -> Bits:
     """Each tensor's dtype, shape and bytes."""
-    tensors = _plan_tensors(weights, dtype, merge_lora, bool(quantize))()
+    tensors = _plan_tensors(
+        weights, dtype, merge_lora, bool(quantize), 1, engines_compute_the_same
+    )()
     if quantize:
         tensors = Quantized(tensors, scheme_of(quantize))
         asyncio.run(tensors.measure(None, 2))

@@ -1,10 +1,10 @@
 """Publishes from Hugging Face's Trainer, and so from TRL's trainers. See docs/trl.md."""
 
 import copy
+import logging
 import tempfile
 from collections.abc import Callable, Mapping, Set
 from concurrent.futures import Future
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -14,19 +14,18 @@ from transformers import TrainerCallback
 
 from weightrelay.errors import (
     BadConfig,
-    BadWeights,
     Fenced,
     Unavailable,
     Uncertain,
     WeightRelayError,
 )
-from weightrelay.integrations.head_precision import HeadWatcher
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
 from weightrelay.publisher.fp8.scheme import Quantize
 from weightrelay.publisher.previous import UPDATE_LABEL
 from weightrelay.publisher.ranks.place import ALONE
-from weightrelay.publisher.torch.blanks import architecture_of, writable
+from weightrelay.publisher.torch.blanks import served_class, writable
+from weightrelay.publisher.torch.own_code import has_own_code
 from weightrelay.publisher.torch.policy import Policy, find_policy
 from weightrelay.publisher.torch.state import head_names
 from weightrelay.runtime.logging import logger
@@ -63,6 +62,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         quantize: Quantize = None,  # publisher/previous.py does, from journal/fp8-quantizing.md.
         threads: int | None = None,
         after_rollback: int | None = None,
+        engines_compute_the_same: bool = False,  # publisher/blocking.py explains it.
     ) -> None:
         if every < 1:
             raise BadConfig(f"can't publish every {every} steps: give 1 or more")
@@ -73,7 +73,13 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self.may_be_off_policy = self.is_off_policy or max_failures > 0
         self.needs_each_step = False  # Any rank's rollouts may set it. A failure is then retried.
         self._policy = policy
-        self._config, self._threads, self._after_rollback = config, threads, after_rollback
+        self._open = partial(
+            Publisher,
+            config,
+            threads=threads,
+            after_rollback=after_rollback,
+            engines_compute_the_same=engines_compute_the_same,
+        )
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
         self._dtype, self._given_files, self._merge_lora = dtype, files, merge_lora
         self._new_layout, self._keep_files, self._quantize = new_layout, keep_files, quantize
@@ -83,10 +89,6 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._step: int | None = None  # of the last publish, unless it failed
         self._failures = 0  # in a row
         self._device: Any = None  # for collectives, if there are other ranks
-        self._watcher: HeadWatcher | None = None  # until a step has shown the head's precision
-        self._head_names: list[str] = []  # of the version's tensors, if that is watched
-        self._keeps_head = False  # in FP32
-        self._may_retype = False  # until a version is published with the head's new dtype
 
     @property
     def version(self) -> Version | None:
@@ -121,27 +123,13 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._options |= {"new_layout": self._new_layout, "keep_files": self._keep_files}
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
         self._await_ranks()
-        self._publisher = Publisher(
-            self._config, ranks=ranks, threads=self._threads, after_rollback=self._after_rollback
-        )
+        self._publisher = self._open(ranks=ranks)
         self.runs = self._publisher.runs
-        _resume(self._publisher, self._chosen(model), **self._for_the_head(form))
+        _resume(self._publisher, self._chosen(model), **form)
         self._version = None  # It was of an earlier run.
         while self._version is None:  # Rollouts can't begin without it, so a failure is retried.
             self._submit(model, state.global_step, self._publish_first)
             self._settle(self._max_failures)
-
-    def on_step_begin(self, *_: Any, **__: Any) -> None:
-        if self._watcher:
-            self._watcher.start()
-
-    def on_pre_optimizer_step(self, *_: Any, **__: Any) -> None:
-        if (watcher := self._watcher) is None:
-            return
-        watcher.stop()
-        seen = self._keeps_head if watcher.is_in_fp32 is None else watcher.is_in_fp32
-        kept, self._keeps_head = self._keeps_head, self._on_any_rank(seen)
-        self._watcher, self._may_retype = None, kept != self._keeps_head
 
     def on_step_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
         is_due = state.global_step % self._every == 0
@@ -171,9 +159,6 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
 
     def close(self) -> None:
         """Waits for the version on its way. Needed only if `train` raised for another reason."""
-        if self._watcher:
-            self._watcher.stop()
-        self._watcher, self._keeps_head, self._may_retype = None, False, False
         if self._publisher:
             self._publisher.close()
         self._version = self.version
@@ -183,24 +168,17 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         return model if self._policy is None else self._policy
 
     def _choose_dtype(self, policy: Policy, args: Any) -> Any:
-        """For all but the head, which may be found to need FP32."""
+        """Return what `dtype="auto"` means under the trainer's settings, and log the choice."""
         has_lora = any(hasattr(it, "lora_A") for it in policy.module.modules())
         if self._merge_lora and has_lora and not self._quantize:
-            return torch.float32  # 16 bits would round most of a small update out of the sums.
-        rules = _default_dtype(policy, args)
-        head = policy.model.get_output_embeddings() if rules and policy.model else None
-        if getattr(getattr(head, "weight", None), "dtype", None) == torch.float32:
-            self._head_names = head_names(policy.model)
-            self._keeps_head = getattr(args, "cast_lm_head_to_fp32", False)  # TRL's
-            if not self._keeps_head:
-                self._watcher = HeadWatcher(head)
-                self._keeps_head = self._on_any_rank(self._watcher.try_alone(rules["*"]))
-        return rules
-
-    def _for_the_head(self, options: dict[str, Any]) -> dict[str, Any]:
-        if self._keeps_head:
-            options = options | {"dtype": dict.fromkeys(self._head_names) | options["dtype"]}
-        return options | {"new_layout": True} if self._may_retype else options
+            logger.info(
+                "publishing in FP32, since 16 bits would round small updates out of a merge"
+            )
+            return torch.float32
+        if (rules := _default_dtype(policy, args)) is None:
+            logger.info("publishing each weight in the dtype that it has")
+            return None
+        return _with_the_head(rules, policy.model, args)
 
     def _submit(
         self, model: Any, step: int, submit: Callable[..., Future[Version]] = Publisher.submit
@@ -208,14 +186,13 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         if (publisher := self._publisher) is None:  # as after a signal's handler
             raise BadConfig("this callback has been closed: call train again")
         self._await_ranks()
-        options = self._for_the_head(self._options)
-        self._pending = submit(publisher, self._chosen(model), step=step, **options)
+        self._pending = submit(publisher, self._chosen(model), step=step, **self._options)
         self._step = step
 
     def _publish_first(self, publisher: Publisher, model: Any, **options: Any) -> Future[Version]:
         outcome = Future[Version]()
         try:
-            outcome.set_result(self._begin_run(publisher, model, options))
+            outcome.set_result(publisher.publish(model, begins_run=True, **options))
         except WeightRelayError as error:  # Ranks may differ in this, and go by rank 0's.
             logger.error("a publish failed: %s", error)
             if isinstance(error, BadConfig):  # The ranks may be unable to meet again.
@@ -223,23 +200,12 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             outcome.set_exception(error)
         return outcome
 
-    def _begin_run(self, publisher: Publisher, model: Any, options: dict[str, Any]) -> Version:
-        try:
-            return publisher.publish(model, begins_run=True, **options)
-        except BadWeights:
-            # An earlier run may have seen the loss keep the head in FP32, as this one has yet to.
-            if self._watcher and not self._keeps_head:
-                self._keeps_head = True
-                with suppress(BadWeights):
-                    return publisher.publish(model, begins_run=True, **self._for_the_head(options))
-            raise
-
     def _settle(self, max_failures: int) -> None:
         if (pending := self._pending) is None:
             return
         outcome, self._pending = self._as_on_rank_0(pending.exception() or pending.result()), None
         if isinstance(outcome, Version):
-            self._version, self._failures, self._may_retype = outcome, 0, False
+            self._version, self._failures = outcome, 0
             logger.info("step %d is version %d", self._step, outcome.number)
             return
         self._step, self._failures = None, self._failures + 1
@@ -302,6 +268,38 @@ def _default_dtype(policy: Policy, args: Any) -> Any:
     return {"*": dtype} if has_dora else {"*lora_*": dtype, "*": dtype}
 
 
+def _with_the_head(rules: dict[str, Any], model: Any, args: Any) -> dict[str, Any]:
+    """Add the head to the rules if TRL computes it in FP32. Only `dtype=` says so otherwise.
+
+    Autocast rounds an FP32 head like any other master weight, unless the trainer's code turns
+    autocast off for it, which no setting shows. See journal/own-code.md.
+    """
+    head, dtype = model.get_output_embeddings() if model else None, rules["*"]
+    if getattr(getattr(head, "weight", None), "dtype", None) != torch.float32:
+        logger.info("publishing FP32 weights as %s, in which the trainer computes", dtype)
+        return rules
+    with_fp32_head = dict.fromkeys(head_names(model)) | rules
+    if getattr(args, "cast_lm_head_to_fp32", False):
+        logger.info("publishing as %s, with the head in FP32 for cast_lm_head_to_fp32", dtype)
+        return with_fp32_head
+    if has_own_code(head):
+        raise BadConfig(
+            "the model's head is in FP32 and runs code of your own, which may turn autocast off, so"
+            f" give PublishCallback its precision: dtype={with_fp32_head} if it computes in FP32,"
+            f" and otherwise dtype={rules}"
+        )
+    # A head that alone is in FP32 was probably widened in order to compute with it so.
+    is_widened = any(it.dim() > 1 and it.itemsize < 4 for it in model.parameters())
+    logger.log(
+        logging.WARNING if is_widened else logging.INFO,
+        "publishing FP32 weights as %s, the head too. If your loss computes the head in FP32, give"
+        " PublishCallback dtype=%s",
+        dtype,
+        with_fp32_head,
+    )
+    return rules
+
+
 def _mixed_precision(args: Any) -> Any:
     # `mixed_precision` also has what `accelerate launch` was told.
     precision = getattr(args, "mixed_precision", None)
@@ -321,24 +319,10 @@ def _has_own_head(model: Any, merge_lora: bool) -> bool:
     return is_merged_into or head.weight is not embedding.weight
 
 
-def _name_for_engines(model: Any) -> str:
-    """No engine knows a trainer's subclass. But one that the configuration tells of may be an
-    architecture in its own right."""
-    own, base, config = (
-        type(model).__name__.removeprefix("FSDP"),
-        architecture_of(model),
-        model.config,
-    )
-    is_told_of = own in (config.architectures or ()) or hasattr(config, "auto_map")
-    if base and base.can_generate() and type(config) is base.config_class and not is_told_of:
-        return str(base.__name__)
-    return own
-
-
 def _files_of(model: Any, tokenizer: Any, dtype: Any, merge_lora: bool) -> dict[str, bytes]:
     """As `save_pretrained` would write them, but for serving the published weights."""
     config = copy.deepcopy(writable(model.config))
-    config.architectures = [_name_for_engines(model)]
+    config.architectures = [served_class(model).__name__]
     dtype = (dtype.get("*") if isinstance(dtype, Mapping) else dtype) or model.dtype
     for part in filter(None, [config, *(getattr(config, key) for key in config.sub_configs)]):
         part.dtype = str(dtype).removeprefix("torch.")

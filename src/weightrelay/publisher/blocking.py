@@ -128,10 +128,15 @@ class Publisher:
         ranks: Ranks = ALONE,
         threads: int | None = None,
         after_rollback: int | None = None,
+        # This admits a model with the trainer's own code on the way to its logits. It is off since
+        # no engine runs that code. Turn it on if the code changes no logits beyond rounding, as a
+        # value head or a fused kernel doesn't. See journal/own-code.md.
+        engines_compute_the_same: bool = False,
     ) -> None:
         """After a rollback it raises Fenced, unless `after_rollback` is the number that the
         rollback printed. Say that only once the trainer has loaded a good checkpoint."""
         self._cluster, self._config = load_cluster(config), Path(config).resolve()
+        self._allows_own_code = engines_compute_the_same
         self._resources = contextlib.AsyncExitStack()
         self._one_at_a_time, self._keeping = asyncio.Lock(), asyncio.Lock()
         self._calls = itertools.count(1, 3)  # Each has three parts, and is counted in one step.
@@ -373,7 +378,9 @@ class Publisher:
         due = meeting  # the call that the other ranks are waiting for
         try:
             work, ranks = prepare(), len(self._group.followers) + 1
-            exchange = without_collections(_plan_tensors, weights, *form, ranks)
+            exchange = without_collections(
+                _plan_tensors, weights, *form, ranks, self._allows_own_code
+            )
             if self._group.followers:
                 due = exchanging
                 # No rank may enter a collective that another stays away from.
@@ -554,6 +561,7 @@ def _plan_tensors(
     merge_lora: bool = False,
     is_quantized: bool = False,
     ranks: int = 1,
+    allows_own_code: bool = False,
 ) -> Callable[[], Tensors]:
     """It checks what this rank can check alone. Only what it returns may enter collectives."""
     if isinstance(weights, TensorFiles):
@@ -564,7 +572,9 @@ def _plan_tensors(
     if "torch" in sys.modules:  # Otherwise these are not its tensors.
         from weightrelay.publisher.torch.state import plan_state
 
-        if own_state := plan_state(weights, casts_to_fp16(dtype), merge_lora, ranks):
+        if own_state := plan_state(
+            weights, casts_to_fp16(dtype), merge_lora, ranks, allows_own_code
+        ):
 
             def exchange() -> Tensors:
                 state = own_state()

@@ -1,15 +1,21 @@
 """The model that an engine would build from a configuration, without memory, to compare with."""
 
 import copy
+import importlib.util
+import inspect
 import json
 import re
+import sys
 import tempfile
 from contextlib import suppress
+from functools import cache, lru_cache
+from types import FunctionType, ModuleType
 from typing import Any
 
 import torch
 
 from weightrelay.publisher.torch.draws import OwnDraws
+from weightrelay.publisher.torch.origins import is_library, is_own
 from weightrelay.publisher.torch.policy import WRAPPED
 
 Settings = dict[str, Any]
@@ -56,10 +62,64 @@ def architecture_of(model: Any) -> Any:
     return next(kinds, None)
 
 
+def served_class(model: Any) -> Any:
+    """Return the class that engines know the model by, and not a trainer's subclass of it.
+
+    That is its class in transformers or in a hub's remote code. Only a model whose configuration
+    has a `model_type` of its own is an architecture in its own right.
+    """
+    import transformers
+
+    base = architecture_of(model)
+    own = next(it for it in type(model).__mro__ if not it.__name__.startswith("FSDP"))
+    if remote := [it for it in own.__mro__ if it.__module__.startswith("transformers_modules.")]:
+        return remote[0]
+    if base is None or base.config_class.model_type != model.config.model_type:
+        return own
+    if model.can_generate() and not base.can_generate():  # as from `LlamaPreTrainedModel`
+        return transformers.MODEL_FOR_CAUSAL_LM_MAPPING.get(base.config_class, own)
+    return own if base.forward is torch.nn.Module.forward else base
+
+
 def blank_of(architecture: Any, settings: Settings) -> Any:
-    """transformers may raise anything."""
+    """Build the model on the meta device. transformers may raise anything.
+
+    If the trainer has patched the architecture's file, the model is built from a second import of
+    that file, so that neither building nor running the blank calls the trainer's code.
+    """
+    if _is_patched(home := architecture.__module__):
+        architecture = getattr(_imported_again(home), architecture.__name__)
     with OwnDraws(), torch.device("meta"):
         return architecture(config_from(settings, architecture.config_class))
+
+
+@lru_cache(maxsize=2)
+def outline_of(kind: Any, settings: str) -> Any:
+    """Return a blank model that callers share, or None if no library can build such a model."""
+    try:
+        with torch.inference_mode(False):
+            return blank_of(kind, json.loads(settings)) if is_library(kind.__module__) else None
+    except Exception:  # transformers may raise anything.
+        return None
+
+
+def _is_patched(module_name: str) -> bool:
+    if not module_name.startswith("transformers.models."):
+        return False
+    values = list(vars(sys.modules[module_name]).values())
+    layers = [it for it in values if isinstance(it, type) and issubclass(it, torch.nn.Module)]
+    values += [method for it in layers for method in vars(it).values()]
+    return any(is_own(it) for it in values if isinstance(it, FunctionType))
+
+
+@cache
+def _imported_again(module_name: str) -> ModuleType:
+    """The copy has another name, because transformers keeps notes by the names of classes."""
+    path = inspect.getfile(sys.modules[module_name])
+    spec: Any = importlib.util.spec_from_file_location(f"{module_name}_unpatched", path)
+    sys.modules[spec.name] = module = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(module)
+    return module
 
 
 def traits_of(model: Any) -> Traits:

@@ -4,9 +4,8 @@ from collections.abc import Collection
 from functools import lru_cache
 from typing import Any
 
-from weightrelay.publisher.torch.blanks import architecture_of, settings_of
+from weightrelay.publisher.torch.blanks import architecture_of, outline_of, settings_of
 from weightrelay.publisher.torch.quantization import is_quantised
-from weightrelay.publisher.torch.reference import outline_of
 
 
 def lacking_parameters(model: Any, names: Collection[str]) -> frozenset[str]:
@@ -22,7 +21,7 @@ def lacking_parameters(model: Any, names: Collection[str]) -> frozenset[str]:
 def _parameters_of(kind: Any, settings: str) -> frozenset[str]:
     """Not the towers', which a trainer of text may drop. Empty if no such model can be built."""
     try:
-        blank = outline_of(kind, settings, is_patched=False)
+        blank = outline_of(kind, settings)
         parts = filter(None, (blank.get_decoder(), blank.get_output_embeddings()))
         needed = {id(it) for part in parts for it in part.parameters()}
     except Exception:  # transformers may raise anything.

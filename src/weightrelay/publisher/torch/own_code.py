@@ -1,145 +1,170 @@
-"""Tells the trainer's own code from that of libraries, wherever it is in a model."""
+"""Refuses a model that has the trainer's own code on the way to its logits.
 
-import dis
-import inspect
-import re
+An engine builds its model from the configuration and the weights, so it runs none of that code.
+Only the caller can know whether the code computes the same, and says so with
+`engines_compute_the_same=True`. Nothing here calls the code. See journal/own-code.md.
+"""
+
+import json
 import sys
 from collections.abc import Iterator
-from contextlib import suppress
-from functools import partial
-from itertools import pairwise
-from types import BuiltinFunctionType, CodeType, FunctionType, MethodType
+from itertools import accumulate
 from typing import Any
 
-# They shard, move, quantise or fuse, and may enter collectives. They keep what a model computes.
-_LIBRARIES = {"torch", "transformers", "accelerate", "deepspeed", "peft", "trl", "liger_kernel"}
-_LIBRARIES |= {"bitsandbytes", "compressed_tensors", "torchao", "tokenizers", "huggingface_hub"}
-_LIBRARIES |= {"transformer_engine", "flash_attn", "fla", "mamba_ssm", "causal_conv1d", "kernels"}
-_LIBRARIES |= {"transformers_modules", "numpy", "typing_extensions", *sys.stdlib_module_names}
-_IN_PLACE = re.compile(
-    r"STORE_(SUBSCR|ATTR) .*|BINARY_OP .+=|LOAD_\w+ .*\b([a-z]\w*_|update|pop)\b.*"
+import torch
+
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.torch.blanks import outline_of, served_class, settings_of
+from weightrelay.publisher.torch.forward_code import CALLS, ForwardCode, names_in
+from weightrelay.publisher.torch.hook_effects import Role, only_records
+from weightrelay.publisher.torch.origins import functions_in, home_of, is_library, is_own
+from weightrelay.publisher.torch.policy import is_from_transformers
+from weightrelay.publisher.torch.replaced_layers import (
+    counterparts,
+    has_another_forward,
+    is_replaced,
 )
-_MOST_FUNCTIONS = 32  # that are read for one hook
-HOOKS = "_forward_pre_hooks", "_forward_hooks"
+from weightrelay.publisher.torch.settings import heeded_settings
+from weightrelay.weights.difference import some_of
+
+# The modules of transformers that have a registry of functions, and the setting that selects one.
+_REGISTRIES = (
+    ("transformers.modeling_utils", "ALL_ATTENTION_FUNCTIONS", "_attn_implementation"),
+    ("transformers.masking_utils", "ALL_MASK_ATTENTION_FUNCTIONS", "_attn_implementation"),
+    ("transformers.integrations.moe", "ALL_EXPERTS_FUNCTIONS", "_experts_implementation"),
+)
 
 
-def is_library(module_name: str) -> bool:
-    return module_name.partition(".")[0] in _LIBRARIES
+def check_has_no_own_code(root: Any, model: Any) -> None:
+    """Raise BadWeights if the transformers model, or a wrapper up to `root`, has such code."""
+    if model.get_output_embeddings() is None and not model.can_generate():
+        return  # It gives no logits of tokens.
+    if found := list(dict.fromkeys(_own_code(root, model))):
+        raise BadWeights(
+            f"this {type(root).__name__} has code of its own on the way to the logits, which no"
+            f" engine runs: {some_of(found)}. If that code changes the logits, as a temperature or"
+            " a steering vector does, rollouts would come from another policy: move the change"
+            " into the loss. If engines compute the same without it, say so with\n"
+            "    weightrelay.Publisher(config, engines_compute_the_same=True)\n"
+            "or\n"
+            "    PublishCallback(config, engines_compute_the_same=True)"
+        )
 
 
-def home_of(function: FunctionType) -> str:
-    """`functools.wraps` copies another function's `__module__`, but not its globals."""
-    return str(function.__globals__.get("__name__", ""))
+def has_own_code(layer: Any) -> bool:
+    """Return whether calling this one layer runs the trainer's own methods or changing hooks."""
+    layers = {it: path for path, it in layer.named_modules()}
+    code = ForwardCode(layers, ())
+    return bool(code.layers_with_own - {None}) or any(
+        any(_changing_hooks(it, code.attributes)) for it in layers
+    )
 
 
-def functions_in(value: Any, depth: int = 8) -> Iterator[FunctionType]:
-    """Those that calling it may run: itself, and all that it wraps."""
-    if not depth or isinstance(value, type) or not callable(value) or hasattr(value, "_modules"):
-        return
-    if isinstance(value, FunctionType):
-        yield value
-        inner = list(cells_of(value).values())
-    elif isinstance(value, MethodType | staticmethod):
-        inner = [value.__func__]
-    elif isinstance(value, partial):
-        inner = [value.func, *value.args]
-    else:
-        call = inspect.getattr_static(value, "__call__", None)
-        inner = [call] if isinstance(call, FunctionType) else []
-    wrapped = None if isinstance(value, MethodType) else getattr(value, "__wrapped__", None)
-    for part in {id(it): it for it in (*inner, wrapped) if it is not value}.values():
-        yield from functions_in(part, depth - 1)
+def _own_code(root: Any, model: Any) -> Iterator[str]:
+    """Yield a description of each piece of the trainer's own code."""
+    wrappers, path = _wrappers_of(root, model)
+    kind = served_class(model)
+    compared = list(counterparts(model, outline_of(kind, settings_of(model)), path))
+    layers = {layer: path for path, layer, _ in compared}
+    code = ForwardCode(layers, _registered_functions(layers))
+    for function, where in code.own.items():
+        yield _name_of(function) + _at(where)
+    for wrapper, (where, part) in wrappers.items():
+        yield from (it + _at(where) for it in _code_of_a_wrapper(wrapper, part))
+        layers[wrapper] = where
+    for layer, where in layers.items():
+        for hook in _changing_hooks(layer, code.attributes):
+            yield f"the hook {_name_of(hook)}{_at(where)}"
+        if has_another_forward(layer) and not (layer in wrappers or layer in code.layers_with_own):
+            yield f"a replaced forward{_at(where)}"
+    for hook in _changing_global_hooks(code.attributes):
+        yield f"the global hook {_name_of(hook)}"
+    if not code.own and any(_replaced(compared)):
+        # The layers may have ignored an edit of the configuration, which then isn't published.
+        heeded = outline_of(kind, json.dumps(heeded_settings(model)))
+        yield from _replaced(list(counterparts(model, heeded, path)))
 
 
-def cells_of(function: FunctionType) -> dict[str, Any]:
-    found = {}
-    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-        with suppress(ValueError):  # It is empty.
-            found[name] = cell.cell_contents
-    return found
+def _replaced(compared: list[tuple[str, Any, Any]]) -> Iterator[str]:
+    for path, layer, plain in compared:
+        if plain is not None and is_replaced(layer, plain):
+            yield f"a replaced layer{_at(path)}"
 
 
-def names_in(code: CodeType) -> list[str]:
-    """Of the globals and attributes that it uses, also by `getattr`."""
-    texts = (it for it in code.co_consts if isinstance(it, str) and it.isidentifier())
-    inner = (it for it in code.co_consts if isinstance(it, CodeType))
-    return [*code.co_names, *texts, *(name for it in inner for name in names_in(it))]
+def _wrappers_of(root: Any, model: Any) -> tuple[dict[Any, tuple[str, str]], str]:
+    """Return the modules around the model, and the model's path.
+
+    Each module comes with its own path, and the name of its part that leads to the model.
+    """
+    path = next(path for path, it in root.named_modules() if it is model)
+    names = path.split(".") if path else []
+    paths = ["", *accumulate(names, "{}.{}".format)]
+    return {root.get_submodule(at): (at, it) for at, it in zip(paths, names, strict=False)}, path
 
 
-def is_own(value: Any) -> bool:
-    return not all(is_library(home_of(it)) for it in functions_in(value))
+def _code_of_a_wrapper(wrapper: Any, part: str) -> Iterator[str]:
+    if isinstance(wrapper, torch.nn.Sequential) and len(wrapper) > 1:
+        yield "the other layers of a Sequential"
+    elif type(wrapper).forward is not torch.nn.Module.forward or is_own(wrapper.forward):
+        yield from map(_name_of, ForwardCode({wrapper: ""}, ()).own)
+    else:  # It has no `forward`, so the trainer reaches the model through its other methods.
+        usual = sys.modules["transformers.modeling_utils"].PreTrainedModel
+        for name, method in (it for kind in type(wrapper).__mro__ for it in vars(kind).items()):
+            is_new = not (hasattr(usual, name) or name.startswith("__") or name == "generate")
+            if name in CALLS or (is_new and callable(method)):
+                own = (it for it in functions_in(method) if not is_library(home_of(it)))
+                uses = (it for it in own if name in CALLS or part in names_in(it.__code__))
+                yield from map(_name_of, uses)
 
 
-def own_methods(kind: type) -> dict[str, Any]:
-    """Those of a subclass, and those that were patched into a library's class."""
-    methods = {name: it for base in reversed(kind.__mro__) for name, it in vars(base).items()}
-    return {name: it for name, it in methods.items() if is_own(it)}
-
-
-def is_a_patch(forward: Any) -> bool:
-    """Also a library's function that computes, as `gelu` does. Its wrappers are none."""
-    inner = forward.func if isinstance(forward, partial) else forward
-    is_torch_s = isinstance(inner, FunctionType) and home_of(inner) == "torch.nn.functional"
-    computes = is_torch_s or isinstance(inner, BuiltinFunctionType) or hasattr(inner, "_modules")
-    return computes or is_own(forward)
-
-
-def accelerate_s_hooks(layer: Any) -> list[tuple[str, Any]]:
-    """The trainer's own methods of those, by name."""
-    hook = vars(layer).get("_hf_hook")
+def _registered_functions(layers: dict[Any, str]) -> list[Any]:
+    configs = [it.config for it in layers if is_from_transformers(it)]
     return [
-        (name, method)
-        for it in getattr(hook, "hooks", [hook])
-        for name in ("pre_forward", "post_forward")
-        if is_own(method := getattr(it, name, None))
+        registry.get(getattr(config, setting, None))
+        for module, name, setting in _REGISTRIES
+        if (registry := getattr(sys.modules.get(module), name, None)) is not None
+        for config in configs
     ]
 
 
-def has_own_parts(layer: Any) -> bool:
-    """Hooks, and functions that were set on this very layer."""
-    hooks = (hook for kind in HOOKS for hook in getattr(layer, kind).values())
-    return (
-        any(map(may_change_values, hooks))
-        or any(map(is_own, vars(layer).values()))
-        or is_a_patch(vars(layer).get("forward"))
-        or bool(accelerate_s_hooks(layer))
-    )
+def _changing_hooks(layer: Any, attributes: set[str]) -> Iterator[Any]:
+    """Yield the trainer's own hooks on a layer, except for those that only record."""
+    before = layer._forward_pre_hooks, layer._forward_pre_hooks_with_kwargs
+    after = layer._forward_hooks, layer._forward_hooks_with_kwargs
+    if before[0] or after[0]:
+        yield from _changing(*before, [], attributes)
+        yield from _changing(*after, [Role.OUTPUT], attributes)
+    if (accelerate_s := vars(layer).get("_hf_hook")) is not None:
+        for hook in getattr(accelerate_s, "hooks", [accelerate_s]):
+            if is_own(hook.pre_forward):
+                yield hook.pre_forward
+            if not only_records(hook.post_forward, [Role.LAYER, Role.OUTPUT], attributes):
+                yield hook.post_forward
 
 
-def may_change_values(hook: Any) -> bool:
-    """One that only adds to a record is never called, as it might write to a log."""
-    if hasattr(hook, "_modules"):  # It is a layer.
-        return True
-    own = [it for it in functions_in(hook) if not is_library(home_of(it))]
-    if any(_returns(it.__code__) for it in own):
-        return True
-    inner = hook.func if isinstance(hook, partial) else hook
-    kind = type(getattr(inner, "__self__", inner))
-    for function in own:  # It grows by those that they call.
-        for name in names_in(function.__code__):
-            for it in (function.__globals__.get(name), getattr(kind, name, None)):
-                if isinstance(it, FunctionType) and is_own(it) and it not in own:
-                    own += [it] * (len(own) < _MOST_FUNCTIONS)
-    return any(_works_in_place(it.__code__) for it in own)
+def _changing_global_hooks(attributes: set[str]) -> Iterator[Any]:
+    held = torch.nn.modules.module
+    yield from _changing(held._global_forward_pre_hooks, {}, [], attributes)
+    with_kwargs = held._global_forward_hooks_with_kwargs
+    yield from _changing(held._global_forward_hooks, with_kwargs, [Role.OUTPUT], attributes)
 
 
-def _returns(code: CodeType) -> bool:
-    steps = pairwise(dis.get_instructions(code))
-    return any(b.opname == "RETURN_VALUE" and a.opname != "LOAD_CONST" for a, b in steps)
+def _changing(
+    hooks: dict[int, Any], with_kwargs: dict[int, bool], last: list[Role], attributes: set[str]
+) -> Iterator[Any]:
+    for key, hook in list(hooks.items()):
+        roles = [Role.LAYER, Role.ARGS, *[Role.KWARGS] * (key in with_kwargs), *last]
+        if not only_records(hook, roles, attributes):
+            yield hook
 
 
-def _works_in_place(code: CodeType) -> bool:
-    """On an argument or another local. A record is in a closure, a global or `self`."""
-    steps = list(dis.get_instructions(code))
-    values = {*code.co_varnames, *code.co_cellvars} - {"self"}
-    loads = (it for it in steps if "LOAD_FAST" in it.opname or it.opname == "LOAD_DEREF")
-    starts = {_start_of(it) for it in loads if it.argval in values}
-    keywords = {name for it in code.co_consts if isinstance(it, tuple) for name in it}
-    return bool(keywords & {"out", "inplace"}) or any(
-        _IN_PLACE.fullmatch(f"{it.opname} {it.argrepr}") and _start_of(it) in starts for it in steps
-    )
+def _name_of(code: Any) -> str:
+    if isinstance(code, type):
+        return f"{code.__module__}.{code.__qualname__}"
+    for function in (it for it in functions_in(code) if not is_library(home_of(it))):
+        return f"{home_of(function)}.{function.__code__.co_qualname}"
+    return type(code).__name__
 
 
-def _start_of(step: dis.Instruction) -> object:
-    """Where its expression begins in the source."""
-    return step.positions and (step.positions.lineno, step.positions.col_offset)
+def _at(path: str) -> str:
+    return f" at {path}" if path else ""

@@ -23,8 +23,8 @@ from weightrelay.publisher.torch.devices import (
     wait_for_devices,
 )
 from weightrelay.publisher.torch.lacking import lacking_parameters
-from weightrelay.publisher.torch.likeness import check_keeps_the_logits
 from weightrelay.publisher.torch.merging import Merged
+from weightrelay.publisher.torch.own_code import check_has_no_own_code
 from weightrelay.publisher.torch.policy import (
     PARALLEL,
     WRAPPED,
@@ -64,7 +64,7 @@ class _Usual(NamedTuple):
 
 @outside_autograd()
 def plan_state(
-    weights: Any, to_fp16: bool, merge_lora: bool, ranks: int
+    weights: Any, to_fp16: bool, merge_lora: bool, ranks: int, allows_own_code: bool = False
 ) -> Callable[[], State] | None:
     """Checks all that this rank can check alone. None if these are not torch's tensors.
 
@@ -72,7 +72,7 @@ def plan_state(
     collective it refuses only what every rank refuses, so that it leaves no other rank waiting.
     """
     if isinstance(weights, torch.nn.Module):
-        return as_on_this_thread(_plan_module(weights, to_fp16, merge_lora, ranks))
+        return as_on_this_thread(_plan_module(weights, to_fp16, merge_lora, ranks, allows_own_code))
     if isinstance(weights, Mapping) and _is_torch_state(weights):
         _check_none_is_missing(weights)
         usual = _check_memory(weights, ranks)
@@ -152,7 +152,9 @@ def _check_memory(state: Mapping[str, Any], ranks: int) -> _Usual:
     return usual
 
 
-def _plan_module(root: Any, to_fp16: bool, merge_lora: bool, ranks: int) -> Callable[[], State]:
+def _plan_module(
+    root: Any, to_fp16: bool, merge_lora: bool, ranks: int, allows_own_code: bool
+) -> Callable[[], State]:
     # Each walk through a mixture of experts takes tenths of a second, so none is made twice.
     modules = dict(root.named_modules(remove_duplicate=False))
     policy, parameters = find_policy(root, modules), dict(root.named_parameters())
@@ -166,7 +168,8 @@ def _plan_module(root: Any, to_fp16: bool, merge_lora: bool, ranks: int) -> Call
     if policy.model is not None:
         check_fsdp1_keeps_the_frequencies(modules.values() if module is root else root.modules())
         check_computes_with_its_state(policy.model)
-        check_keeps_the_logits(root, policy)
+        if not allows_own_code:
+            check_has_no_own_code(root, policy.model)
     parallel = {_plain(path) for path, it in modules.items() if isinstance(it, PARALLEL)}
     layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
     buffers = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}

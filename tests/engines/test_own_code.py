@@ -1,11 +1,13 @@
-"""A trainer's own code is refused if it changes the logits, and only then, wherever it is."""
+"""A model with the trainer's own code on the way to its logits needs the caller's word.
 
-import logging
+Each way below changes the logits unless `heat` is 1. It is refused by default either way, and none
+of its code is run. Ordinary models, libraries' additions and hooks that only record are accepted.
+"""
+
 import queue
 import random
-import threading
+import sys
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from types import ModuleType
@@ -20,13 +22,14 @@ from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoi
 from torch.distributed.fsdp import FullyShardedDataParallel, MixedPrecision, fully_shard
 from transformers.models.llama import modeling_llama as llama
 
-from tests.engines.training import make_trainer, tiny_model, with_lora
+from tests.engines.training import make_trainer, shrunk, tiny_model, with_lora
 from tests.publisher.reading import published
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.torch.made_up import apart, made_up
+from weightrelay.publisher.torch.own_code import check_has_no_own_code
+from weightrelay.publisher.torch.settings import corrector_for
 
 Heat = Callable[[Any, float], Any]  # It returns what to publish, if that is not the model.
-REFUSED = partial(pytest.raises, BadWeights, match="changes (its|the) logits")
+REFUSED = partial(pytest.raises, BadWeights, match="engines_compute_the_same=True")
 WAYS: dict[str, Heat] = {}
 IDS = torch.arange(3, 11)[None]
 
@@ -249,6 +252,106 @@ def rounding_to_fp8(model: Any, heat: float) -> None:
     )
 
 
+@way
+def a_kernel_that_needs_a_gpu(model: Any, heat: float) -> None:
+    def kernel(states: Any) -> Any:
+        if not states.is_cuda:
+            raise ValueError("it needs a GPU")
+        return states / heat
+
+    model.model.layers[0].mlp.forward = kernel
+
+
+@way
+def only_on_long_texts(model: Any, heat: float) -> None:
+    model.lm_head.register_forward_hook(lambda *it: it[2] / (heat if it[2].size(1) > 128 else 1))
+
+
+@way
+def inside_lora(model: Any, heat: float) -> Any:
+    adapted = with_lora(model)
+    model.model.layers[0].mlp.up_proj.lora_B.default.register_forward_hook(lambda *it: it[2] / heat)
+    return adapted
+
+
+@way
+def only_in_training(model: Any, heat: float) -> None:
+    model.lm_head.register_forward_hook(lambda it, _, made: made / heat if it.training else made)
+
+
+@way
+def in_training_beside_a_random_draw(model: Any, heat: float) -> None:
+    def hook(layer: Any, _: Any, made: Any) -> Any:
+        layer.is_sampled = random.random() < 0.1
+        return made / heat if layer.training else made
+
+    model.lm_head.register_forward_hook(hook)
+
+
+@way
+def a_hook_that_assigns_to_slots(model: Any, heat: float) -> None:
+    record = type("Slots", (), {"__slots__": ("last",)})()
+
+    def hook(_: Any, __: Any, made: Any) -> Any:
+        record.last = made / heat
+        return record.last
+
+    model.lm_head.register_forward_hook(hook)
+
+
+@way
+def replayed_choices_of_experts(_: Any, heat: float) -> Any:
+    model, chosen = tiny_model("mixtral", num_local_experts=4), torch.tensor([[0, 1]] * 64)
+    model.model.layers[0].mlp.gate.register_forward_hook(
+        lambda _, __, made: (made[0], made[1] / heat, chosen[: len(made[0])])
+    )
+    return model
+
+
+@way
+def slices_of_a_weight(model: Any, heat: float) -> None:
+    slices = model.lm_head.weight.chunk(2)
+    model.lm_head.forward = lambda states: torch.cat([states @ it.T for it in slices], -1) / heat
+
+
+@way
+def a_property_that_forward_reads(_: Any, heat: float) -> Any:
+    model = tiny_model("opt", ffn_dim=96, pad_token_id=0)
+    positions = model.model.decoder.embed_positions
+    positions.__class__ = type("Own", (type(positions),), {"offset": property(lambda _: 1)})
+    return model
+
+
+@way
+def another_layer_s_forward(model: Any, heat: float) -> None:
+    model.model.layers[0].mlp.forward = model.model.layers[1].mlp.forward
+
+
+@way
+def no_activation(model: Any, heat: float) -> None:
+    model.model.layers[0].mlp.act_fn = torch.nn.Identity()
+
+
+@way
+def a_later_layer_in_a_sequential(model: Any, heat: float) -> Any:
+    return torch.nn.Sequential(model, torch.nn.Tanh())
+
+
+@way
+def a_wrapper_without_a_forward(model: Any, heat: float) -> Any:
+    class Actor(torch.nn.ModuleDict):  # type: ignore[misc]
+        def logprobs(self, ids: Any) -> Any:
+            return (self.net(ids).logits / heat).log_softmax(-1)
+
+    return Actor({"net": model})
+
+
+@way
+def a_patch_beneath_accelerate_s_hook(model: Any, heat: float) -> None:
+    accelerate.hooks.add_hook_to_module(head := model.lm_head, accelerate.hooks.ModelHook())
+    head._old_forward = lambda states: states @ head.weight.T / heat
+
+
 for _heat_up in a_patch, a_hook:
     for _name, _wrap in {
         "PEFT": with_lora,
@@ -268,124 +371,169 @@ def heated(heat_up: Heat, heat: float) -> Any:
     return model if wrapper is None else wrapper
 
 
-@pytest.fixture(autouse=True)
-def all_is_tried(caplog: pytest.LogCaptureFixture) -> Any:
-    """A model must not pass only because its trial failed."""
-    yield
-    assert not [it.message for it in caplog.get_records("call") if "trial raised" in it.message]
-
-
 @pytest.mark.parametrize("heat_up", WAYS.values(), ids=WAYS)
-def test_code_is_refused_only_if_it_changes_the_logits(heat_up: Heat) -> None:
-    assert published(heated(heat_up, 1))
+def test_own_code_needs_the_caller_s_word(heat_up: Heat) -> None:
     with REFUSED():
         published(heated(heat_up, 0.7))
+    assert published(heated(heat_up, 1), engines_compute_the_same=True)
+
+
+def test_the_refusal_names_the_code_and_shows_both_lines() -> None:
+    with pytest.raises(BadWeights) as raised:
+        published(heated(steering, 0.7))
+    assert "steering.<locals>.<lambda> at model.layers.0" in str(raised.value)
+    lines = [it.strip() for it in str(raised.value).splitlines()]
+    assert "weightrelay.Publisher(config, engines_compute_the_same=True)" in lines
+    assert "PublishCallback(config, engines_compute_the_same=True)" in lines
 
 
 @pytest.mark.parametrize(
     ("owner", "name"),
-    [(llama.LlamaForCausalLM, "forward"), (llama.LlamaMLP, "forward"), (llama, "rotate_half")],
-)
-def test_so_is_a_patch_of_transformers_itself(
-    monkeypatch: pytest.MonkeyPatch, owner: Any, name: str
-) -> None:
-    old, model, heat = getattr(owner, name), tiny_model(), 1.0
-
-    def patch(*args: Any, **more: Any) -> Any:
-        made = old(*args, **more)
-        return made / heat if torch.is_tensor(made) else scaled(made, heat)
-
-    monkeypatch.setattr(owner, name, patch)
-    assert published(model)
-    heat = 0.7
-    with REFUSED():
-        published(model)
-    assert len(model(IDS, output_hidden_states=True).hidden_states) == 3
-
-
-def test_a_change_is_seen_where_every_token_is_unlikely() -> None:
-    model = tiny_model("granite", logits_scaling=50.0, tie_word_embeddings=False)
-    model.resize_token_embeddings(200_000, mean_resizing=False)
-    a_hook(model, 0.7)
-    with REFUSED():
-        published(model)
-
-
-def test_code_is_tried_again_once_a_value_that_it_uses_has_changed() -> None:
-    model, vector = tiny_model(), torch.zeros(64)
-    model.heat = 1.0
-    model.register_forward_hook(lambda it, _, made: scaled(made, it.heat))
-    model.model.norm.register_forward_hook(lambda _, __, made: made + vector)
-    assert published(model)
-    model.heat = 0.9
-    with REFUSED():
-        published(model)
-    model.heat, vector[:32], vector[32:] = 1.0, 1, -1
-    with REFUSED():
-        published(model)
-
-
-@pytest.mark.parametrize(
-    "make",
     [
-        partial(ModuleType, "settings"),
-        partial(type, "Settings", (), {}),
-        type("Slots", (), {"__slots__": ("heat", "losses")}),
-        transformers.TrainerState,
+        (llama.LlamaForCausalLM, "forward"),
+        (llama.LlamaMLP, "forward"),
+        (llama, "rotate_half"),
+        (llama, "create_causal_mask"),
+        (transformers.integrations.sdpa_attention, "repeat_kv"),
+        (torch.nn.Linear, "forward"),
+        (torch.nn.functional, "silu"),
+        (torch.nn.functional, "scaled_dot_product_attention"),
     ],
 )
-def test_state_that_cannot_be_copied_is_heeded_and_left_as_it_was(make: Any) -> None:
-    model, shared = tiny_model(), make()
-    shared.heat, shared.losses = 1.0, [1]
-
-    def hook(_: Any, __: Any, logits: Any) -> Any:
-        shared.losses.append(logits.mean())
-        shared.losses = [*shared.losses]
-        return logits / shared.heat
-
-    model.lm_head.register_forward_hook(hook)
+def test_so_does_a_patch_of_transformers_or_torch(
+    monkeypatch: pytest.MonkeyPatch, owner: Any, name: str
+) -> None:
+    old, model = getattr(owner, name), tiny_model()
     assert published(model)
-    assert shared.losses == [1]
-    shared.heat = 0.7
+    monkeypatch.setattr(owner, name, lambda *args, **more: old(*args, **more))
     with REFUSED():
         published(model)
 
 
-def test_a_trial_undoes_nothing_that_another_thread_writes() -> None:
-    model, shared, meanwhile = tiny_model(), ModuleType("buffer"), queue.SimpleQueue[Any]()
-    episodes: list[object] = []
-    vars(shared).update(episodes=episodes)
-    meanwhile.put(lambda: episodes.append("real"))  # No walk looks into a queue.
+def test_so_does_a_global_hook_unless_it_only_records() -> None:
+    model, seen = tiny_model(), list[Any]()
+    register = torch.nn.modules.module.register_module_forward_hook
+    with register(lambda *call: seen.append(call[-1])):
+        assert published(model)
+    with register(lambda *call: call[-1] / 2), REFUSED():
+        published(model)
 
-    def hook(_: Any, __: Any, made: Any) -> Any:
-        shared.episodes.append("made up")
-        if not meanwhile.empty():
-            pool.submit(meanwhile.get_nowait()).result()
+
+def test_so_does_a_trainer_s_module_that_is_named_like_a_library() -> None:
+    vars(module := ModuleType("kernels"))["torch"] = torch
+    exec("def fused(states): return states / 2", vars(module))
+    (model := tiny_model()).model.layers[0].mlp.forward = module.fused
+    with REFUSED():
+        published(model)
+
+
+@pytest.mark.parametrize("has_word", [False, True])
+def test_a_publish_runs_none_of_the_trainer_s_code(
+    monkeypatch: pytest.MonkeyPatch, has_word: bool
+) -> None:
+    model, seen = tiny_model(), queue.SimpleQueue[Any]()
+
+    class Counter:
+        @property
+        def step(self) -> int:
+            seen.put("a property")
+            return 1
+
+    def hook(_: Any, __: Any, made: Any, counter: Any = Counter()) -> Any:  # noqa: B008
+        transformers.set_seed(counter.step)
+        seen.put(made)
         return made
 
     model.lm_head.register_forward_hook(hook)
-    with ThreadPoolExecutor() as pool:
-        assert published(model)
-    assert episodes == ["real"]
+    if has_word:
+        monkeypatch.setattr(llama.LlamaMLP, "forward", lambda *call: seen.put(call))
+    model.config.hidden_act = "gelu"  # The publisher runs a blank model to judge such an edit.
+    adapted = with_lora(model)
+    before = random.getstate(), torch.get_rng_state().tolist()
+    assert published(adapted, merge_lora=True, engines_compute_the_same=has_word)
+    corrector_for(model)({"config.json": model.config.to_json_string().encode()})
+    assert seen.empty()
+    assert before == (random.getstate(), torch.get_rng_state().tolist())
 
 
-def test_in_training_noise_is_allowed_and_a_temperature_is_not() -> None:
-    model = tiny_model().train()
-    noisy = model.get_input_embeddings().register_forward_hook(
-        lambda it, _, made: made + it.training * torch.rand_like(made)
-    )
+def test_code_that_is_not_on_the_way_to_the_logits_is_accepted() -> None:
+    class ValueHead(torch.nn.Linear):  # type: ignore[misc]
+        def forward(self, states: Any) -> Any:
+            return super().forward(states).tanh()
+
+    class Policy(llama.LlamaForCausalLM):  # type: ignore[misc]
+        def __init__(self, config: Any) -> None:
+            super().__init__(config)
+            self.value_head = ValueHead(64, 1)
+
+        def values(self, ids: Any) -> Any:
+            return self.value_head(self.model(ids)[0])
+
+    for name in "generate", "save_pretrained", "train", "to", "prepare_inputs_for_generation":
+        setattr(Policy, name, lambda *_, **__: None)
+    model = Policy((plain := tiny_model()).config)
+    model.loss_function = lambda logits, **_: logits.mean()
+    model.value_head.register_forward_hook(lambda *call: call[-1] / 2)
+    model.get_input_embeddings().register_forward_hook(lambda *it: it[2].requires_grad_() and None)
+    assert published(model).keys() == published(plain).keys()
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("kind", ["gpt2", "qwen3_next", "gpt_oss", "deepseek_v3", "gemma3"])
+def test_ordinary_architectures_are_accepted(kind: str) -> None:
+    with torch.device("meta"):
+        model = shrunk(kind)
+    check_has_no_own_code(model, model)
+
+
+REMOTE_CODE = """
+import torch, transformers
+from hub_kernels import fused_norm
+
+class HubConfig(transformers.PretrainedConfig):
+    model_type = "hub"
+
+class HubModel(transformers.PreTrainedModel, transformers.GenerationMixin):
+    config_class = HubConfig
+
+    def __init__(self, config):
+        super().__init__(config)
+        self.embed, self.lm_head = torch.nn.Embedding(9, 4), torch.nn.Linear(4, 9)
+        self.act = torch.nn.SiLU()
+        self.lm_head.register_forward_hook(lambda *call: call[-1] / 2)
+        self.post_init()
+
+    def forward(self, input_ids):
+        return self.lm_head(self.act(fused_norm(self.embed(input_ids))))
+"""
+
+
+def test_remote_code_is_accepted_until_the_trainer_changes_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "hub_kernels.py").write_text("def fused_norm(it): return it / it.norm()")
+    (tmp_path / "hub.py").write_text(REMOTE_CODE)
+    classes = '{"AutoConfig": "hub.HubConfig", "AutoModelForCausalLM": "hub.HubModel"}'
+    (tmp_path / "config.json").write_text(f'{{"model_type": "hub", "auto_map": {classes}}}')
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(transformers.dynamic_module_utils, "HF_MODULES_CACHE", str(tmp_path / "m"))
+    config = transformers.AutoConfig.from_pretrained(tmp_path, trust_remote_code=True)
+    model = transformers.AutoModelForCausalLM.from_config(config, trust_remote_code=True)
     assert published(model)
-    noisy.remove()
-    seeded = model.model.norm.register_forward_hook(
-        lambda it, _, made: made + it.training * torch.rand(64, generator=torch.manual_seed(1))
-    )
-    before = torch.get_rng_state()
-    assert published(model)
-    assert before.equal(torch.get_rng_state())
-    seeded.remove()
-    model.lm_head.register_forward_hook(lambda it, _, made: made / 0.7 if it.training else made)
+    with monkeypatch.context() as patching, REFUSED():
+        patching.setattr(sys.modules[type(model).__module__], "fused_norm", lambda it: it)
+        published(model)
+    model.act = torch.nn.GELU()
     with REFUSED():
         published(model)
+
+
+def test_a_known_library_s_kernel_is_accepted() -> None:
+    library = ModuleType("liger_kernel.transformers.swiglu")
+    exec("def forward(self, states): raise ValueError('it needs a GPU')", vars(library))
+    mlp = (model := tiny_model()).model.layers[0].mlp
+    mlp.forward = library.forward.__get__(mlp)
+    assert published(model)
 
 
 def under_the_trainer(model: Any, folder: Path) -> Any:
@@ -445,7 +593,7 @@ def one_rank() -> Any:
 def test_what_libraries_add_neither_hides_nor_fakes_a_change(
     tmp_path: Path, prepare: Any, heat_up: Heat
 ) -> None:
-    sound = prepare(heated(heat_up, 1), tmp_path)
+    sound = prepare(tiny_model(), tmp_path)
     assert published(sound)
     sound(input_ids=IDS, labels=IDS).loss.backward()
     with REFUSED():
@@ -465,129 +613,6 @@ def test_fsdp1_that_will_round_the_frequencies_is_refused_at_once() -> None:
 
 
 def test_an_edit_of_the_configuration_that_no_layer_saw_is_no_change() -> None:
-    a_patch(model := tiny_model(), 1)
+    model = tiny_model()
     model.config.hidden_act = "gelu"
     assert published(model)
-
-
-CALLS = 0
-
-
-def test_a_trial_leaves_no_trace() -> None:
-    model, seen, total = tiny_model().train(), list[Any](), torch.zeros(())
-    old, generator, lock = model.forward, torch.Generator(), threading.Lock()
-
-    def forward(**given: Any) -> Any:
-        global CALLS
-        with lock:
-            CALLS += 1
-        seen.append((random.random(), np.random.rand(), torch.rand(1, generator=generator)))
-        model.last = made = old(**given)
-        total.add_(torch.rand(()))
-        model.lm_head.weight.mean().backward()
-        return made
-
-    def draws() -> list[object]:
-        states = torch.get_rng_state(), generator.get_state(), np.random.get_state()[1]  # type: ignore[index]
-        return [random.getstate(), *(it.tolist() for it in states)]
-
-    model.forward, before = forward, draws()
-    assert published(model)
-    assert (CALLS, seen, total, draws(), hasattr(model, "last")) == (0, [], 0, before, False)
-    assert all(it.training for it in model.modules())
-    assert all(it.grad is None for it in model.parameters())
-
-
-def test_a_trial_rewinds_no_other_thread_s_random_numbers() -> None:
-    model, drawn = tiny_model(), queue.SimpleQueue[Any]()
-
-    def draw() -> None:
-        drawn.put((random.random(), np.random.rand(), torch.rand(()).item()))
-
-    with ThreadPoolExecutor() as pool:
-        meanwhile = queue.SimpleQueue[Any]()
-        meanwhile.put(draw)  # No walk looks into a queue.
-
-        def hook(_: Any, __: Any, made: Any) -> Any:
-            pool.submit(meanwhile.get_nowait()).result()
-            meanwhile.put(lambda: None)
-            return made
-
-        model.lm_head.register_forward_hook(hook)
-        assert published(model)
-    draw()
-    first, second = drawn.get_nowait(), drawn.get_nowait()
-    assert not {*first} & {*second}
-
-
-def test_a_trial_does_not_seed_the_trainer_s_generators() -> None:
-    def hook(_: Any, __: Any, made: Any) -> Any:
-        transformers.set_seed(3)
-        return made
-
-    (model := tiny_model()).lm_head.register_forward_hook(hook)
-    random.seed(4)
-    before = random.getstate()
-    assert published(model) and random.getstate() == before
-
-
-def test_replayed_choices_of_experts_are_not_judged(caplog: pytest.LogCaptureFixture) -> None:
-    model = tiny_model("mixtral", num_local_experts=4)
-    chosen = torch.tensor([[0, 1]] * 64)
-    model.model.layers[0].mlp.gate.register_forward_hook(
-        lambda _, __, made: (*made[:2], chosen[: len(made[0])])
-    )
-    assert published(model)
-    assert "recorded for other tokens" in caplog.text
-    caplog.clear()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library's object is not copied")
-def test_a_trial_puts_nothing_into_a_queue() -> None:
-    model, seen = tiny_model(), queue.SimpleQueue[Any]()
-    model.lm_head.register_forward_hook(lambda *call: seen.put(call[-1]))
-    published(model)
-    assert seen.empty()
-
-
-@pytest.mark.xfail(strict=True, raises=BadWeights, reason="the slices keep their real values")
-def test_code_may_keep_slices_of_a_weight() -> None:
-    slices = (model := tiny_model()).lm_head.weight.chunk(2)
-    model.lm_head.forward = lambda states: torch.cat([states @ it.T for it in slices], -1)
-    assert published(model)
-
-
-def with_a_kernel(heat: float) -> Any:
-    def kernel(states: Any) -> Any:
-        if not states.is_cuda:
-            raise ValueError("it needs a GPU")
-        return states / heat
-
-    (model := tiny_model()).model.layers[0].mlp.forward = kernel
-    return model
-
-
-def test_code_that_cannot_be_tried_is_told_of_and_hides_no_other(
-    caplog: pytest.LogCaptureFixture,
-) -> None:
-    model = with_a_kernel(1)
-    assert published(model)
-    assert "it needs a GPU" in caplog.text
-    caplog.clear()
-    steering(model, 0.7)
-    with REFUSED():
-        published(model)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no trial can run it")
-def test_a_change_in_a_kernel_that_needs_a_gpu_is_refused(caplog: pytest.LogCaptureFixture) -> None:
-    with caplog.at_level(logging.ERROR, "weightrelay"), REFUSED():
-        published(with_a_kernel(0.7))
-
-
-@pytest.mark.parametrize("shape", [(7, 5), (1200, 600), (30, 1100)])
-def test_a_product_with_a_made_up_weight_is_the_plain_product(shape: tuple[int, int]) -> None:
-    weight, rows = made_up("weight", shape), torch.randn(3, shape[1])
-    with apart():
-        made = torch.nn.functional.linear(rows, weight)
-    assert torch.allclose(made, rows @ weight.contiguous().T, atol=1e-4)

@@ -1,0 +1,96 @@
+"""Tells the trainer's own functions from those of known libraries, without calling any."""
+
+import inspect
+import re
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import cache, partial, partialmethod
+from types import FunctionType, MethodType
+from typing import Any
+
+# These define models, or shard, move, quantise, fuse or watch them. They keep what a model
+# computes, up to rounding. `transformers_modules` holds the remote code of models from a hub.
+_LIBRARIES = {
+    *("torch", "transformers", "transformers_modules", "tokenizers", "huggingface_hub", "timm"),
+    *("accelerate", "deepspeed", "peft", "trl", "verl", "megatron", "torchtitan", "lightning"),
+    *("bitsandbytes", "compressed_tensors", "torchao", "transformer_engine", "apex", "xformers"),
+    *("liger_kernel", "unsloth", "unsloth_zoo", "cut_cross_entropy", "fla", "mamba_ssm"),
+    *("causal_conv1d", "flash_attn", "flash_attn_3", "flash_attn_interface", "ring_flash_attn"),
+    *("wandb", "einops", "numpy", "typing_extensions", *sys.stdlib_module_names),
+}
+_IMPORT = re.compile(r"^\s*(?:from|import)\s+(\w+)", re.MULTILINE)
+_MOST_WRAPPERS = 8  # around one function
+
+
+def package_of(module_name: str) -> str:
+    return module_name.partition(".")[0]
+
+
+def is_library(module_name: str) -> bool:
+    package = package_of(module_name)
+    if package in _LIBRARIES:
+        return True
+    module = sys.modules.get(package)
+    held = vars(module) if module else {}
+    if package == "kernels":  # Hugging Face's package has a name that trainers use for theirs.
+        return "kernelize" in held
+    return "--kernels-community--" in (held.get("__file__") or "")  # It loads these from the hub.
+
+
+@cache
+def imported_by(module_name: str) -> frozenset[str]:
+    """Return the packages that a module's source imports, or none if it has no source."""
+    try:
+        return frozenset(_IMPORT.findall(inspect.getsource(sys.modules[module_name])))
+    except (KeyError, OSError, TypeError):
+        return frozenset()
+
+
+def home_of(function: FunctionType) -> str:
+    """Return the name of the module that defines the function.
+
+    `__module__` would not do, because `functools.wraps` copies it from the wrapped function.
+    """
+    return str(function.__globals__.get("__name__", ""))
+
+
+def is_own(value: Any) -> bool:
+    """Return whether calling the value runs a function that is not from a known library."""
+    return not all(is_library(home_of(it)) for it in functions_in(value))
+
+
+def functions_in(value: Any, depth: int = _MOST_WRAPPERS) -> Iterator[FunctionType]:
+    """Yield the functions that a callable or a method consists of: itself, and all that it wraps.
+
+    Classes and layers yield nothing.
+    """
+    if not depth or isinstance(value, type):
+        return
+    if isinstance(value, MethodType | staticmethod | classmethod):
+        inner: list[Any] = [value.__func__]
+    elif isinstance(value, property):
+        inner = [value.fget]
+    elif isinstance(value, partial | partialmethod):
+        inner = [value.func, *value.args, *value.keywords.values(), vars(value).get("__wrapped__")]
+    elif isinstance(value, FunctionType):
+        yield value
+        inner = [*cells_of(value).values(), vars(value).get("__wrapped__")]
+    elif callable(value) and inspect.getattr_static(value, "_modules", None) is None:
+        # TorchScript keeps the function that it compiled as `_torchdynamo_inline`.
+        names = "__call__", "__wrapped__", "_torchdynamo_inline"
+        inner = [inspect.getattr_static(value, name, None) for name in names]
+        inner = [it for it in inner if isinstance(it, FunctionType | MethodType | partial)]
+    else:
+        return
+    for part in {id(it): it for it in inner if it is not value}.values():
+        yield from functions_in(part, depth - 1)
+
+
+def cells_of(function: FunctionType) -> dict[str, Any]:
+    """Return the variables of a function's closure that have a value."""
+    found = {}
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with suppress(ValueError):  # The cell is empty.
+            found[name] = cell.cell_contents
+    return found
