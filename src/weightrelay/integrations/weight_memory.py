@@ -1,0 +1,149 @@
+"""Lists the memory that a torch model computes from, and takes checksums of it on any device.
+
+A model's parameters are not all of its weights. Layers keep derived copies in plain attributes, in
+closures and in kernel objects, so the listing follows those too. It follows only Python references.
+Memory that a library keeps behind a pointer of its own, as oneDNN does, stays unseen.
+
+The listing also has constants and scratch space, which only the engine's own code can tell apart.
+This module runs in an engine's process, and imports nothing of any engine.
+"""
+
+import contextlib
+import types
+import zlib
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import torch
+
+ROW_WORDS, WORD_BYTES = 4096, 8  # of the matrix that `sums_of` takes memory for
+_MOST_DEPTH = 6  # references from a layer
+
+
+@dataclass(frozen=True, slots=True)
+class Listing:
+    """The rules for following references through one engine's objects."""
+
+    packages: tuple[str, ...]  # It enters the objects whose class is from one of these modules,
+    shunned: tuple[str, ...] = ()  # but not from one of these, such as the engine's configuration.
+    skipped: tuple[str, ...] = ()  # It ignores attributes with such a word, such as `kv_cache`.
+
+    def tensors_of(self, model: Any) -> dict[str, Any]:
+        """Returns every tensor that the model leads to, by its path, with the parameters first.
+
+        A path is the same in every process that has built the same model. A tensor that can be
+        reached from several layers is listed under each.
+        """
+        layers = [(f"{path}.".lstrip("."), layer) for path, layer in model.named_modules()]
+        held = {
+            prefix + path: it
+            for prefix, layer in layers
+            for path, it in self.held_by(layer).items()
+        }
+        return {name: held[name] for name, _ in model.named_parameters() if name in held} | held
+
+    def held_by(self, layer: Any) -> dict[str, Any]:
+        """Returns the tensors that one layer leads to without passing through another layer."""
+        own = {name: it for name, it in vars(layer).items() if name not in _MODULE_ATTRIBUTES}
+        found: dict[str, Any] = {}
+        seen: dict[int, object] = {}  # It keeps each object alive, so no id is used twice.
+
+        def visit(prefix: str, parts: Mapping[Any, Any], depth: int) -> None:
+            for name, part in parts.items():
+                if isinstance(part, _LEAVES) or any(it in str(name) for it in self.skipped):
+                    continue
+                if isinstance(part, torch.Tensor):
+                    found.update(_with_memory(f"{prefix}{name}", part))
+                elif id(part) not in seen and depth < _MOST_DEPTH:
+                    seen[id(part)] = part
+                    visit(f"{prefix}{name}.", self._parts_of(part), depth + 1)
+
+        visit("", layer._parameters | layer._buffers | own, 0)
+        return found
+
+    def _parts_of(self, holder: Any) -> Mapping[Any, Any]:
+        if isinstance(holder, dict):
+            return {key: it for key, it in holder.items() if isinstance(key, str | int | tuple)}
+        if isinstance(holder, list | tuple):
+            return dict(enumerate(holder))
+        if isinstance(holder, partial):
+            return {"func": holder.func, "args": holder.args, "keywords": holder.keywords}
+        if isinstance(holder, types.MethodType):
+            return {"self": holder.__self__}
+        if isinstance(holder, types.FunctionType):
+            return {"defaults": holder.__defaults__, **dict(_closure_of(holder))}
+        origin = type(holder).__module__
+        if not origin.startswith(self.packages) or origin.startswith(self.shunned):
+            return {}
+        slots = {name: getattr(holder, name, None) for name in getattr(holder, "__slots__", ())}
+        return slots | getattr(holder, "__dict__", {})
+
+
+_MODULE_ATTRIBUTES = frozenset(vars(torch.nn.Module()))
+_LEAVES = (type(None), str, bytes, int, float, type, torch.dtype, torch.nn.Module)
+
+
+def _closure_of(function: Any) -> Iterator[tuple[str, Any]]:
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # The cell is empty.
+            yield name, cell.cell_contents
+
+
+def _with_memory(path: str, tensor: Any) -> Iterator[tuple[str, Any]]:
+    """A subclass for quantized weights has no memory itself, and names the tensors that do."""
+    if hasattr(tensor, "__tensor_flatten__"):
+        for name in tensor.__tensor_flatten__()[0]:
+            yield from _with_memory(f"{path}.{name}", getattr(tensor, name))
+    elif tensor.layout == torch.strided and not tensor.is_meta and tensor.numel():
+        yield path, tensor
+
+
+def storages_of(tensors: Mapping[str, Any]) -> dict[str, Any]:
+    """Returns each storage behind these tensors once, as a tensor of bytes that shares its memory.
+
+    A storage is named after the first of its tensors. It may have padding that no tensor covers,
+    which can differ between two processes that hold the same weights.
+    """
+    firsts: dict[object, tuple[str, Any]] = {}
+    for name, tensor in tensors.items():
+        firsts.setdefault(address_of(tensor), (name, tensor))
+    return {
+        name: torch.empty(0, dtype=torch.uint8, device=it.device).set_(it.untyped_storage())
+        for name, it in firsts.values()
+    }
+
+
+def address_of(tensor: Any) -> tuple[Any, int]:
+    """Returns a key that two tensors share exactly if they share their storage."""
+    return tensor.device, tensor.untyped_storage().data_ptr()
+
+
+def sums_of(tensor: Any) -> Any:
+    """Returns a checksum of a tensor's bits that is linear, as a vector of int64 on its device.
+
+    The bytes are read in the order of memory, padded with zeros, as rows of `ROW_WORDS` words of 64
+    bits. The vector has the sum of each column and then of each row, modulo 2**64. So a change of
+    one word adds its difference to one sum of each kind, and a list of changes predicts the result.
+    No three changed words can cancel. It finds accidents, and is no defence against an attacker.
+
+    It reads the memory twice, and copies it only for a tensor that has gaps or is not aligned.
+    """
+    by_stride = sorted(range(tensor.dim()), key=tensor.stride, reverse=True)
+    data = tensor.data.permute(by_stride).contiguous()
+    data = data.as_strided([data.numel()], [1]).view(torch.uint8)
+    if data.storage_offset() % WORD_BYTES:
+        data = data.clone()
+    row_bytes = ROW_WORDS * WORD_BYTES
+    whole_bytes = len(data) - len(data) % row_bytes
+    rows = data[:whole_bytes].view(torch.int64).view(-1, ROW_WORDS)
+    last = data.new_zeros(row_bytes)
+    last[: len(data) - whole_bytes] = data[whole_bytes:]
+    last = last.view(torch.int64)
+    return torch.cat([rows.sum(0) + last, rows.sum(1), last.sum(0, keepdim=True)])
+
+
+def checksum(tensor: Any) -> int:
+    """Returns `sums_of` as one number, for comparing. It waits for the tensor's device."""
+    return zlib.crc32(sums_of(tensor).cpu().numpy())
