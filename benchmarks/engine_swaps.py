@@ -133,6 +133,7 @@ def measure_rollouts(
 ) -> None:
     log, settings = files.with_name("steps"), Settings(drain_s=long_rollouts.DRAIN_S)
     options["arguments"] += ["--worker-cls", "benchmarks.timed_rank.TimedWorker"]
+    options["trusted_settings"] = ["--worker-cls"]
     options["arguments"] += ["--dtype", asked.dtype]
     options["environment"]["STEP_LOG"] = str(log)
     engine = EngineSettings("vllm", options=options | {"self_check": False})

@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -28,6 +29,8 @@ from weightrelay.publisher.files import read_files
 from weightrelay.worker.engine import Json, Load, Setup
 
 END = 7  # Only generation_config.json says that it ends a rollout.
+OVERRIDES = "--model-class-overrides"
+TRUSTED: Json = {"trusted_settings": [OVERRIDES]}
 
 
 @contextlib.contextmanager
@@ -95,7 +98,7 @@ class TestAGatedDeltaNet:
 def test_a_model_whose_reload_is_wrong_is_refused(tmp_path: Path) -> None:
     version = models.save(models.tiny_model(1), tmp_path / "version")
     stale = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Stale"})
-    with serving(version, "--model-class-overrides", stale) as driver:
+    with serving(version, OVERRIDES, stale, **TRUSTED) as driver:
         load = driver.offer(version)
         for _ in range(2):
             with pytest.raises(BadConfig, match="reload is wrong"):
@@ -107,10 +110,14 @@ def test_a_model_whose_reload_is_wrong_is_refused(tmp_path: Path) -> None:
 def test_a_model_that_ignores_a_setting_on_no_list_is_refused(tmp_path: Path) -> None:
     version = models.save(models.tiny_model(1, rms_norm_eps=0.01), tmp_path / "version")
     other = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Otherwise"})
-    with serving(version, "--model-class-overrides", other) as driver:
+    with serving(version, OVERRIDES, other, **TRUSTED) as driver:
         with pytest.raises(BadConfig, match="otherwise than transformers"):
             driver.run(driver.engine.load(load := driver.offer(version)))
         driver.assert_refuses(load)
+
+
+async def untrusting(setup: Setup) -> AttachedVllm:
+    return AttachedVllm(replace(setup, options={**setup.options, "trusted_settings": []}))
 
 
 def test_so_is_it_on_a_server_that_the_user_has_started(tmp_path: Path) -> None:
@@ -118,19 +125,23 @@ def test_so_is_it_on_a_server_that_the_user_has_started(tmp_path: Path) -> None:
     version = models.save(models.tiny_model(1, rms_norm_eps=0.01), tmp_path / "version")
     other = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Otherwise"})
     with (
-        kit.UsersServer(version, "--model-class-overrides", other) as server,
+        kit.UsersServer(version, OVERRIDES, other) as server,
         asyncio.Runner() as runner,
         patch.object(AttachedVllm, "_check_reload", return_value=None),  # It needs a second start.
     ):
         server.wait()
-        setup = Setup("worker", MODEL, server.options, tmp_path / "data")
+        setup = Setup("worker", MODEL, server.options | TRUSTED, tmp_path / "data")
+        wary = runner.run(untrusting(setup))
         subject = Subject(lambda: AttachedVllm(setup), (version, version), models.greedy)
         driver = Driver(subject, runner, tmp_path)
         try:
+            with pytest.raises(BadConfig, match=f"{OVERRIDES}.*trusted_settings"):
+                driver.run(wary.load(driver.offer(version)))
             with pytest.raises(BadConfig, match="otherwise than transformers"):
                 driver.run(driver.engine.load(load := driver.offer(version)))
             driver.assert_refuses(load)
         finally:
+            driver.run(wary.close())
             driver.run(driver.engine.close())
 
 

@@ -20,9 +20,10 @@ from vllm.platforms import current_platform
 from vllm.utils.argparse_utils import FlexibleArgumentParser
 from vllm.utils.system_utils import decorate_logs
 
-from weightrelay.integrations.vllm.wire import CPU_WORKER
+from weightrelay.integrations.vllm.wire import CPU_WORKER, E8M0_VARIABLE
 
 _METHOD = "VLLM_WORKER_MULTIPROC_METHOD"
+_BLACKWELL = (100, 120)  # compute capabilities
 _IS_CHOSEN = _METHOD in os.environ  # by the operator
 
 
@@ -39,6 +40,10 @@ class _ForCpu(AsyncEngineArgs):  # type: ignore[misc]
 
 
 def main() -> None:
+    # Blackwell's DeepGEMM takes only powers of two as scales, so other scales need another kernel.
+    is_of_family = current_platform.is_device_capability_family
+    if os.environ.get(E8M0_VARIABLE) == "0" and any(map(is_of_family, _BLACKWELL)):
+        os.environ.setdefault("VLLM_USE_DEEP_GEMM", "0")
     if "--headless" in sys.argv:
         _run_later_stage()
         return

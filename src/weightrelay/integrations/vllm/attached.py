@@ -58,6 +58,7 @@ class AttachedOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     api_key_file: str | None = None
     step_timeout_s: Seconds = Options().step_timeout_s
     self_check: bool = True
+    trusted_settings: list[str] = []
 
 
 class AttachedVllm(Vllm[Connection]):
@@ -237,4 +238,4 @@ def _connect(setup: Setup, options: AttachedOptions) -> Connection:
         connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEP_ALIVE_S)
     else:
         raise BadConfig(f"give url in [engine.options] as http://HOST:PORT or {_SOCKET}PATH")
-    return Connection(setup, options.step_timeout_s, url, connector, key)
+    return Connection(setup, options.step_timeout_s, url, connector, options.trusted_settings, key)

@@ -10,6 +10,7 @@ import aiohttp
 import msgspec
 
 from weightrelay.errors import BadConfig, Unavailable
+from weightrelay.integrations.safe_settings import check_trusted
 from weightrelay.integrations.streams import broken_as_unavailable, complaint, stall_s
 from weightrelay.integrations.vllm.wire import (
     DESCRIBE,
@@ -35,6 +36,7 @@ class Connection:
         step_timeout_s: float,
         url: str,
         connector: aiohttp.BaseConnector,
+        trusted_settings: list[str],
         key: str | None = None,
     ) -> None:
         # The same after a restart, and no two workers that run at once have it.
@@ -51,7 +53,7 @@ class Connection:
         self.last_held: str | None = None  # the `public_name` of what it last said it holds
         self.told = Description(PROTOCOL)  # the latest
         self.epoch = ""  # as of which all that is known
-        self._step_timeout_s = step_timeout_s
+        self._step_timeout_s, self._trusted_settings = step_timeout_s, trusted_settings
         self._question: asyncio.Task[None] | None = None
         self._asked_at_s = 0.0
 
@@ -77,6 +79,7 @@ class Connection:
         told = msgspec.convert(said, Description)
         if told.fault:
             raise BadConfig(f"vLLM can't be used as it was started, since {told.fault}")
+        check_trusted("vLLM", told.unknown_settings, self._trusted_settings)
         if told.epoch != self.epoch:
             self.epoch, self.base_hash = told.epoch, None
         self.told = told

@@ -8,11 +8,14 @@ would leave it so, and `Leftovers` then refuses a version that lacks it.
 """
 
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import torch
+from vllm.config import LoadConfig
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
 from vllm.model_executor.model_loader import register_model_loader
+from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
 from vllm.model_executor.model_loader.dummy_loader import DummyModelLoader
 from vllm.model_executor.model_loader.reload import layerwise
 from vllm.model_executor.model_loader.reload.meta import SKIP_TENSORS
@@ -23,11 +26,26 @@ from weightrelay.integrations.vllm.leftovers import can_tell
 @register_model_loader("dummy")  # By this name other parts of vLLM know that no weights are read.
 class _DummyWeightsOnly(DummyModelLoader):  # type: ignore[misc]
     def load_weights(self, model: Any, model_config: Any) -> None:
+        if model_config.runner_type == "draft":
+            load_draft(model, model_config)
+            return
         tensors = [it for layer in model.modules() for it in _with_defaults(layer)]
         values = [it.detach().clone() for it in tensors]
         super().load_weights(model, model_config)
         for tensor, value in zip(tensors, values, strict=True):
             tensor.data.copy_(value)
+
+
+def load_draft(model: Any, model_config: Any) -> None:
+    """Gives a draft model the weights in its own folder, whatever the policy starts on.
+
+    No load reaches a draft, and none needs to: vLLM checks each drafted token against the policy.
+    Layers for multi-token prediction have the policy's folder, which may have no weights.
+    """
+    folder = Path(model_config.model)
+    has_weights = any(it.suffix in (".safetensors", ".bin", ".pt") for it in folder.glob("*"))
+    loader = DefaultModelLoader if has_weights or not folder.is_dir() else DummyModelLoader
+    loader(LoadConfig()).load_weights(model, model_config)
 
 
 class Defaults:

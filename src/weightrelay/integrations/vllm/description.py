@@ -1,5 +1,6 @@
 """What a server tells its worker of how it was started. It runs in vLLM's API server."""
 
+import contextlib
 import json
 import os
 import secrets
@@ -8,11 +9,18 @@ from importlib import metadata
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, Shapes, fit_in
 from weightrelay.integrations.small_files import Comparer, Files, have_changed, started_at_s
-from weightrelay.integrations.vllm.settings import longest_refused, unsound_setting
-from weightrelay.integrations.vllm.wire import CPU_WORKER, PROTOCOL, RANK, Description
+from weightrelay.integrations.vllm.settings import (
+    longest_refused,
+    unknown_arguments,
+    unknown_variables,
+    unsound_setting,
+)
+from weightrelay.integrations.vllm.wire import CPU_WORKER, FLAGS, PROTOCOL, Description
 from weightrelay.publisher.files import read_files
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json
@@ -45,6 +53,7 @@ class Start:
         lora, own_config = config.lora_config, self._files.get("config.json", b"{}")
         self.description = Description(
             *(PROTOCOL, secrets.token_hex(16), fault, state.openai_serving_models.model_name()),
+            unknown_settings=[*unknown_arguments(arguments), *unknown_variables()],
             doubt=doubt,
             config=own_config,
             dtype=str(config.model_config.dtype).removeprefix("torch."),
@@ -59,6 +68,15 @@ class Start:
             takes_images=_takes_images(state.engine_client.renderer),
             longest_refused=longest_refused(config),
         )
+
+    async def add_ranks_variables(self, engine: Any) -> None:
+        """A rank on another host, or under Ray, has an environment of its own."""
+        if (told := self.description).fault:
+            return
+        with contextlib.suppress(Exception):  # The door reports ranks that don't answer as ours.
+            of_ranks = await engine.collective_rpc("weightrelay_unknown_variables")
+            unknown = sorted(set(told.unknown_settings).union(*of_ranks))
+            self.description = msgspec.structs.replace(told, unknown_settings=unknown)
 
     async def differing_file(self, files: Files) -> str | None:
         """A version may also carry files of other kinds, such as the model's code."""
@@ -100,7 +118,7 @@ def _stamp(path: Path) -> object:
 def _unusable(config: Any, arguments: Any) -> str | None:
     parallel = config.parallel_config
     if not parallel.worker_extension_cls:
-        return f"its ranks can't take a load: start it with --worker-extension-cls {RANK}"
+        return f"its ranks can't take a load: start it with {' '.join(FLAGS)}"
     if parallel.worker_cls == "vllm.v1.worker.cpu_worker.CPUWorker":
         return f"on a CPU, one request's seed could kill it: give it --worker-cls {CPU_WORKER}"
     if not (arguments.enable_scale_out or arguments.tokens_only):

@@ -72,6 +72,7 @@ class Door:
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan":
             self._start = await asyncio.to_thread(Start, scope["app"].state)
+            await self._start.add_ranks_variables(_engine(scope))
             self._gate.generations = Generations(scope["app"].state)
             _correct(scope["app"].state)
             await self._app(scope, receive, send)

@@ -14,7 +14,7 @@ from weightrelay.integrations.fit import Fit, ask_python, fit_in, refusal, shape
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.small_files import IRRELEVANT
 from weightrelay.integrations.tokenizer import check_has_tokenizer
-from weightrelay.integrations.vllm.server import Options, model_arguments
+from weightrelay.integrations.vllm.server import Options, config_of, model_arguments
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import base_of
 from weightrelay.weights.difference import Difference
@@ -59,9 +59,8 @@ class Model:
                 "vLLM needs the model's config.json and tokenizer: publish with files=,"
                 " or set model_dir in [engine.options]"
             )
-        else:  # A folder in Mistral's format has no such file.
-            path = Path(options.model_dir, "config.json")
-            text = path.read_bytes() if path.is_file() else b"{}"
+        else:
+            text = config_of(files, options)
         try:
             config = {k: v for k, v in json.loads(text).items() if k not in IRRELEVANT}
         except (ValueError, AttributeError, RecursionError):

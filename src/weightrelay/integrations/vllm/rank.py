@@ -38,7 +38,7 @@ from vllm.utils.torch_utils import set_default_torch_dtype, set_random_seed
 
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, fit_of
-from weightrelay.integrations.vllm import heartbeat, stepping
+from weightrelay.integrations.vllm import heartbeat, requantizing, stepping
 from weightrelay.integrations.vllm.adapter_rank import (
     Unfit,
     add_adapter,
@@ -49,7 +49,7 @@ from weightrelay.integrations.vllm.adapter_rank import (
 from weightrelay.integrations.vllm.checksums import checksums_of
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.corrections import correct_models
-from weightrelay.integrations.vllm.defaults import Defaults
+from weightrelay.integrations.vllm.defaults import Defaults, load_draft
 from weightrelay.integrations.vllm.foreign import described, foreign_setting
 from weightrelay.integrations.vllm.grammars import unmask_logprobs
 from weightrelay.integrations.vllm.leftovers import Leftovers, Unmoved
@@ -64,6 +64,7 @@ from weightrelay.integrations.vllm.packing import (
 )
 from weightrelay.integrations.vllm.reads import Reads, Watch
 from weightrelay.integrations.vllm.resuming import force_resumed
+from weightrelay.integrations.vllm.settings import unknown_variables
 from weightrelay.integrations.vllm.share import SHARE, Share
 from weightrelay.integrations.vllm.truncation import put_min_p_last
 from weightrelay.integrations.vllm.wire import AS_STARTED, HALVED, NO_PLACE, OWN_FOLDER, START_ON
@@ -110,9 +111,10 @@ class Rank:
         except OSError as error:
             return str(error)
 
+    def weightrelay_unknown_variables(self) -> list[str]:
+        return unknown_variables()
+
     def weightrelay_checksums(self: Any) -> dict[str, int]:
-        if self.parallel_config.enable_eplb:  # Its experts move from rank to rank.
-            return {}
         return checksums_of(self.get_model())
 
     def weightrelay_unmoved(self: Any) -> list[str]:
@@ -268,6 +270,12 @@ def _stand_ins(tensors: dict[str, Any], share: Share | None) -> dict[str, Any]:
 class _FreshLoader(DefaultModelLoader):  # type: ignore[misc]
     """vLLM's usual load, from a file that is not in the model's folder."""
 
+    def load_weights(self, model: Any, model_config: Any) -> None:
+        if model_config.runner_type == "draft":
+            load_draft(model, model_config)
+        else:
+            super().load_weights(model, model_config)
+
     def get_all_weights(self, *_: Any) -> Iterator[tuple[str, Any]]:
         share = Share.read()
         tensors = _with_twins(tensors_in(share.path if share else os.environ[START_ON]), share)
@@ -290,6 +298,7 @@ class _Reloader:
         self._fit = Fit()
         self._reads: Reads | None = None
         self._withheld: set[str] = set()  # spare tensors, if the model's loader fails on them
+        self._may_quantize = True  # until a whole load has shown that it doesn't
         self.conditions: Conditions | None = None
 
     def only_reads(self, tensors: dict[str, Any], share: Share | None) -> bool:
@@ -309,14 +318,16 @@ class _Reloader:
             shapes = {name: shape for name, (shape, _) in layout.items()}
             self._fit = fit_of(described(self._config), shapes)
             self._layout, self._reads, self._withheld, self.conditions = layout, None, set(), None
+            self._may_quantize = True
         if self._fit.misshapen:  # vLLM would cut off what is too much, or fail halfway.
             return Fit(misshapen=self._fit.misshapen).faults()
         add_head_bias(self._model, tensors)
         ties, self._refused, self._halves = _ties(self._model), None, halves
-        self._scales = KernelScales()
+        self._scales, rounding = KernelScales(), requantizing.Requantizing()
         with (
             torch.no_grad(),
             set_default_torch_dtype(self._config.dtype),  # as at a start: some kernels take it
+            rounding.watching() if self._may_quantize else contextlib.nullcontext(),
             contextlib.nullcontext() if self._reads or halves else self._watching(tensors),
             self._scales
             if self._config.quantization and current_platform.is_cpu()
@@ -343,6 +354,9 @@ class _Reloader:
             if not given[name].equal(given[first])
         ]
         faults += self._reads.faults(tensors, self._fit) if self._reads else []
+        if not faults:
+            self._may_quantize = rounding.has_quantized
+            faults += [requantizing.FAULT] * rounding.has_changed_values
         if self._reads and not (faults or self.conditions):
             self.conditions = self._reads.conditions(tensors, self._fit, self._config.dtype)
             self.conditions.copies.update(ties)

@@ -33,10 +33,10 @@ from weightrelay.integrations.rotary_lengths import steady_length
 from weightrelay.integrations.vllm import heartbeat
 from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.share import SHARE, share_path
-from weightrelay.integrations.vllm.wire import FLAGS, START_ON
+from weightrelay.integrations.vllm.wire import E8M0_VARIABLE, FLAGS, START_ON
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.folder import write_files
-from weightrelay.worker.engine import Setup
+from weightrelay.worker.engine import Json, Setup
 
 _POLL_S = 0.1
 _LOG_PREFIX = re.compile(r"^(\(.*? pid=\d+\) )*(\[rank\d+\]: )?(ERROR .*?\[\S+:\d+\] )?")
@@ -50,6 +50,8 @@ _ENVIRONMENT = {
     "VLLM_API_KEY": "",  # The gateway checks the clients' keys.
     # Longer than aiohttp keeps an idle connection, so that vLLM never closes one as it is reused.
     "VLLM_HTTP_TIMEOUT_KEEP_ALIVE": "120",
+    # With AITER on AMD's GPUs, these would round the projections of latent attention.
+    **dict.fromkeys(("VLLM_ROCM_USE_AITER_FP8BMM", "VLLM_ROCM_USE_AITER_FP4BMM"), "0"),
 }
 # By default its ranks listen for each other wherever the host's name resolves to.
 _ON_LOOPBACK = {"VLLM_HOST_IP": "127.0.0.1", "GLOO_SOCKET_IFNAME": "lo", "NCCL_SOCKET_IFNAME": "lo"}
@@ -70,6 +72,8 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     step_timeout_s: Seconds = 60.0
     # Compare a reloaded server with a fresh one, once for each configuration. It costs one start.
     self_check: bool = True
+    # Arguments and variables that the operator knows to be safe, though weightrelay doesn't.
+    trusted_settings: list[str] = []
     # Only a replica's own hosts reach each other's ports. A pipeline needs this promise.
     private_network: bool = False
 
@@ -113,7 +117,9 @@ class Server(Connection):
         self._folder_fd = os.open(self._folder, os.O_PATH)
         self._socket = f"/proc/self/fd/{self._folder_fd}/socket"
         connector = aiohttp.UnixConnector(self._socket, limit=0)
-        super().__init__(setup, options.step_timeout_s, "http://vllm", connector)
+        super().__init__(
+            setup, options.step_timeout_s, "http://vllm", connector, options.trusted_settings
+        )
         self._process: subprocess.Popen[bytes] | None = None
         self._killed = False
         self._starting = asyncio.create_task(self._start())
@@ -226,6 +232,8 @@ class Server(Connection):
             *FLAGS,
         ]
         ours = dict(_ENVIRONMENT)
+        if has_free_block_scales(json.loads(config_of(self._files, self._options))):
+            ours[E8M0_VARIABLE] = "0"
         shutil.rmtree(self._heartbeats, ignore_errors=True)
         if self._setup.part.count > 1:
             self._heartbeats.mkdir()
@@ -275,6 +283,26 @@ def model_arguments(
         *options.arguments,
         *("--model", model_dir, "--dtype", dtype, "--load-format", "dummy"),
     ]
+
+
+def config_of(files: dict[str, bytes], options: Options) -> bytes:
+    """Returns the config.json that a server reads. A folder in Mistral's format has none."""
+    if "config.json" in files or not options.model_dir:
+        return files.get("config.json", b"{}")
+    path = Path(options.model_dir, "config.json")
+    return path.read_bytes() if path.is_file() else b"{}"
+
+
+def has_free_block_scales(config: Json) -> bool:
+    """Tells whether the model has blocks of FP8 whose scales need not be powers of two. By default
+    vLLM would quantize those again on Hopper and Blackwell, and its ranks would refuse the load."""
+    parts = config, config.get("text_config") or {}
+    scheme: Json = next(filter(None, (it.get("quantization_config") for it in parts)), {})
+    groups = (it for it in (scheme.get("config_groups") or {}).values() if isinstance(it, dict))
+    has_blocks = scheme.get("weight_block_size") or any(
+        (it.get("weights") or {}).get("block_structure") for it in groups
+    )
+    return bool(has_blocks) and scheme.get("scale_fmt") != "ue8m0"
 
 
 async def _lock(log: BinaryIO) -> None:

@@ -8,7 +8,7 @@ import hashlib
 
 import msgspec
 
-PROTOCOL = 2
+PROTOCOL = 3
 
 # These put weightrelay into a server, through its command line.
 RANK = "weightrelay.integrations.vllm.rank.Rank"
@@ -20,6 +20,8 @@ FLAGS = (
 )
 # The load format of a server that reads weights as it starts, and the variable with their path.
 START_ON = "weightrelay_start_on"
+# Unless this is 0, vLLM quantizes blocks of FP8 again for DeepGEMM, to powers of two for scales.
+E8M0_VARIABLE = "VLLM_USE_DEEP_GEMM_E8M0"
 
 # The routes of `door`.
 DESCRIBE = "/weightrelay/describe"
@@ -78,6 +80,7 @@ class Description(msgspec.Struct, frozen=True):
     server_id: str = ""  # No other start has it.
     fault: str | None = None  # why no worker may use it
     model: str = ""  # its name in requests
+    unknown_settings: list[str] = []  # which only the operator can vouch for
     doubt: str | None = None  # why it can't tell which small files it has read
     config: bytes = b"{}"  # config.json
     dtype: str = ""

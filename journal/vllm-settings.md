@@ -1,0 +1,41 @@
+# Which of vLLM's settings a worker accepts
+
+**The problem.** The worker refused a list of harmful settings, and accepted all others. A review of vLLM's source found two that gave wrong answers under the right tag:
+
+- `--enable-eplb` moves experts, but the loader fills their first places. After one move by vLLM's own policy, 63 of 64 slots differed.
+- `VLLM_USE_DEEP_GEMM_E8M0`, which is on by default, quantises blocks of FP8 again on Hopper and Blackwell. It changed 95% of the weights, by 2.6% of their norm.
+
+## Settings
+
+| Option | Verdict |
+|---|---|
+| Add those two to the harmful list | It would lag behind each release. Going through all settings then found more, such as `VLLM_MOE_ROUTING_SIMULATION_STRATEGY`, which replaces the router. |
+| Judge the finished `VllmConfig` | vLLM fills in many fields for each device and model, so a change from the default says nothing about the operator. |
+| **Compare the parsed command line and the variables with their defaults, and accept a list** | Chosen. It sees `--config` files too, and each rank reports its own variables. |
+
+These settings of 0.32 are left out of the list, and need `trusted_settings`. All were judged by reading.
+
+| Why | Settings |
+|---|---|
+| They keep weights elsewhere, or keep a copy | `--offload-group-size` and its kin, `--dcp-q-replicate`, `--engram-config`, Inductor's `freezing`, `--enable-fault-tolerance`, the load formats that share or pre-shard weights, `VLLM_WEIGHT_OFFLOADING_DISABLE_UVA` |
+| They may round or convert weights | `--lora-dtype`, `--quantization-config`, the Humming, emulating and mega-MoE kernels, `VLLM_MARLIN_INPUT_DTYPE`, AITER's fused shared experts |
+| They change the model | `--model-class-overrides`, `--mm-encoder-only`, `--video-pruning-rate`, `use_non_causal`, `--diffusion-config`, `--enable-moe-shared-loras` |
+| They run other code in the place of what we rely on | `--worker-cls`, `--scheduler-cls`, `--ec-manager-config`, `inductor_passes`, gRPC and the Rust front end |
+
+Only variables that vLLM declares count. Kubernetes sets `VLLM_SERVICE_HOST` and the like for a service named `vllm`, so a rule by prefix would refuse ordinary pods.
+
+## Quantising again
+
+| Option | Verdict |
+|---|---|
+| Require `VLLM_USE_DEEP_GEMM_E8M0=0` | It would refuse servers on other GPUs, where the variable does nothing, and versions whose scales are powers of two. It also misses a second case: vLLM rounds joined matrices to their greatest scale. |
+| Trust `scale_fmt` in `config.json` | It is a claim. One block with another scale would pass. |
+| **Watch each cast to a float of 8 bits during a load, and compare its input with its result** | Chosen. It is one rule for both cases, and it accepts whatever the rounding leaves unchanged. |
+
+Only the first load of a layout is watched, unless that load made such a cast. On those servers every load pays for the comparison, and runs the quantiser uncompiled. That cost has not been measured on a GPU.
+Quantisers written in Triton are not seen, so the settings that choose them are not on the list.
+
+## Draft models
+
+A load reaches only the policy. But the draft took the server's load format, so on the worker's own server it had random weights, and the self-check's fresh server offered it the policy's tensors.
+It now reads its own folder under both formats. vLLM's rejection sampling keeps the samples the policy's, whatever the draft is.
