@@ -1,9 +1,11 @@
 """Clusters that earlier releases left, as `stored/make.py` archived them, go on under this one."""
 
+import asyncio
 import fcntl
+import json
 import tarfile
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
 import pytest
@@ -27,9 +29,11 @@ from tests.publisher.fp8_reference import quantized
 from tests.waiting import wait_until
 from tests.weights.files import read_with_safetensors
 from weightrelay.config import load_cluster
+from weightrelay.errors import Missing
 from weightrelay.files.deltafile import patch
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.storage.export import export
 
 COMPACTED = 1 + KEYFRAME_EVERY
 
@@ -61,10 +65,29 @@ def assert_exports(
 ) -> None:
     for version in versions:
         path = local.dir / f"{version}.safetensors"
-        done = cli("export", "--config", local.config_path, "--version", version, "-o", path)
-        assert done.returncode == 0, done.stderr
+        asyncio.run(export(local.cluster, version, path))
         tensors = read_with_safetensors(path.read_bytes())
         assert {name: it["data"] for name, it in tensors.items()} == bits_of(version)
+
+
+def assert_keeps_exactly(
+    local: LocalCluster, versions: Collection[int], bits_of: Callable[[int], dict[str, bytes]]
+) -> None:
+    """The other numbers up to the head are refused, which shows that the list has every one."""
+    assert local.status("store-1")["head"] == max(versions)
+    assert_exports(local, versions, bits_of)
+    for version in set(range(1, max(versions))).difference(versions):
+        with pytest.raises(Missing, match="choose one that is kept"):
+            asyncio.run(export(local.cluster, version, local.dir / "released"))
+
+
+def kept_in(stored: Path) -> dict[int, dict[str, bytes]]:
+    """Reads which versions the old release itself could export, and gives the bits of each."""
+    steps = json.loads((stored / "kept.json").read_text())
+    return {
+        int(version): {name: array.tobytes() for name, array in matrices(step).items()}
+        for version, step in steps.items()
+    }
 
 
 def assert_serves(local: LocalCluster, version: int) -> None:
@@ -85,7 +108,7 @@ def test_an_old_cluster_is_read_repaired_continued_and_compacted(
     old = manifest(COMPACTED)
     assert old.encoded.startswith(b"WRM2") and has_keyframe("store-1", old)
     assert_serves(local, HEAD)
-    assert_exports(local, range(1, HEAD + 1))
+    assert_keeps_exactly(local, range(1, HEAD + 1), bits_of)
 
     local.wipe("store-2")
     local.start("store-2")
@@ -118,7 +141,7 @@ def test_an_old_cluster_has_its_keeps_its_hold_and_its_versions_in_fp8(
 
     local = launch(settings=replace(QUICK, keyframe_every=KEYFRAME_EVERY))
     local.wait_for_version(HOLD)
-    assert_exports(local, [*KEEPS, *range(OLDEST_RECENT, HOLD + 1)], published)
+    assert_keeps_exactly(local, [*KEEPS, *range(OLDEST_RECENT, HOLD + 1)], published)
     with pytest.raises(weightrelay.Fenced, match=f"after_rollback={HOLD}"):
         weightrelay.Publisher(local.config_path)
     with weightrelay.Publisher(local.config_path, after_rollback=HOLD) as publisher:
@@ -128,7 +151,25 @@ def test_an_old_cluster_has_its_keeps_its_hold_and_its_versions_in_fp8(
     assert_exports(local, [HOLD + 1, HOLD + 2], published)
 
 
-@pytest.mark.parametrize("stored", ["e7a5425", "6cb05e6", "2edaa188"], indirect=True)
+@pytest.mark.parametrize("stored", ["cd62d906"], indirect=True)
+def test_an_old_cluster_that_was_rolled_back_and_restored_has_every_kept_version(
+    stored: Path, alone: None, launch: Launch
+) -> None:
+    """Versions 2, 11 and 17 are its keeps, 15 is its rollback, and 19 is its restore."""
+    kept = kept_in(stored)
+    assert list(kept) == [2, 11, *range(13, 22)]
+    local = launch(settings=replace(QUICK, keyframe_every=KEYFRAME_EVERY))
+    local.wait_for_version(21)
+    assert_keeps_exactly(local, kept, kept.__getitem__)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        version = publisher.publish(matrices(20), begins_run=False)
+        assert (version.number, version.keyframe) == (22, False)
+    assert cli("rollback", 11, "--config", local.config_path).returncode == 0
+    assert served_by(local, "us-worker-1", 23) == (23, b"".join(kept[11].values()))
+    assert_exports(local, [2, 11, 17], kept.__getitem__)
+
+
+@pytest.mark.parametrize("stored", ["e7a5425", "6cb05e6", "2edaa188", "cd62d906"], indirect=True)
 def test_an_old_delta_file_still_patches(stored: Path) -> None:
     for version in (1, 2):
         save_file(weights(version), stored / str(version))

@@ -4,13 +4,18 @@
 
 It holds every node's disk, etcd's too, the keys of that cluster alone, and a delta file.
 With --held, the cluster has versions in FP8, old keeps, and a rollback's hold.
+With --restored, it has keeps, compactions, a rollback and a restore in its past, and `kept.json`
+says which weights that release exported under each number. --bucket gives it a bucket as well.
 """
 
+import json
 import subprocess
 import sys
 import tarfile
 import tempfile
 import time
+from collections.abc import Callable
+from functools import partial
 from hashlib import shake_256
 from pathlib import Path
 from typing import Any
@@ -54,11 +59,49 @@ def matrices(version: int) -> dict[str, npt.NDArray[Any]]:
     return {"model.layers.0.mlp.up_proj.weight": matrix, "model.norm.weight": matrix[0].copy()}
 
 
-def _run_a_cluster_until_it_is_held(folder: Path) -> None:
-    def run(*words: str) -> None:
-        command = [sys.executable, "-m", "weightrelay", *words, f"--config={local.config_path}"]
-        subprocess.run(command, check=True)
+def _run(local: LocalCluster, *words: object, check: bool = True) -> bool:
+    command = [sys.executable, "-m", "weightrelay", *map(str, words)]
+    return not subprocess.run([*command, f"--config={local.config_path}"], check=check).returncode
 
+
+def _run_a_cluster_through_a_restore(folder: Path, has_bucket: bool) -> None:
+    steps: dict[int, int] = {}  # by version: the argument of `matrices`
+
+    def publish(first: int, last: int, keep: int, after_rollback: int | None = None) -> None:
+        with weightrelay.Publisher(local.config_path, after_rollback=after_rollback) as publisher:
+            for step in range(first, last + 1):
+                number = publisher.publish(matrices(step), step=step, begins_run=step == 1).number
+                steps[number] = step
+                if step == keep:
+                    publisher.keep(number)
+        _run(local, "wait")
+
+    def note_head(step: int) -> int:
+        _run(local, "wait")
+        steps[head := local.status("store-1")["head"]] = step
+        return int(head)
+
+    settings = Settings(cutoff_s=3.0, keyframe_every=KEYFRAME_EVERY)
+    with LocalCluster(folder, 1, 1, settings, bucket="local" if has_bucket else None) as local:
+        publish(1, 7, keep=2)
+        publish(8, 14, keep=11)
+        _run(local, "rollback", 2)
+        publish(15, 17, keep=16, after_rollback=note_head(2))
+        members = [name for name in local.names if name.startswith("etcd")]
+        for member in members:
+            local.wipe(member)
+        for member in members:
+            local.start(member)
+        _run(local, "restore")
+        note_head(17)
+        publish(18, 19, keep=0)
+        export = partial(_run, local, "export", "-o", folder.parent / "out", check=False)
+        kept = {number: step for number, step in steps.items() if export("--version", number)}
+    print("published:", steps, "kept:", kept)
+    (folder.parent / "kept.json").write_text(json.dumps(kept))
+
+
+def _run_a_cluster_until_it_is_held(folder: Path) -> None:
     settings = Settings(cutoff_s=3.0, keyframe_every=KEYFRAME_EVERY)
     with LocalCluster(folder, 1, 1, settings) as local:
         with weightrelay.Publisher(local.config_path) as publisher:
@@ -69,9 +112,9 @@ def _run_a_cluster_until_it_is_held(folder: Path) -> None:
                 )
                 if version in KEEPS:
                     publisher.keep(version)
-        run("rollback", str(KEEPS[-1]))
+        _run(local, "rollback", KEEPS[-1])
         local.wait_for_version(HOLD)
-        run("wait")
+        _run(local, "wait")
         assert local.status("store-1")["oldest"] == OLDEST_RECENT, local.status("store-1")
 
 
@@ -86,10 +129,10 @@ def _run_a_cluster(folder: Path) -> None:
         assert len({path.parent for path in folder.glob("data/*/attempts/*/k*")}) == 5
 
 
-def main(archive: Path, is_held: bool) -> None:
+def main(archive: Path, run_cluster: Callable[[Path], None]) -> None:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        (_run_a_cluster_until_it_is_held if is_held else _run_a_cluster)(folder / "cluster")
+        run_cluster(folder / "cluster")
         for version in (1, 2):
             save_file(weights(version), folder / str(version))
         diff = [sys.executable, "-m", "weightrelay", "diff", "1", "2", "-o", "2.delta"]
@@ -99,7 +142,15 @@ def main(archive: Path, is_held: bool) -> None:
         with tarfile.open(archive, "w:xz", preset=9) as tar:
             for part in ("cluster/cluster.toml", "cluster/keys", "cluster/data", "2.delta"):
                 tar.add(folder / part, part)
+            for path in folder.glob("kept.json"):
+                tar.add(path, path.name)
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), "--held" in sys.argv)
+    histories: dict[str, Callable[[Path], None]] = {
+        "": _run_a_cluster,
+        "--held": _run_a_cluster_until_it_is_held,
+        "--restored": partial(_run_a_cluster_through_a_restore, has_bucket=False),
+        "--bucket": partial(_run_a_cluster_through_a_restore, has_bucket=True),
+    }
+    main(Path(sys.argv[1]), histories["".join(sys.argv[2:])])
