@@ -10,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 from safetensors.numpy import save_file
 
-from benchmarks.machines.large import digests
+from benchmarks.machines.large import digests, phases
+from benchmarks.machines.large.activity import Sample
 from benchmarks.machines.large.llama import Shard, llama_shapes
 from benchmarks.machines.large.plan import read_plan
 from benchmarks.machines.large.report import Run
@@ -67,6 +68,22 @@ def test_a_file_has_the_digests_of_the_shards_until_any_one_bit_differs(
         tensor.flat[-1] ^= 1
 
 
+def test_a_phase_is_divided_by_what_each_machine_did_until_it_had_finished() -> None:
+    def samples(busy_cores: int, is_sending: bool) -> list[Sample]:
+        idle = 8 - busy_cores
+        return [
+            Sample(at, busy_cores * at, 0, 0, idle * at, 0, False, is_sending) for at in range(9)
+        ]
+
+    machines = {"busy": samples(8, True), "sender": samples(1, True), "idle": samples(0, False)}
+    found = phases.figures([phases.Phase(0, {"busy": 1, "sender": 2, "idle": 5}, machines)])
+    assert (found["half_s"], found["last_s"], found["last_nodes"]) == (2, 5, {"idle": 1})
+    states = ("computing", "on_disk", "sending", "waiting")
+    assert [found["until_ninety"][it] for it in states] == [1 / 8, 0, 2 / 8, 5 / 8]
+    assert found["until_ninety"]["cores_user"] == 10 / 64
+    assert found["last_node"]["waiting"] == 1
+
+
 def test_a_tiny_run_is_right_and_its_report_would_say_if_it_were_not(tmp_path: Path) -> None:
     def command(*arguments: str) -> bytes:
         module = [sys.executable, "-m", "benchmarks.machines.large"]
@@ -81,6 +98,8 @@ def test_a_tiny_run_is_right_and_its_report_would_say_if_it_were_not(tmp_path: P
     assert figures["compacted_by_version"] and figures["bare_link_s"]
     assert 1 <= figures["deltas"]["link_copies"]["median"] < 2
     assert {"rank 0: commit", "last link piece", "last swap"} <= figures["ended_s"].keys()
+    assert len(figures["phases"]) == 5
+    assert all(it["half_s"] <= it["ninety_s"] <= it["last_s"] for it in figures["phases"].values())
 
     def wrongs(changed: list[Record]) -> set[str]:
         return set(+Run(read_plan(tmp_path), changed, {}).wrongs())

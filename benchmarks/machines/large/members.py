@@ -24,7 +24,7 @@ from typing import Any, TypeVar
 import weightrelay
 from benchmarks.machines.clock import read_offset, tell_time
 from benchmarks.machines.gauges import Connections, resolved
-from benchmarks.machines.large import bare_link, digests, disks, flat_store, silence
+from benchmarks.machines.large import activity, bare_link, digests, disks, flat_store, silence
 from benchmarks.machines.large.barrier import Barrier, connect_when_up, serve_barrier
 from benchmarks.machines.large.llama import Shard
 from benchmarks.machines.large.plan import Fault, Member, Plan, read_plan
@@ -98,12 +98,14 @@ class Node:
             self._sleep_until(start_at - _NOTICE_S)
             before = self.gauges()
             self.mark(step, "before", offset=offset, **before)
-            self._sleep_until(start_at)
-            for fault in plan.faults:
-                if (fault.name, fault.step) == (self.name, step):
-                    self._suffer(fault, before["received_bytes"])
-            facts = barrier.meet(**self.take_part(step))
+            with activity.sampling(lambda: self.pid, self.now) as samples:
+                self._sleep_until(start_at)
+                for fault in plan.faults:
+                    if (fault.name, fault.step) == (self.name, step):
+                        self._suffer(fault, before["received_bytes"])
+                facts = barrier.meet(**self.take_part(step))
             self.mark(step, "after", **self.gauges(), disk_bytes=self._disk_bytes())
+            self.mark(step, "activity", samples=samples)
             self.check(step, facts["version"])
             sizes_bytes.append(facts["size_bytes"])
         self.mark(step, "before", offset=offset, **self.gauges())
@@ -327,7 +329,12 @@ class Store(Counted):
         self._wait_for_room(step, 1, lambda: self._ask_stores(lambda stores: stores.prune(1)))
 
     def check(self, step: int, version: int) -> None:
-        self.mark(step, "stored", files=self._digests(f"{version}-*/*"))
+        files, last_at = self._digests(f"{version}-*/*"), 0.0
+        for name in files:
+            with suppress(FileNotFoundError):  # A temporary file has been renamed.
+                path = self.folders.data / self.name / "attempts" / name
+                last_at = max(last_at, path.stat().st_ctime)
+        self.mark(step, "stored", files=files, last_at=last_at + self.offset_s)
 
     def finish(self) -> None:
         self.mark(0, "kept", files=self._digests("*/*"))

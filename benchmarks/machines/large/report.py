@@ -9,8 +9,11 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, get_args
 
+import msgspec
+
 from benchmarks.machines.audit import Records
-from benchmarks.machines.large import digests
+from benchmarks.machines.large import digests, phases
+from benchmarks.machines.large.activity import Sample
 from benchmarks.machines.large.plan import Fault, Member, Plan, Role
 from benchmarks.machines.records import Answered, Digested, Long, Marked, Record
 
@@ -87,6 +90,7 @@ class Run:
                 (step + 1 for step, log in keyframes if log["keyframes"] != [1]), None
             ),
             "ended_s": dict(sorted(ended_s.items(), key=lambda pair: pair[1])),
+            "phases": self._phases(),
             "roles": {role: self._role(role) for role in get_args(Role)},
             "versions": deltas,
         }
@@ -227,6 +231,34 @@ class Run:
             "busiest_host_copies": max(copies("received_bytes", "worker"), default=0),
             "ended_s": {name: at - called_at for name, at in ends.items()},
         }
+
+    def _phases(self) -> Figures:
+        """Sums up each phase over the deltas in which no fault struck."""
+        struck, versions = {fault.step for fault in self._plan.faults}, defaultdict(list)
+        for step in (it for it in self._steps[1:] if it not in struck):
+            calls = self._marks["published", step]
+            called_at = min(call["called_at"] for call in calls.values())
+            samples = {
+                node: msgspec.convert(it["samples"], list[Sample])
+                for node, it in self._marks["activity", step].items()
+            }
+            stored = {node: it for node, it in self._marks["stored", step].items() if it["files"]}
+            ends = {
+                "ranks have coded": {node: call["coded_at"] for node, call in calls.items()},
+                "stores have written": {node: it["last_at"] for node, it in stored.items()},
+                "relays have the pieces": self._last_events(step, "link piece", "relay piece"),
+                "hosts have their pieces": self._last_events(step, "worker piece"),
+                "hosts have swapped": self._last_events(step, "swap"),
+            }
+            for name, ended_at in ends.items():
+                if ended_at:
+                    versions[name].append(phases.Phase(called_at, ended_at, samples))
+        return {name: phases.figures(it) for name, it in versions.items()}
+
+    def _last_events(self, step: int, *kinds: str) -> dict[str, float]:
+        """Returns when each node last logged an event of those kinds for the step's version."""
+        events = sorted(it for kind in kinds for it in self._events.get((kind, step + 1), []))
+        return {node: at + self._offset_s(node, step) for node, at in events}
 
     def _served_at(self, host: str, step: int) -> float:
         times = (it.at for it in self._rollouts.answers[host] if it.version > step)
