@@ -129,6 +129,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [full-size](full-size.md): 141 GB on 89 machines, with groups of stores
 - [three-stores](three-stores.md): 141 GB on 36 machines, with three stores and two relays
 - [three-regions](three-regions.md): 141 GB on 64 machines, while stores, relays and hosts are destroyed and frozen
+- [where-the-time-goes](where-the-time-goes.md): what each machine does in each phase of a delta of 141 GB, and why the last are last
 - [lent-disks](lent-disks.md): a store's disk, striped over small machines
 - [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
 - [earlier-figures](earlier-figures.md): every figure from before the faster kernel
