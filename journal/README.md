@@ -26,6 +26,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [log](log.md): the log as one record in etcd
 - [last-store](last-store.md): when one store could vouch for the log alone
 - [lone-store](lone-store.md): why it no longer may
+- [failure-domains](failure-domains.md): stores that share a hypervisor
 - [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
 - [ranks-at-scale](ranks-at-scale.md): a sharded publisher at 140 GB
 - [contradictions](contradictions.md): where the documents contradicted each other

@@ -6,6 +6,7 @@ import tomllib
 import zlib
 from collections import Counter
 from collections.abc import Sequence
+from itertools import combinations
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 from urllib.parse import urlsplit
@@ -131,11 +132,21 @@ class Node(_Section, frozen=True, kw_only=True):
 
 class StoreNode(Node, frozen=True, kw_only=True):
     # Copies count as two only on different machines. By default, the address's host.
+    # Stores that each have one are believed to be apart even under one kernel, as in a trial.
     machine: str | None = None
+    # What may fail and take this store with it: its hypervisor, its rack or its zone. Stores with
+    # the same one count as one copy. The key is `failure_domain`. See journal/failure-domains.md.
+    domain: Annotated[str, msgspec.Meta(min_length=1)] | None = msgspec.field(
+        default=None, name="failure_domain"
+    )
+
+    @property
+    def machine_name(self) -> str:
+        return self.machine or split_address(self.address)[0]
 
     @property
     def failure_domain(self) -> str:
-        return self.machine or split_address(self.address)[0]
+        return self.domain or self.machine_name
 
 
 class RegionNode(Node, frozen=True, kw_only=True):
@@ -321,8 +332,17 @@ def _check(cluster: Cluster) -> None:
     nodes: list[Node] = [*cluster.stores, *cluster.relays, *cluster.workers]
     if not cluster.etcd:
         raise BadConfig("list the members of etcd")
+    for one, other in combinations(cluster.stores, 2):
+        if one.machine_name == other.machine_name and one.domain != other.domain:
+            raise BadConfig(
+                f"{one.name} and {other.name} are both on {one.machine_name}: give them the same"
+                " failure_domain"
+            )
     if len({store.failure_domain for store in cluster.stores}) < 2:
-        raise BadConfig("too few stores: list at least two, on different machines")
+        raise BadConfig(
+            "too few stores: list at least two, on different machines and in different failure"
+            " domains"
+        )
     if len(cluster.stores) > 3:
         raise BadConfig(
             "too many stores: list at most three, so that any two include one of the two"

@@ -12,6 +12,7 @@ from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
 
 HOSTS = ["--name=lab", "--etcd=a,b,c", "--store=a,b,s", "--relay=eu=r", "--monitor=operator"]
+HOSTS += ["--failure-domain=x,y,z"]
 
 
 def run_init(folder: Path, *words: str) -> str:

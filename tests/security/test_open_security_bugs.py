@@ -31,7 +31,7 @@ def test_a_pipeline_is_safe_on_a_network_that_others_reach(tmp_path: Path) -> No
 @known("S25: `retire` only writes files")
 def test_a_retired_key_opens_no_node_though_its_folder_was_not_copied(tmp_path: Path) -> None:
     with open_site(tmp_path) as site:
-        site.init("--name=lab", "--etcd=a,b,c", "--store=a,b,c", "--relay=eu=d,e")
+        site.init("--name=lab", "--trial", "--etcd=a,b,c", "--store=a,b,c", "--relay=eu=d,e")
         given = shutil.copytree(site.lab / "machines/eu-workers", tmp_path / "given")
         leaked = (site.lab / "keys/client/api-key").read_text().strip()
         authority = Authority(load_cluster(site.lab / "cluster.toml"))

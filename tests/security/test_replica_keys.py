@@ -84,7 +84,7 @@ def test_a_goodbye_that_names_no_replica_does_not_end_its_first_host_s_lease(
 
 def test_only_its_own_folder_has_a_replica_s_keys_and_they_are_rotated(tmp_path: Path) -> None:
     servers = "--etcd=a,b,c", "--store=a,b,c", "--relay=eu=d,e", "--worker=eu=f"
-    assert cli("init", f"--dir={tmp_path}", "--name=lab", *servers).returncode == 0
+    assert cli("init", f"--dir={tmp_path}", "--name=lab", "--trial", *servers).returncode == 0
     config, named = tmp_path / "cluster.toml", 'name = "eu-worker-1"'
     config.write_text(config.read_text().replace(named, f'{named}, replica = "big", part = "1/2"'))
     assert "the hosts of big:" in cli("init", f"--dir={tmp_path}", "--update").stdout

@@ -25,7 +25,7 @@ from weightrelay.local.probe import Probe
 from weightrelay.net.authority import Authority
 from weightrelay.net.keyring import Keyring, Role
 
-HOSTS = ["--etcd=a.lab", "--store=a.lab", "--store=b.lab", "--relay=eu=r.lab"]
+HOSTS = ["--etcd=a.lab", "--store=a.lab,b.lab", "--failure-domain=x,y", "--relay=eu=r.lab"]
 
 
 def keyless(folder: Path, listen: str | None = None, *, allow_plaintext: bool = False) -> Cluster:

@@ -37,11 +37,15 @@ spec:
         fsGroup: 10001
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
-      affinity:
-        podAntiAffinity:  # Or two copies could be on one machine.
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
-              labelSelector: {matchLabels: {app: store}}
+      # Each store needs a failure domain of its own, or one failure could take both copies of a
+      # version. Two nodes may share a hypervisor, and two zones can't. In a single zone, use a label
+      # that names the rack or the physical host: kubernetes.io/hostname only on bare metal.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          minDomains: 3
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector: {matchLabels: {app: store}}
       terminationGracePeriodSeconds: 60  # above stop_timeout_s
       containers:
         - name: store

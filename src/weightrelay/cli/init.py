@@ -1,10 +1,12 @@
 import secrets
 import shlex
+import sys
 from collections import Counter
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from weightrelay.cli.worker import engine_option, engine_path
 from weightrelay.config import (
@@ -17,8 +19,10 @@ from weightrelay.config import (
     StoreNode,
     WorkerNode,
     addresses_of,
+    is_loopback,
     load_cluster,
     parse_cluster,
+    split_address,
 )
 from weightrelay.errors import BadConfig
 from weightrelay.machine.folders import CONFIG, MACHINES, write_folders
@@ -35,6 +39,13 @@ def run(
     relay: Annotated[Hosts, typer.Option(help="REGION=HOST[:PORT]. Two for each region.")] = None,
     worker: Annotated[Hosts, typer.Option(help="REGION=HOST[:PORT]. None need be listed.")] = None,
     monitor: Annotated[str | None, typer.Option(help="HOST[:PORT], for the page.")] = None,
+    failure_domain: Annotated[
+        list[str] | None,
+        typer.Option(
+            help="For each --store, in order: its physical host, rack or zone.",
+            show_default="it asks",
+        ),
+    ] = None,
     # config.py explains `engine` and `own_etcd`.
     engine: Annotated[
         str | None, typer.Option(help="vllm, sglang, transformers, standin or module:function.")
@@ -60,7 +71,7 @@ def run(
     """Write a real cluster's configuration and keys, and a folder for each of its machines."""
     path = folder.expanduser() / CONFIG
     if update:
-        settings = (monitor, engine, engine_option, own_etcd, port_offset, trial)
+        settings = (failure_domain, monitor, engine, engine_option, own_etcd, port_offset, trial)
         if any((name, etcd, store, relay, worker, *settings)):
             raise BadConfig(f"--update takes only --dir: make the change in {path}")
         if engine_settings := (cluster := load_cluster(path)).engine:
@@ -78,7 +89,7 @@ def run(
         given = {"--name": name, "--etcd": etcd, "--store": store, "--relay": relay}
         raise BadConfig(f"give {' and '.join(flag for flag in given if not given[flag])} too")
     ports = {role: port + port_offset for role, port in PORTS.items()}
-    text = Cluster(
+    cluster = Cluster(
         cluster=name,
         id=secrets.token_hex(8),
         etcd=_addresses(etcd, (PORTS if own_etcd else ports)["etcd"]),
@@ -93,11 +104,46 @@ def run(
         relays=_in_regions(RegionNode, "relay", relay, ports["relay"]),
         workers=_in_regions(WorkerNode, "worker", worker or [], ports["worker"]),
         monitor=_address(monitor, ports["monitor"]) if monitor else None,
-    ).to_toml()
+    )
+    parse_cluster(cluster.to_toml(), path)  # Any mistake is refused before the questions.
+    if failure_domain or _may_be_apart(cluster.stores):
+        cluster = replace(cluster, stores=_in_domains(cluster.stores, failure_domain))
+    text = cluster.to_toml()
     Authority(parse_cluster(text, path)).create()
     path.write_text(text)
     _write_folders(path)
     print(f"Keep {path.parent} to yourself: keys/authority in it can make any key.")
+    for domain, count in Counter(store.failure_domain for store in cluster.stores).items():
+        if count > 1:
+            print(f"{count} stores in {domain} count as one copy, so publishing needs the other.")
+
+
+def _may_be_apart(stores: list[StoreNode]) -> bool:
+    """Tells whether to ask for failure domains. A trial and loopback are known to be one host."""
+    return not all(it.machine or is_loopback(split_address(it.address)[0]) for it in stores)
+
+
+def _in_domains(stores: list[StoreNode], given: list[str] | None) -> list[StoreNode]:
+    """Gives each store its failure domain. There is no default, since a virtual machine can't
+    see which others share its hypervisor."""
+    example = ",".join(f"rack-{number}" for number, _ in enumerate(stores, 1))
+    if given:
+        domains = _items(given)
+    elif sys.stdin and sys.stdin.isatty():
+        print(
+            "Stores that can fail together count as one copy. Name each store's physical host, or"
+            " else its rack or zone.\nVirtual machines that may share a hypervisor get one name."
+        )
+        hosts = (split_address(store.address)[0] for store in stores)
+        domains = [typer.prompt(f"The failure domain of {host}").strip() for host in hosts]
+    else:
+        raise BadConfig(
+            f"name each store's physical host, rack or zone, as in --failure-domain {example}:"
+            " virtual machines that may share a hypervisor get one name, and count as one copy"
+        )
+    if len(domains) != len(stores):
+        raise BadConfig(f"give one failure domain for each store, as in --failure-domain {example}")
+    return [replace(store, domain=domain) for store, domain in zip(stores, domains, strict=True)]
 
 
 def _write_folders(config: Path) -> None:
@@ -129,9 +175,12 @@ def _engine(kind: str | None, options: list[str]) -> EngineSettings | None:
     return EngineSettings(kind=kind, options=dict(map(engine_option, options)))
 
 
+def _items(arguments: list[str]) -> list[str]:
+    return [item for argument in arguments for item in argument.replace(",", " ").split()]
+
+
 def _addresses(arguments: list[str], port: int) -> list[str]:
-    hosts = [host for argument in arguments for host in argument.replace(",", " ").split()]
-    return _distinct([_address(host, port) for host in hosts])
+    return _distinct([_address(host, port) for host in _items(arguments)])
 
 
 def _distinct(addresses: list[str]) -> list[str]:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from rich.filesize import decimal
 
-from weightrelay.config import Cluster, Node, RegionNode, WorkerNode
+from weightrelay.config import Cluster, Node, RegionNode, StoreNode, WorkerNode
 from weightrelay.doctor import etcd, host, network, start
 from weightrelay.doctor.findings import Finding
 from weightrelay.doctor.keys import check_keys
@@ -116,5 +116,7 @@ class Doctor:
             yield host.check_shared_memory(buffers, size_bytes)
         if node:
             yield host.check_disk(self._cluster, role, node, size_bytes)
+        if isinstance(node, StoreNode):
+            yield host.check_failure_domain(node)
         if role in (Role.STORE, Role.RELAY):
             yield host.check_tcp()

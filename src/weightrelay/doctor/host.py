@@ -8,7 +8,7 @@ from pathlib import Path
 
 from rich.filesize import decimal
 
-from weightrelay.config import Cluster, Node, split_address
+from weightrelay.config import Cluster, Node, StoreNode, split_address
 from weightrelay.doctor.findings import Finding
 from weightrelay.net.keyring import Role
 from weightrelay.runtime.host import MODELS_IN_A_WORKER, PAGE_TABLE_SHARE, memory_limits
@@ -49,6 +49,14 @@ def check_shared_memory(folder: Path, size_bytes: int) -> Finding:
         " and put that size in /etc/fstab; in a container, raise --shm-size or sizeLimit"
     )
     return _room("shared memory", free_bytes, 2 * size_bytes, advice)
+
+
+def check_failure_domain(store: StoreNode) -> Finding:
+    if store.domain or store.machine:
+        return Finding("failure domain", "ok", store.failure_domain)
+    text = "none is named, so a hypervisor that it shares with another store would go unnoticed"
+    advice = "give each store a failure_domain in cluster.toml: its physical host, rack or zone"
+    return Finding("failure domain", "warn", text, advice)
 
 
 def check_disk(cluster: Cluster, role: Role, node: Node, size_bytes: int) -> Finding:

@@ -467,6 +467,8 @@ def _on_one_machine(agreed: Mapping[StoreNode, str]) -> list[WeightRelayError]:
     if len(agreed) <= count_machines(agreed):
         return []
     names = " and ".join(sorted(store.name for store in agreed))
+    if len(domains := {store.domain for store in agreed}) == 1 and None not in domains:
+        return [Unavailable(f"{names} are in one failure domain, and so are one copy")]
     advice = "move one, or for a trial give each its own `machine` in cluster.toml"
     why = "run on one machine or keep their data on one, and so are one copy"
     return [Unavailable(f"{names} {why}: {advice}")]
