@@ -29,6 +29,9 @@ Each machine reads the kernel's counters every 0.1 s, and each interval gets the
 | Sending | A socket held over 64 KiB that its receiver had not acknowledged. |
 | Waiting | None of those. The machine had nothing to do until more bytes came. |
 
+The sampling is part of what it measures. A sample took 22 ms on a machine with thousands of sockets, and starved a rehearsal whose eleven members shared a few cores, so the interval is now an option. We did not time it on the run's machines.
+Even at 22 ms it would be 3% of their cores, which is all the kernel time that the hosts show.
+
 ## The limit
 
 | | Seconds | How it was counted |

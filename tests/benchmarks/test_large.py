@@ -28,6 +28,7 @@ MACHINES = {
     "127.0.0.6": "worker worker",
 }
 OPTIONS = "--layers=4 --narrowed=64 --replicas=2 --deltas=2 --every-s=0 --bare-rounds=2"
+OPTIONS += " --sample-every-s=5"  # All eleven members share one machine.
 SETTINGS = ["keyframe_every=2", "lease_s=9", "drain_s=1"]
 
 

@@ -58,6 +58,9 @@ def plan(
     ] = False,
     every_s: Annotated[float, Option(help="The least time between versions.")] = 10.0,
     bare_rounds: Annotated[int, Option(help="Of the bare link. The first is not counted.")] = 6,
+    sample_every_s: Annotated[
+        float, Option(help="Raise it where members share cores: a sample takes milliseconds.")
+    ] = 0.1,
     setting: Annotated[list[str] | None, Option(help="For [settings], as KEY=VALUE.")] = None,
     lent: Annotated[str, Option(help="What each disk lends a store or a relay.")] = "24GB",
     first_port: int = 7400,
@@ -74,6 +77,7 @@ def plan(
         one_chain=one_chain,
         every_s=every_s,
         bare_rounds=bare_rounds,
+        sample_every_s=sample_every_s,
         replicas=replicas or PROFILES[profile].replicas,
         regions=regions,
         faults=list(map(Fault.parse, fault or [])),

@@ -10,7 +10,6 @@ import msgspec
 
 from benchmarks.process import loop_cpu_s
 
-_EVERY_S = 0.1
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 _BACKLOG_BYTES = 65_536  # More than any control message, so that only bulk data counts.
 
@@ -29,7 +28,9 @@ class Sample(msgspec.Struct, frozen=True, array_like=True):
 
 
 @contextmanager
-def sampling(pid: Callable[[], int], now: Callable[[], float]) -> Iterator[list[Sample]]:
+def sampling(
+    pid: Callable[[], int], now: Callable[[], float], every_s: float
+) -> Iterator[list[Sample]]:
     """Fills the list with samples of the process and its machine, until the block ends."""
     samples: list[Sample] = []
     is_over = threading.Event()
@@ -39,7 +40,7 @@ def sampling(pid: Callable[[], int], now: Callable[[], float]) -> Iterator[list[
             samples.append(_sample(pid(), now()))
 
     def take_many() -> None:
-        while not is_over.wait(_EVERY_S):
+        while not is_over.wait(every_s):
             take_one()
 
     take_one()

@@ -98,7 +98,7 @@ class Node:
             self._sleep_until(start_at - _NOTICE_S)
             before = self.gauges()
             self.mark(step, "before", offset=offset, **before)
-            with activity.sampling(lambda: self.pid, self.now) as samples:
+            with activity.sampling(lambda: self.pid, self.now, plan.sample_every_s) as samples:
                 self._sleep_until(start_at)
                 for fault in plan.faults:
                     if (fault.name, fault.step) == (self.name, step):

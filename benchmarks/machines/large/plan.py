@@ -72,6 +72,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     one_chain: bool
     every_s: float  # at least, from one call of `publish` to the next
     bare_rounds: int
+    sample_every_s: float = 0.1
     replicas: int
     regions: int = 1  # to which the relays and the replicas are dealt in turn
     faults: list[Fault] = []
