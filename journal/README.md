@@ -40,6 +40,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [lora](lora.md): an adapter beside its base, in place of a merge
 - [fp8-quantizing](fp8-quantizing.md): FP8 made in two passes, with the same bits on any ranks
 - [fp8-powers-of-two](fp8-powers-of-two.md): scales that an engine does not round again
+- [whole-checkpoints](whole-checkpoints.md): whether some files are all of a model
 - [folders](folders.md): which files are the model, and whether a copy is finished
 - [files](files.md): carrying the configuration and tokenizer
 - [keeping](keeping.md): holding one old version until it is let go

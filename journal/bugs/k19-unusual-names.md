@@ -8,10 +8,7 @@ Half of an RWKV was read as the whole. Found by a review of the known issues.
 
 The first try refused ALBERT, MobileBERT and SqueezeBERT. The second took whole attention for a cut feed-forward layer, so an independent test had a mixture of experts refused. This one refuses none of 516 architectures, built from transformers' defaults. Of their 165 language models, it finds 92 with every matrix halved, where the names found 68, and 123 with half of the layers, where they found 68.
 
-**Where the widths can't tell,** and transformers is installed, the model is built without weights. A file is a share if one axis of a tensor, or a list of layers or experts, has at most two thirds of its length (`tests/engines/test_shares.py`). Such a publish of files pays once for importing transformers.
+**Where the widths can't tell,** and transformers is installed, the model is built without weights. A file is a share if one axis of a tensor, or a list of layers or experts, has at most two thirds of its length. Such a publish of files pays once for importing transformers.
 
-**Still open.** Without transformers, or for a model that it doesn't know: those whose configuration gives no width, or one that the model doesn't use. Or a share whose feed-forward layer is just as wide as the whole attention, as a quarter of RWKV's is.
-
-**Test.** `test_a_share_of_a_model_with_unusual_names_is_refused`, `test_under_any_names_only_a_share_is_refused`.
-
-**Cost.** One more pass over the names where the first was unsure. Not measured.
+That left open those whose configuration gives no width, and a share whose feed-forward layer is just as wide as the whole attention, as a quarter of RWKV's is.
+Both guesses were later replaced by [a rule that needs a proof](../whole-checkpoints.md).

@@ -17,7 +17,7 @@ def test_old_weights_and_files_come_back_across_layouts_and_the_trainer_is_fence
     synth, publish = trainer.synth, trainer.publisher.publish
     trainer.publish()
     synth.step()
-    files = {"config.json": b"good", "vocab.txt": b"dropped later"}
+    files = {"config.json": b'{"a": "good"}', "vocab.txt": b"dropped later"}
     good = publish(synth.tensors, files=files)
     bits = flatten(synth.tensors)
 

@@ -25,6 +25,12 @@ KnownHash = Annotated[
     str | None,
     typer.Option("--hash", help="Refuse new weights that lack this hash, from `weightrelay hash`."),
 ]
+# Skips the check that the tensors are all of a model. It is off since one rank's file has the
+# model's names, and would be served as the model. Give it for a whole model that can't be checked
+# against its config.json. See journal/whole-checkpoints.md.
+Whole = Annotated[
+    bool, typer.Option("--whole", help="Give your word that these weights are the whole model.")
+]
 
 # For a worker that joins, and so is in no configuration.
 Region = Annotated[

@@ -4,7 +4,7 @@ from typing import Annotated
 import typer
 
 from weightrelay.cli.bar import showing_progress
-from weightrelay.cli.options import Config, KnownHash, WeightsPath
+from weightrelay.cli.options import Config, KnownHash, WeightsPath, Whole
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.files.deltafile import check_finished
@@ -44,6 +44,7 @@ def run(
         list[str] | None, typer.Option(help="A pattern of tensors that --quantize leaves alone.")
     ] = None,
     known_hash: KnownHash = None,
+    whole: Whole = False,
     after_rollback: Annotated[
         int | None, typer.Option(help="Lift the hold of the rollback that printed this number.")
     ] = None,
@@ -64,7 +65,7 @@ def run(
         keep_files=keep_files,
         scheme=scheme_of(forms),
     )
-    with TensorFiles(path) as weights, showing_progress():
+    with TensorFiles(path, whole=whole) as weights, showing_progress():
         check_finished(weights, known_hash)
         asyncio.run(check_without_fencing(load_cluster(config), OnDisk(weights), options))
         with Publisher(config, after_rollback=after_rollback) as publisher:

@@ -50,9 +50,9 @@ _FOOTER = struct.Struct("<II4s")  # the index's size, the packed header's size, 
 _ATTEMPT = Attempt(1, 0, 0)
 
 
-def hash_files(path: Path, threads: int | None = None) -> str:
+def hash_files(path: Path, threads: int | None = None, *, whole: bool = False) -> str:
     """A copy that may be unfinished is hashed too, since that is how to find out."""
-    with TensorFiles(path) as files:
+    with TensorFiles(path, whole=whole) as files:
         try:
             files.check_finished()
         except Corrupt as doubt:
@@ -78,11 +78,13 @@ def diff(
     delta_path: Path,
     threads: int | None = None,
     new_hash: str | None = None,
+    *,
+    whole: bool = False,
 ) -> None:
     """The base needs no check, since `patch` refuses any other."""
     with (
-        TensorFiles(base_path) as base_files,
-        TensorFiles(new_path) as new_files,
+        TensorFiles(base_path, whole=whole) as base_files,
+        TensorFiles(new_path, whole=whole) as new_files,
         output_file(delta_path) as fd,
         open(fd, "wb", closefd=False) as out,
     ):
@@ -102,11 +104,18 @@ def diff(
         out.write(index + header + _FOOTER.pack(len(index), len(header), MAGIC))
 
 
-def patch(base_path: Path, delta_path: Path, new_path: Path, threads: int | None = None) -> str:
+def patch(
+    base_path: Path,
+    delta_path: Path,
+    new_path: Path,
+    threads: int | None = None,
+    *,
+    whole: bool = False,
+) -> str:
     """Returns the hash of the weights written. `new_path` may be the base, if that is one file."""
     with (
         closing(DeltaFile(delta_path)) as delta,
-        TensorFiles(base_path) as base_files,
+        TensorFiles(base_path, whole=whole) as base_files,
         output_file(new_path) as fd,
     ):
         replaceable = base_files.shards if base_files.header else []

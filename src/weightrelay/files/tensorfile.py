@@ -9,7 +9,7 @@ import re
 import shlex
 import stat
 from contextlib import ExitStack, closing, suppress
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import chain
 from pathlib import Path
 from typing import Self
@@ -17,15 +17,10 @@ from typing import Self
 import numpy as np
 
 from weightrelay.errors import BadConfig, Corrupt
-from weightrelay.files.checkpoint import (
-    JOIN_ADVICE,
-    Checkpoint,
-    check_is_no_share,
-    check_lists,
-    find_checkpoint,
-)
+from weightrelay.files.checkpoint import JOIN_ADVICE, find_checkpoint
 from weightrelay.files.finished import newer_stray, out_of_order
 from weightrelay.files.runs import runs_of
+from weightrelay.files.whole import check_is_whole
 from weightrelay.runtime.garbage import without_collections
 from weightrelay.runtime.host import is_open_for_writing
 from weightrelay.runtime.logging import logger
@@ -88,8 +83,14 @@ class InputFile:
 class TensorFiles:
     """The weights in a safetensors file, or in the files that `find_checkpoint` chooses."""
 
-    def __init__(self, path: str | os.PathLike[str], *, may_lack_shards: bool = False) -> None:
-        """`may_lack_shards` is for a reader to whom any part of the model is of use."""
+    def __init__(
+        self, path: str | os.PathLike[str], *, whole: bool = False, may_lack_shards: bool = False
+    ) -> None:
+        """Open the files, and refuse them if something shows that they are only a part of a model.
+
+        `whole` gives the caller's word that they are all of it. `may_lack_shards` is for a reader
+        to whom any part of the model is of use.
+        """
         self.path = Path(path)
         self._places: dict[str, tuple[InputFile, int]] = {}
         checkpoint = find_checkpoint(self.path)
@@ -104,14 +105,14 @@ class TensorFiles:
             opened = self._open_shards(files, may_lack_shards)
             self._shards, self._opened, headers = [*opened], [*opened], [*opened.values()]
             tensors = [tensor for header in headers for tensor in header.layout.tensors]
-            if not may_lack_shards:
-                check_lists(checkpoint, self._places)
-            _check_whole_tensors(checkpoint, opened)
+            self.layout = base = Layout(tensors)
             if checkpoint.adapter:
-                tensors += self._add_adapter(checkpoint.adapter, Layout(tensors), files)
-            self.layout = Layout(tensors)
-            if not may_lack_shards:
-                check_is_no_share(checkpoint, self.layout)
+                self.layout = Layout(tensors + self._add_adapter(checkpoint.adapter, base, files))
+            by_path = {file.path: header for file, header in opened.items()}
+            self._check_is_whole = partial(check_is_whole, checkpoint, by_path, base)
+            self._is_known_whole = whole
+            if not (whole or may_lack_shards):
+                self._check_is_whole(needs_proof=False)
             self._files = files.pop_all()
         # With the data, this is enough to write the same file again.
         self.header = headers[0] if len(self._opened) == 1 else None
@@ -156,6 +157,12 @@ class TensorFiles:
         rows = ((numbers[place[0]], place[1]) if place else (-1, 0) for place in places)
         files, starts_bytes = np.fromiter(chain.from_iterable(rows), np.int64).reshape(-1, 2).T
         return files, starts_bytes
+
+    def prove_whole(self) -> None:
+        """Raise unless these tensors fill the model of their config.json, if they have one."""
+        if not self._is_known_whole:
+            self._check_is_whole(needs_proof=True)
+            self._is_known_whole = True
 
     def check_finished(self) -> None:
         """Raises Corrupt if these may be half of one checkpoint and half of another.
@@ -233,20 +240,6 @@ class TensorFiles:
                 )
             self._places[name] = file, start_bytes
         return header
-
-
-def _check_whole_tensors(checkpoint: Checkpoint, headers: dict[InputFile, Header]) -> None:
-    """torch.distributed.checkpoint marks its files, whatever they are called later. The first
-    rank's looks like a whole model, so only an index that counts every rank's bytes tells."""
-    facts = checkpoint.index.metadata if checkpoint.index else None
-    if (facts or {}).get("total_size") == sum(it.layout.size_bytes for it in headers.values()):
-        return
-    for shard, header in headers.items():
-        if b'"DCP_SHARDING_INFO"' in header.encoded:
-            raise BadConfig(
-                f"{shard.path} is one rank's shard of a distributed checkpoint, by its metadata:"
-                f" {JOIN_ADVICE}"
-            )
 
 
 def _read_header(file: InputFile) -> Header:

@@ -18,9 +18,7 @@ import numpy as np
 import numpy.typing as npt
 
 from weightrelay.codec.tables import Buffer, Places
-from weightrelay.errors import BadConfig, BadWeights
-from weightrelay.files.checkpoint import JOIN_ADVICE
-from weightrelay.files.shares import count_shares
+from weightrelay.errors import BadWeights
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.publisher.casting import carrier_of, convert, dtype_of, rules_of
 from weightrelay.publisher.description import Kind, describe
@@ -157,7 +155,7 @@ class OnDisk(Tensors):
 
     def __init__(self, files: TensorFiles) -> None:
         files.check_finished()
-        _check_is_whole(files)
+        files.prove_whole()
         holdings = [Holding(t.name, t.dtype.name, t.shape) for t in files.layout.tensors]
         super().__init__(holdings, is_in_place=False)
         self._files = files
@@ -168,24 +166,6 @@ class OnDisk(Tensors):
     def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
         chunks = extents.layout.chunks_in(self._files.layout)[extents.chunks]
         return [partial(self._files.read_chunks, chunks, out)]
-
-
-def _check_is_whole(files: TensorFiles) -> None:
-    """Where the usual names and widths can't tell, transformers may, if it is installed."""
-    config = (files.index or files.shards[0]).with_name("config.json")
-    if not config.is_file() or count_shares(config.parent, files.layout):
-        return
-    if '"architectures"' not in (settings := config.read_text("utf-8-sig", "replace")):
-        return
-    try:
-        from weightrelay.publisher.torch.saved_shapes import why_a_share
-    except ImportError:
-        return
-    if why := why_a_share(settings, files.layout):
-        raise BadConfig(
-            f"{files.path} is one rank's shard of the model that its config.json describes, as"
-            f" {why}: {JOIN_ADVICE}"
-        )
 
 
 class Lazy(ABC):
