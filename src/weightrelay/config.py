@@ -117,6 +117,10 @@ class EngineSettings(_Section, frozen=True):
     wait_s: Seconds = 30.0
     # The most requests that run or wait at once.
     max_requests: Count = 4096
+    # With it a rollout that names no version gets a 400, so no router can lose a bound unnoticed.
+    # It is off because such requests are ordinary. Set it behind a router that drops fields, as
+    # sglang-router does. See journal/routers.md.
+    require_version: bool = False
     # The kind's own settings,
     options: dict[str, Any] = {}
     # and those that differ for one worker, by its name.

@@ -128,6 +128,7 @@ def test_the_api_is_openais_with_tags(tmp_path_factory: pytest.TempPathFactory) 
             _other_routes,
             _minimum_version,
             _named_versions,
+            _versions_in_the_models_name,
             _steps_and_runs,
         ):
             check(lab)
@@ -294,6 +295,21 @@ def _minimum_version(lab: Lab) -> None:
     for _ in range(2):
         version = lab.publish()
         assert lab.assert_sound([lab.ask(min_weights_version=version)]) == version
+
+
+def _versions_in_the_models_name(lab: Lab) -> None:
+    version = lab.publish()
+    reply = lab.ask(model=f"policy@min={version}")
+    assert (lab.assert_sound([reply]), reply.model) == (version, "policy")
+    assert lab.assert_sound([lab.ask(model=f"policy@version={version}")]) == version
+    [span] = lab.ask(model="policy@min=1,across").choices[0].weights_spans
+    assert span["version"] == version
+    with pytest.raises(openai.BadRequestError, match="allows none after 1"):
+        lab.client.chat.completions.create(model="policy@max=1", messages=HI)
+    # This is how sglang-router passes on a request whose minimum it has dropped.
+    version = lab.publish()
+    body = b'{"prompt": "hi", "return_hidden_states": false}'
+    assert http(lab.local, WORKER, "/v1/completions", body).json["weights_version"] == version
 
 
 def _named_versions(lab: Lab) -> None:

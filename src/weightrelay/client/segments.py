@@ -18,6 +18,8 @@ from dataclasses import dataclass, field, replace
 from itertools import accumulate
 from typing import TYPE_CHECKING, Any
 
+from weightrelay.client.bounds import check_reply, fields_in
+
 if TYPE_CHECKING:
     from openai import AsyncOpenAI
 
@@ -111,6 +113,7 @@ async def _roll_out(
     asked = {"return_token_ids": True} | (asked.pop("extra_body", None) or {}) | asked
     asked = {name: value for name, value in asked.items() if value is not None}
     client = _with_client_options(client, asked)
+    asked = fields_in(asked.get("model", "")) | asked
     if not asked.get("include_reasoning", True):  # vLLM would leave out every id and logprob too.
         del asked["include_reasoning"]
         return replace(
@@ -133,6 +136,7 @@ async def _roll_out(
             if _is_refusal(error) and _ACROSS in str(error) and _give_up_pausing(asked):
                 continue
             raise
+        check_reply(body, reply)
         tries_left -= 1
         if len(reply["choices"]) != 1:
             raise ValueError("segments are of one prompt: call once for each")
@@ -390,6 +394,8 @@ class _Continuation:
             if _is_refusal(error, route):
                 raise _CannotGoOnError from None
             raise
+        if not route.endswith("/decode"):  # That draws no tokens.
+            check_reply(body, reply)
         return dict(reply)
 
 

@@ -16,6 +16,7 @@ from functools import partial
 from typing import Any, NoReturn, get_args
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from weightrelay.client.progress import LINES
 from weightrelay.config import EngineSettings
@@ -51,7 +52,9 @@ from weightrelay.worker.serving.asked import (
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.replies import Passed, Progressing, Reply, Stream, Whole, tag_of
 from weightrelay.worker.serving.resuming import without_resumed
+from weightrelay.worker.serving.routers import may_have_lost_fields, with_fields_in_name
 from weightrelay.worker.serving.turns import LEAST_CUT_S, UNBOUNDED, Demand, Turn
+from weightrelay.worker.serving.wanted import names_a_version
 
 _ALL_BODIES_BYTES = 1 << 30
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
@@ -120,7 +123,7 @@ class Gateway:
         return web.json_response({"object": "list", "data": [self._model()]})
 
     async def _show_model(self, http: web.Request) -> web.Response:
-        self._check_model(http.match_info["model"])
+        with_fields_in_name(Asked(model=http.match_info["model"]), self._settings.model)
         return web.json_response(self._model())
 
     def _model(self) -> Json:
@@ -128,13 +131,9 @@ class Gateway:
         model = {"id": self._settings.model, "object": "model", "created": self._created}
         return model | {"owned_by": "weightrelay"} | tag
 
-    def _check_model(self, name: str | None) -> None:
-        if name and name != self._settings.model:
-            raise Missing(f"there is no model {name[:80]!r}: ask for {self._settings.model!r}")
-
     async def _complete(self, route: Route, suffix: str, http: web.Request) -> web.StreamResponse:
         with self._room() as take_room:
-            body, asked = await self._take_body(http, take_room)
+            body, asked = await self._take_body(http, take_room, is_rollout=suffix != "/decode")
             decoding = take_decoding(route, body) if suffix == "/decode" else None
             resumed = take_resumed(route, body, asked) if suffix == "/resume" else ()
             reply, failure = await self._answer(http, route, body, asked, decoding, resumed)
@@ -144,12 +143,12 @@ class Gateway:
         passing = self._passing
         assert passing is not None
         with self._room() as take_room:
-            body, asked = await self._take_body(http, take_room)
+            is_rollout, can_end_early = kind != "reading", kind != "uncuttable"
+            body, asked = await self._take_body(http, take_room, is_rollout)
             if asked.across_versions:
                 raise Rejected("across_versions is for /v1/completions and /v1/chat/completions")
             count_own_choices(body, asked)
 
-            is_rollout, can_end_early = kind != "reading", kind != "uncuttable"
             demand = Demand(own_max_tokens_of(body) if is_rollout else 0)
             # A request that has no partial reply is never short, since a cut would lose its tokens.
             demand = demand if can_end_early else UNBOUNDED
@@ -170,12 +169,23 @@ class Gateway:
             return await self._loader.admit(versions_of(http, asked), demand)
 
     async def _take_body(
-        self, http: web.Request, take_room: Callable[[int], None]
+        self, http: web.Request, take_room: Callable[[int], None], is_rollout: bool
     ) -> tuple[Json, Asked]:
         sent = await read(http, take_room)
         take_room(parsing_bytes(sent))
         body, asked = parse(sent)
-        self._check_model(asked.model)
+        asked = with_fields_in_name(asked, self._settings.model)
+        if asked.model:
+            body["model"] = self._settings.model
+        if is_rollout and not names_a_version(http, asked):
+            if self._settings.require_version:
+                raise Rejected(
+                    "this request names no version, or a router has dropped it: ask for the model"
+                    f" '{self._settings.model}@min=N', where 0 allows any version"
+                )
+            if may_have_lost_fields(http.headers, body):
+                # The head satisfies any minimum that a trainer had published before it asked.
+                asked = replace(asked, min_weights_version=await self._loader.read_head())
         return body, asked
 
     async def _answer(

@@ -146,6 +146,16 @@ class Loader:
             if turn := await self._take_turn(arrived_at_s, demand):
                 return turn
 
+    async def read_head(self) -> int:
+        """Returns the newest version, from a read that is issued now. Raises Stale without one."""
+        arrived_at_s, watcher = now_s(), self._watcher
+        self._admission.check_wanted(ANY, self.version)
+        self.check(arrived_at_s)
+        await watcher.refresh(arrived_at_s, self._settings.wait_s)
+        if not (watcher.read and watcher.read.asked_at_s > arrived_at_s):
+            raise Stale(f"can't tell which version is the newest: {watcher.trouble}")
+        return watcher.read.version
+
     async def drain(self, timeout_s: float) -> None:
         """Before the worker stops, once it admits no more."""
         await self._changes.until(lambda: not self._turns, timeout_s)

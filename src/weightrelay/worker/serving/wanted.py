@@ -65,6 +65,11 @@ def wanted_by(http: web.Request, named: Naming) -> Wanted:
     return wanted
 
 
+def names_a_version(http: web.Request, named: Naming) -> bool:
+    """Returns whether any field or header bounds the version, even if it allows them all."""
+    return any(_numbers(http, named, field) for field in _HEADERS)
+
+
 def check_spelling(names: Iterable[str]) -> None:
     """Of fields that go to the engine. It ignores what it doesn't know, whatever that asks for."""
     for name in names:

@@ -1,0 +1,44 @@
+"""What the gateway does so that a router can't silently lose a request's bound on the version.
+
+A bound in the model's name gets through (see `client.bounds`). One that a router has dropped leaves
+no trace, so the worker can only be careful with requests that have none. See journal/routers.md.
+"""
+
+import math
+from collections.abc import Mapping
+
+from msgspec.structs import asdict, replace
+
+from weightrelay.client.bounds import NAME_SYNTAX, fields_in, range_of
+from weightrelay.errors import Missing, Rejected
+from weightrelay.worker.engine import Json
+from weightrelay.worker.serving.asked import Asked
+
+# sglang-router adds the first to a chat, a completion or a `/generate`, and the rest to a response.
+_ADDED_FIELDS = ({"return_hidden_states"}, {"priority", "top_k", "min_p"})
+
+
+def with_fields_in_name(asked: Asked, served_name: str) -> Asked:
+    """Checks the model's name, and adds the bounds in it to the request's own. Both must hold."""
+    if not asked.model or asked.model == served_name:
+        return asked
+    if not asked.model.startswith(f"{served_name}@"):
+        raise Missing(f"there is no model {asked.model[:80]!r}: ask for {served_name!r}")
+    if asked.model.rpartition("@")[0] != served_name or not (named := fields_in(asked.model)):
+        raise Rejected(f"fix the model's name: after {served_name!r} it may have {NAME_SYNTAX}")
+    if named.get("across_versions") and asked.across_versions is False:
+        raise Rejected("across_versions is false, which contradicts @across: leave one out")
+    least, most = range_of(asdict(asked), named)
+    has_least = "min_weights_version" in named or "weights_version" in named
+    return replace(
+        asked,
+        min_weights_version=least if has_least else asked.min_weights_version,
+        max_weights_version=int(most) if most < math.inf else None,
+        across_versions=bool(named.get("across_versions") or asked.across_versions),
+    )
+
+
+def may_have_lost_fields(headers: Mapping[str, str], body: Json) -> bool:
+    """Returns whether the request looks as sglang-router leaves it: rewritten, with the client's
+    headers gone. A false alarm only makes the request wait for the newest version."""
+    return "User-Agent" not in headers and any(body.keys() >= it for it in _ADDED_FIELDS)
