@@ -18,5 +18,7 @@ That search also looks back by a stop string's bytes. SGLang's own went by the t
 **A first try** let the last of `min_tokens` end a reply, as our transformers engine did, where vLLM waits for one more. An independent test of the fix found that, and the order. Both engines now share vLLM's rule (`integrations/stop_strings.py`).
 It also found that SGLang ignored `include_stop_str_in_output`, which now sets its `no_stop_trim`, and that under `ignore_eos` our own engine's `min_tokens` didn't bar the end token.
 
-**Still open.** SGLang looks for stop strings in special tokens that the text skips (`test_a_stop_string_inside_a_skipped_token_ends_nothing`). Its built-in templates need that for whole tokens, so only a match with a part of one may be dropped. That was not tried.
-By its source, a server that speculates keeps SGLang's own order of biases and penalties, and counts only the last token of each step. No such server runs in the tests.
+**Special tokens.** SGLang also looked for stop strings in special tokens that the text skips, so `stop="text"` ended a reply at `<|endoftext|>` (`test_a_stop_string_inside_a_skipped_token_ends_nothing`). The search now leaves those tokens out, and so also finds a string that they interrupt.
+Its built-in templates end a turn by a stop string that is a whole special token, so such a string still counts. The worker's own search at a cut (`sglang/endings.py`) had the same fault, and follows the same rule.
+
+**Speculation.** By its source, a server that speculates counts only the last token of each step, and applies that count to all of the next step's tokens. Penalties and `min_tokens` are now refused there. Correcting them would need a count for each node of the draft's tree, and no such server makes tokens in the tests.

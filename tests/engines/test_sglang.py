@@ -764,7 +764,6 @@ class TestSglang(Contract):
         for name in "no_stop_trim", "include_stop_str_in_output":
             assert text_of(driver.ask(load, "completions", **asked | {name: True})) == "A" * 6
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it searches special tokens too")
     def test_a_stop_string_inside_a_skipped_token_ends_nothing(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])
         assert len(ids(driver.ask(load, logit_bias={str(EOS): 100}, stop="text"))) == TOKENS

@@ -83,8 +83,9 @@ def test_a_new_adapter_over_the_same_base_is_watched_from_its_own_load_on() -> N
 
 
 @pytest.mark.xfail(strict=True, raises=Rejected, reason="W36: its steps have no hook")
-def test_every_way_to_speculate_gives_logprobs_under_a_penalty() -> None:
-    check_gives_own_logprobs({"presence_penalty": 1}, Settings({"speculative_algorithm": "DFLASH"}))
+def test_every_way_to_speculate_gives_logprobs_under_a_bias() -> None:
+    speculates = Settings({"speculative_algorithm": "DFLASH"})
+    check_gives_own_logprobs({"logit_bias": {"1": 1}}, speculates)
 
 
 @pytest.mark.xfail(strict=True, raises=BadConfig, reason="W45: a batch shares its frequencies")

@@ -17,7 +17,8 @@ SPELLINGS = ["a", "B", "Bc", ".", "</s>"]  # by id
 
 class Tokenizer:
     async def texts_of(self, ids: list[list[int]], skips_special: bool) -> list[str]:
-        return ["".join(SPELLINGS[it] for it in each) for each in ids]
+        spellings = [*SPELLINGS, "" if skips_special else "<pad>"]
+        return ["".join(spellings[it] for it in each) for each in ids]
 
 
 def heeded(choice: Json, ids: list[int], body: Json) -> Json:
@@ -51,6 +52,21 @@ def test_a_choice_that_ends_as_it_is_cut_has_ended(
     said = {field: "".join(SPELLINGS[it] for it in ids)}
     got = heeded(said if field == "text" else {"message": said}, ids, body)
     assert (got.get("message", got)[field], got["finish_reason"]) == ending
+
+
+@pytest.mark.parametrize(
+    ("ids", "body", "reason"),
+    [
+        ([0, 5], {"stop": "pad"}, "abort"),
+        ([0, 5], {"stop": "pad", "skip_special_tokens": False}, "stop"),
+        ([0, 5], {"stop": "<pad>"}, "stop"),
+        ([0, 5, 1], {"stop": "aB"}, "stop"),
+    ],
+)
+def test_a_skipped_token_counts_only_for_a_stop_string_that_spells_all_of_it(
+    ids: list[int], body: Json, reason: str
+) -> None:
+    assert heeded({"text": ""}, ids, body)["finish_reason"] == reason
 
 
 def test_a_stop_string_in_an_echo_ends_nothing() -> None:

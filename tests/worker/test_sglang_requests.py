@@ -70,3 +70,14 @@ def test_a_seed_that_speculation_would_ignore_is_refused_by_name(name: str) -> N
     check_request({name: 0, "temperature": 0}, Settings(speculates), 4, True)
     for told in {}, {"speculative_algorithm": "EAGLE"}:
         check_request({name: 0}, Settings(told), 4, True)
+
+
+@pytest.mark.parametrize(
+    "name", ["presence_penalty", "frequency_penalty", "repetition_penalty", "min_tokens"]
+)
+def test_an_option_that_counts_tokens_is_refused_under_speculation(name: str) -> None:
+    speculates = Settings({"speculative_algorithm": "EAGLE"})
+    with pytest.raises(Rejected, match=f"miscount the tokens for {name}"):
+        check_request({name: 2}, speculates, 4, True)
+    check_request({name: 2}, Settings({}), 4, True)
+    check_request({name: int(name == "repetition_penalty")}, speculates, 4, True)

@@ -8,7 +8,7 @@ from collections.abc import Collection
 
 from weightrelay.errors import Unavailable
 from weightrelay.integrations.sglang.server import Server
-from weightrelay.integrations.stop_strings import first_stop
+from weightrelay.integrations.stop_strings import first_stop, stops_with
 from weightrelay.worker.engine import UNFINISHED, Json
 
 
@@ -23,22 +23,30 @@ async def heed_endings(
     too_few = max(0, body.get("min_tokens") or 0)
     made = [it["token_ids"] for it in cut]
     parts = [part for ids in made for part in (ids, ids[:too_few], ids[-1:])]
-    texts = await server.texts_of(parts, skips_special=False)
-    for choice, said, early, last in zip(cut, texts[::3], texts[1::3], texts[2::3], strict=True):
-        _heed(choice, body, ends, said, early, last)
+    whole = shown = await server.texts_of(parts, skips_special=False)
+    if body.get("stop") and body.get("skip_special_tokens") is not False:
+        shown = await server.texts_of(parts, skips_special=True)
+    for at, choice in enumerate(cut):
+        _heed(choice, body, ends, whole[3 * at :][:3], shown[3 * at :][:3])
 
 
 def _heed(
-    choice: Json, body: Json, ends: Collection[int | str], said: str, early: str, last: str
+    choice: Json, body: Json, ends: Collection[int | str], whole: list[str], shown: list[str]
 ) -> None:
+    """`whole` has the texts of all of its tokens, of its first `min_tokens` and of its last token.
+    `shown` has the same texts, without any special tokens that the reply leaves out."""
     ids, stops = choice["token_ids"], body.get("stop") or ()
+    stops = [stops] if isinstance(stops, str) else stops
+    (said, early, last_shown), last = shown, whole[2]
     most = body.get("max_completion_tokens") or body.get("max_tokens") or len(ids) + 1
     # A step of speculative decoding has several tokens.
     if len(ids) > most or any(it in ends for it in ids[:-1]):
         raise Unavailable("SGLang went past the end of a reply as it was cut: ask again")
-    if found := first_stop(said, early, [stops] if isinstance(stops, str) else stops):
+    if found := first_stop(said, early, stops):
         start, stop = found
         _stop(choice, body, stop, stop, said[start + len(stop) :])
+    elif not last_shown and (found := first_stop(whole[0], whole[1], stops_with([last], stops))):
+        _stop(choice, body, found[1], found[1], "")
     elif ids[-1] in ends or last in ends:
         _stop(choice, body, ids[-1], last, "")
     elif len(ids) == most:

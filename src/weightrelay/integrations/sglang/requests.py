@@ -19,7 +19,6 @@ _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bo
 # A pattern may backtrack for ever, and it aborts every request that a `rid` is a prefix of.
 _HARMFUL = ("stop_regex", "rid")
 _GRAMMARS = ("regex", "ebnf", "json_schema")
-_ADJUSTMENTS = ("presence_penalty", "frequency_penalty", "logit_bias", "min_tokens")
 # Its other ways to speculate change the logits where `sampling` has no hook.
 _HOOKED_ALGORITHMS = (None, "EAGLE", "EAGLE3", "NEXTN", "STANDALONE", "NGRAM", "FROZEN_KV_MTP")
 # These only parse text. Others also go by ids or by the request, or bring a grammar of their own.
@@ -80,6 +79,7 @@ def check_request(body: Json, settings: Settings, vocabulary_size: float, sees: 
     check_sizes(body)
     _check_numbers(body, vocabulary_size)
     _check_seed(body, settings)
+    _check_counts_every_token(body, settings)
     if not settings.is_on(SANITIZE) and _may_bar_every_token(body, vocabulary_size):
         raise Rejected(
             "a grammar, a constrained tool, or min_tokens may leave no token to pick, and"
@@ -100,20 +100,33 @@ def _check_seed(body: Json, settings: Settings) -> None:
         )
 
 
+def _check_counts_every_token(body: Json, settings: Settings) -> None:
+    """Refuses the options that count a reply's tokens, if the server speculates.
+
+    It then counts one token for each step, and applies that count to all of the step's tokens.
+    """
+    used = [it for it in ("presence_penalty", "frequency_penalty", "min_tokens") if body.get(it)]
+    used += ["repetition_penalty"] if body.get("repetition_penalty") not in (None, 1) else []
+    if used and settings.get("speculative_algorithm"):
+        raise Rejected(
+            f"an SGLang that speculates would miscount the tokens for {used[0]}: leave it out, or"
+            " start SGLang without --speculative-algorithm"
+        )
+
+
 def check_gives_own_logprobs(body: Json, settings: Settings) -> None:
     algorithm = settings.get("speculative_algorithm")
     if algorithm not in _HOOKED_ALGORITHMS and _changes_logits(body, settings):
         raise Rejected(
-            f"with {algorithm}, SGLang's logprobs come after penalties, biases, min_tokens and"
-            " grammars: leave those out, or start it with another --speculative-algorithm"
+            f"with {algorithm}, SGLang's logprobs come after biases and grammars: leave those out,"
+            " or start it with another --speculative-algorithm"
         )
 
 
 def _changes_logits(body: Json, settings: Settings) -> bool:
     is_plain = body.get("response_format") in (None, {"type": "text"})
     return bool(
-        any(map(body.get, (*_GRAMMARS, *_ADJUSTMENTS)))
-        or body.get("repetition_penalty") not in (None, 1)
+        any(map(body.get, (*_GRAMMARS, "logit_bias")))
         or not is_plain
         or _may_bar_every_token(body, math.inf)
         or (callable_tools(body) and _constrains_all_tools(settings))
