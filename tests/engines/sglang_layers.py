@@ -2,6 +2,10 @@
 
 import importlib
 import json
+import os
+import re
+from fnmatch import fnmatchcase
+from pathlib import Path
 from typing import Any
 from unittest.mock import MagicMock, Mock, patch
 
@@ -99,10 +103,69 @@ def _drafts_that_a_seed_draws_otherwise() -> int:
     return int((accept.call_args.kwargs["target_predict"] != alone.argmax(-1)).sum())
 
 
+def _runners_of_a_load() -> list[str]:
+    """On a server that has a draft model, which can't make tokens on a CPU."""
+    from sglang.srt.managers.scheduler_components import weight_updater
+
+    runners = {role: Mock() for role in ("target", "draft")}
+    for runner in runners.values():
+        runner.weight_updater.update_weights_from_disk.return_value = True, ""
+    workers = [Mock(weight_update_runners=Mock(return_value=[it])) for it in runners.items()]
+    unused = dict.fromkeys(["memory_saver_adapter", "flush_cache", "is_fully_idle"], Mock())
+    with (
+        patch.object(weight_updater, "get_parallel"),
+        patch("sglang.srt.runtime_context.get_parallel"),
+    ):
+        updater = weight_updater.SchedulerWeightUpdaterManager(
+            tp_worker=workers[0], draft_worker=workers[1], scheduler=Mock(), **unused
+        )
+        updater.update_weights_from_disk(Mock())
+    return [role for role, it in runners.items() if it.weight_updater.method_calls]
+
+
+def _length_at_a_stop_string_across_special_tokens() -> int:
+    from sglang.srt.managers.schedule_batch import Req
+
+    def decode(ids: list[int], skip_special_tokens: bool = False) -> str:
+        return "".join(["a", "b", "" if skip_special_tokens else "<s>"][it] for it in ids)
+
+    request = Mock(output_ids=[0, 2, 2, 2, 2, 2, 1, 0], tokenizer=Mock(decode=decode))
+    request.sampling_params = Mock(stop_strs=["s", "ab"], stop_regex_strs=[], min_new_tokens=0)
+    assert Req._check_str_based_finish(request, 8)
+    return int(request.finished_len)
+
+
+def _changed_variables() -> list[str]:
+    from sglang.srt.server_args import ServerArgs
+
+    from weightrelay.integrations.sglang import given
+
+    variables = {"SGLANG_INT4_WEIGHT": "1", "SGLANG_FORCE_MXFP8_BLOCK_CONVERT": "1"}
+    variables |= {"SGLANG_CPU_QUANTIZATION": "false", "SGLANG_SERVICE_HOST": "10.0.0.1"}
+    with patch.dict(os.environ, variables, clear=True):
+        given.note_variables()
+        return given.changed_names(ServerArgs(model_path="a"))[1:]
+
+
+def _patterns_that_match_no_setting() -> list[str]:
+    from sglang.srt import server_args
+
+    from weightrelay.integrations.sglang.known_settings import PATTERNS
+
+    names = set(server_args.ServerArgs.__struct_fields__)
+    for path in Path(server_args.__file__).parents[1].rglob("*.py"):
+        names.update(re.findall(r"SGLANG_\w+", path.read_text()))
+    return [it for it in PATTERNS if not any(fnmatchcase(name, it) for name in names)]
+
+
 if __name__ == "__main__":
-    found = {"gemma3": _gemma3_for_amx(), "apertus": _apertus_in_fp32()}
+    found: dict[str, Any] = {"gemma3": _gemma3_for_amx(), "apertus": _apertus_in_fp32()}
     found["ministral3"] = _length_that_ministral3_scales_beyond()
     found["window"] = _earlier_tokens_in_a_window_of_8()
     found |= {f"seed {it}": _seeds_of_three_choices(it) for it in (None, 7)}
     found["drafts"] = _drafts_that_a_seed_draws_otherwise()
+    found["runners of a load"] = _runners_of_a_load()
+    found["stop across special tokens"] = _length_at_a_stop_string_across_special_tokens()
+    found["variables"] = _changed_variables()
+    found["patterns that match no setting"] = _patterns_that_match_no_setting()
     print(json.dumps(found))

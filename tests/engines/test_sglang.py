@@ -47,6 +47,7 @@ from weightrelay import segments
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import SglangEngine, draws
+from weightrelay.integrations.sglang.settings import CHANGED_KEY
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.adapter import CONFIG_TENSOR, padded
 from weightrelay.worker.engine import PROGRESS, CheckingEngine, Json, Load, Setup
@@ -768,6 +769,21 @@ class TestSglang(Contract):
         load = driver.load(driver.subject.versions[0])
         assert len(ids(driver.ask(load, logit_bias={str(EOS): 100}, stop="text"))) == TOKENS
 
+    @pytest.mark.parametrize(
+        "asked", [{"stop": "<|endoftext|>"}, {"stop": "text", "skip_special_tokens": False}]
+    )
+    def test_a_whole_special_token_or_a_shown_one_ends_a_reply(
+        self, driver: Driver, asked: Json
+    ) -> None:
+        load = driver.load(driver.subject.versions[0])
+        assert ids(driver.ask(load, logit_bias={str(EOS): 100}, **asked)) == [EOS]
+
+    def test_the_settings_that_it_was_given_are_told(self, server: Server) -> None:
+        [state] = server.get("/server_info")["internal_states"]
+        changed = {*state[CHANGED_KEY]}
+        assert changed >= {"api_key", "stream_interval", "SGLANG_SANITIZE_NAN_LOGITS"}
+        assert changed.isdisjoint({"page_size", "tokenizer_path", "SGLANG_RUN_ID"})  # its own picks
+
     def test_a_request_that_waits_for_memory_keeps_its_tokens_at_a_cut(
         self, driver: Driver
     ) -> None:
@@ -929,7 +945,23 @@ def test_parts_that_no_server_here_runs_are_corrected() -> None:
     command = [sys.executable, "-m", "tests.engines.sglang_layers"]
     found = json.loads(subprocess.check_output(command, env=environment).splitlines()[-1])
     right = {"gemma3": 0, "apertus": 0, "ministral3": 8, "window": 7, "seed None": 3, "seed 7": 3}
+    assert found.pop("runners of a load") == ["target"]
+    assert found.pop("stop across special tokens") == 7
+    assert found.pop("variables") == ["SGLANG_FORCE_MXFP8_BLOCK_CONVERT", "SGLANG_INT4_WEIGHT"]
+    assert found.pop("patterns that match no setting") == []
     assert found == pytest.approx(right | {"drafts": 0}, abs=1e-4)
+
+
+def test_each_quantized_format_reloads_in_place_or_is_refused_as_rounded(tmp_path: Path) -> None:
+    environment = os.environ | {"PYTHONPATH": f"{sys.prefix}/sglang", "OMP_NUM_THREADS": "1"}
+    command = [sys.executable, "-m", "tests.engines.sglang_reloads", str(tmp_path)]
+    found = json.loads(subprocess.check_output(command, env=environment).splitlines()[-1])
+    for form in "blocks", "experts, blocks":
+        assert 'quantize="fp8_block_ue8m0"' in found.pop(form)
+    for form in "one scale", "experts, one scale":
+        assert "one scale between them" in found.pop(form)
+    assert found == dict.fromkeys(found, "exact")
+    assert {"powers of two", "fp8 rows", "w8a8", "w4a16", "gptq", "awq"} < found.keys()
 
 
 class TestRelease:

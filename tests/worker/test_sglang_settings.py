@@ -12,7 +12,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.integrations.sglang.server import Server
-from weightrelay.integrations.sglang.settings import PROTOCOL, PROTOCOL_KEY, Settings
+from weightrelay.integrations.sglang.settings import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY, Settings
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json, Setup
@@ -23,7 +23,7 @@ VARIABLES = {
     "SGLANG_RETURN_ORIGINAL_LOGPROB": "true",
     "SGLANG_FORCE_STREAM_INTERVAL": "1000000000",
 }
-STATE: Json = {"env_vars": VARIABLES, PROTOCOL_KEY: PROTOCOL}
+STATE: Json = {"env_vars": VARIABLES, PROTOCOL_KEY: PROTOCOL, CHANGED_KEY: []}
 SOUND: Json = {"sampling_defaults": "openai", "internal_states": [STATE]}
 
 
@@ -75,11 +75,71 @@ def test_a_server_must_have_the_workers_key(tmp_path: Path) -> None:
         ("speculative_accept_threshold_acc", 0.0),
         ("quantization", "fp8"),
         ("pp_size", 2),
+        ("enable_eplb", True),
+        ("kt_weight_path", "/experts"),
+        ("weight_cache_mode", "client"),
     ],
 )
 def test_a_setting_that_could_give_wrong_answers_is_named(name: str, value: object) -> None:
     with pytest.raises(BadConfig, match=f"start it without --{name.replace('_', '-')}$"):
         Settings(SOUND | {name: value}).check(is_quantized=False)
+
+
+def started_with(**given: object) -> Settings:
+    return Settings(SOUND | given | {"internal_states": [STATE | {CHANGED_KEY: [*given]}]})
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("ep_num_redundant_experts", 8),
+        ("init_expert_location", "places.json"),
+        ("cpu_offload_gb", 10),
+        ("offload_group_size", 4),
+        ("enable_paged_experts", True),
+        ("dwdp_size", 4),
+        ("quantize_and_serve", True),
+        ("quantization", "quark_mxfp4"),
+        ("load_format", "flash_rl"),
+        ("moe_a2a_backend", "megamoe"),
+        ("speculative_algorithm", "UNO"),
+        ("forward_hooks", "[]"),
+        ("an_argument_of_the_next_release", 1),
+        ("SGLANG_INT4_WEIGHT", "1"),
+        ("SGLANG_NVFP4_CKPT_FP8_GEMM_IN_ATTN", "1"),
+        ("SGLANG_SIMULATE_ACC_LEN", "3"),
+    ],
+)
+def test_a_setting_that_is_not_known_to_be_safe_needs_the_operators_word(
+    name: str, value: object
+) -> None:
+    spelled = name if name.isupper() else f"--{name.replace('_', '-')}"
+    with pytest.raises(BadConfig, match=f"started with {spelled}, .* trusted_settings"):
+        started_with(**{name: value}).check(is_quantized=True)
+    started_with(**{name: value}).check(is_quantized=True, trusted=[spelled])
+
+
+def test_a_setting_that_is_known_to_be_wrong_cannot_be_trusted() -> None:
+    with pytest.raises(BadConfig, match="without --enable-eplb"):
+        started_with(enable_eplb=True).check(is_quantized=False, trusted=["--enable-eplb"])
+    with pytest.raises(BadConfig, match="with --no-dcp-replicate-q-proj"):
+        Settings(SOUND | {"dcp_replicate_q_proj": True}).check(is_quantized=False)
+
+
+def test_the_ordinary_settings_of_a_gpu_deployment_are_accepted() -> None:
+    names = """
+        tp_size ep_size dp_size attn_dp_size enable_dp_attention enable_dp_lm_head deepep_mode
+        mem_fraction_static chunked_prefill_size max_running_requests cuda_graph_max_bs_decode
+        disable_cuda_graph enable_torch_compile attention_backend kv_cache_dtype page_size
+        enable_metrics log_level trust_remote_code reasoning_parser enable_memory_saver
+        enable_two_batch_overlap enable_hierarchical_cache enable_return_routed_experts
+        speculative_draft_model_path speculative_num_steps enable_fp32_lm_head watchdog_timeout
+        SGLANG_ENABLE_JIT_DEEPGEMM SGLANG_JIT_DEEPGEMM_PRECOMPILE SGLANG_DG_CACHE_DIR SGLANG_HOST_IP
+        SGLANG_DEEPEP_NUM_MAX_DISPATCH_TOKENS_PER_RANK SGLANG_SET_CPU_AFFINITY SGLANG_USE_AITER
+    """
+    values = {"quantization": "fp8", "moe_a2a_backend": "deepep", "load_format": "dummy"}
+    values |= {"speculative_algorithm": "EAGLE3", "moe_runner_backend": "flashinfer_trtllm"}
+    started_with(**dict.fromkeys(names.split(), "2"), **values).check(is_quantized=True)
 
 
 def test_a_server_that_decodes_a_reply_in_steps_is_refused() -> None:

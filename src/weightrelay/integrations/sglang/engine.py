@@ -43,7 +43,7 @@ from weightrelay.integrations.sglang.requests import check_gives_own_logprobs, c
 from weightrelay.integrations.sglang.resuming import RESUMED
 from weightrelay.integrations.sglang.scratch import scratch_in, write_part
 from weightrelay.integrations.sglang.server import Server
-from weightrelay.integrations.sglang.settings import SANITIZE, Settings
+from weightrelay.integrations.sglang.settings import SANITIZE, WOULD_ROUND, Settings
 from weightrelay.integrations.small_files import Comparer
 from weightrelay.integrations.streams import aborting, stall_s
 from weightrelay.runtime.tasks import cancel
@@ -68,6 +68,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     scratch_dir: str | None = None
     step_timeout_s: Seconds = 60.0  # After this a step is taken to hang, and its requests fail.
     self_check: bool = True  # Compare its logprobs with transformers', once for each configuration.
+    trusted_settings: tuple[str, ...] = ()  # of the server's, beyond those known to be safe
 
 
 @dataclass(frozen=True, slots=True)
@@ -137,6 +138,8 @@ class SglangEngine:
         try:
             held = await asyncio.shield(self._update)
         except Rejected as error:
+            if WOULD_ROUND in str(error):
+                raise BadWeights(str(error)) from None
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
         await self._try(held, plan)
         self._held, self._silence_s = held, 0.0
@@ -226,7 +229,7 @@ class SglangEngine:
                 " replace that folder by `weightrelay export --folder`, and start it again"
             )
         settings = await Settings.of(self._server)
-        settings.check(is_quantized=bool(folder.quantized_by))
+        settings.check(bool(folder.quantized_by), self._options.trusted_settings)
         await in_thread(None, folder.check_is_the_servers, settings.told)
         check_computes_as_configured(folder.config, await self._server.context_length())
         last_hash = (await self._server.label()).partition(BEFORE_HASH)[2]

@@ -19,15 +19,18 @@ from weightrelay.integrations.sglang import (
     corrections,
     door,
     draws,
+    given,
+    loads,
     options,
     overlap,
     progress,
+    repacking,
     resuming,
     sampling,
     seeds,
     stops,
 )
-from weightrelay.integrations.sglang.settings import PROTOCOL, PROTOCOL_KEY
+from weightrelay.integrations.sglang.settings import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY
 
 
 def _tell_state(send: Callable[..., None], scheduler: Any, output: Any, *more: Any) -> None:
@@ -35,6 +38,7 @@ def _tell_state(send: Callable[..., None], scheduler: Any, output: Any, *more: A
     the worker notices if either hangs."""
     if isinstance(output, GetInternalStateReqOutput) and scheduler.rust_server is None:
         output.internal_state[PROTOCOL_KEY] = PROTOCOL
+        output.internal_state[CHANGED_KEY] = given.changed_names(scheduler.server_args)
         output.rid = secrets.token_hex(8)  # which picks one of several detokenizers
         scheduler.ipc_channels.send_to_detokenizer.send_output(output, *more)
     else:
@@ -53,9 +57,11 @@ _HOOKS: dict[str, Callable[..., Any]] = {
     **corrections.HOOKS,
     **door.HOOKS,
     **draws.HOOKS,
+    **loads.HOOKS,
     **options.HOOKS,
     **overlap.HOOKS,
     **progress.HOOKS,
+    **repacking.HOOKS,
     **resuming.HOOKS,
     **sampling.HOOKS,
     **seeds.HOOKS,
@@ -72,6 +78,7 @@ def _install() -> None:
 
 
 def main() -> None:
+    given.note_variables()
     runpy.run_module("sglang.launch_server", run_name="__main__")
 
 

@@ -1,23 +1,27 @@
 """How an SGLang was started, and whether it can give right answers so."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from typing import Any, Self
 
 from weightrelay.errors import BadConfig
+from weightrelay.integrations.safe_settings import check_trusted
+from weightrelay.integrations.sglang.known_settings import not_known_to_be_safe
 from weightrelay.integrations.sglang.server import Server
 from weightrelay.worker.engine import Json
 
 # A scheduler that `launch` has started tells this. A server may outlive an upgrade of its worker.
-PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 7
+PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 8
+CHANGED_KEY = "weightrelay_changed"  # It also names the settings that aren't at their defaults.
+WOULD_ROUND = "SGLang would round the weights"  # in its refusal of a load
 SANITIZE = "SGLANG_SANITIZE_NAN_LOGITS"
 MEDIA_CACHE = "SGLANG_VLM_CACHE_SIZE_MB"
 _EXPOSE = "SGLANG_EXPOSE_OWN_ENV_VARS"
 _ORIGINAL_LOGPROBS = "SGLANG_RETURN_ORIGINAL_LOGPROB"
 # It decodes even a whole reply in steps of so many tokens, and may repeat text between two steps.
 _DECODE_INTERVAL, _NEVER = "SGLANG_FORCE_STREAM_INTERVAL", 1_000_000_000
-# With the value that each has by default.
+# These arguments are known to give wrong answers. Each is listed with its default.
 _UNWANTED: Json = {
     # Its flush doesn't reach what these keep, and other servers may share it.
     "hicache_storage_backend": None,
@@ -38,9 +42,15 @@ _UNWANTED: Json = {
     # These round the weights.
     "modelopt_quant": None,
     "torchao_config": None,
+    # These move experts, or keep weights where a load doesn't reach them.
+    "enable_eplb": False,
+    "elastic_ep_backend": None,
+    "kt_weight_path": None,
+    "weight_cache_mode": "off",
     # Only the first stage would tell `probe` what it holds.
     "pp_size": 1,
 }
+_INTERLEAVE = "SGLANG_OPT_FUSE_SWIGLU_INTERLEAVED"  # It permutes the experts only at the start.
 # A multimodal model's dtype is that of the first of these that its configuration has.
 _TEXT_CONFIGS = ("thinker_config", "llm_config", "language_config", "text_config")
 
@@ -71,15 +81,16 @@ class Settings:
         variables = [it.get("env_vars") for it in self.get("internal_states") or ()]
         return str(self.get("version")), str(self.get("launch_command")), str(variables)
 
-    def check(self, is_quantized: bool) -> None:
+    def check(self, is_quantized: bool, trusted: Collection[str] = ()) -> None:
         unwanted = [name for name, it in _UNWANTED.items() if self.get(name) not in (None, "", it)]
         unwanted += ["quantization"] if self.get("quantization") and not is_quantized else []
-        changes = {
-            "with": list(self._missing()),
-            "without": [f"--{name.replace('_', '-')}" for name in unwanted],
-        }
+        without = [f"--{name.replace('_', '-')}" for name in unwanted]
+        without += [_INTERLEAVE] if self.is_on(_INTERLEAVE) else []
+        changes = {"with": list(self._missing()), "without": without}
         if said := [f"{word} {' '.join(some)}" for word, some in changes.items() if some]:
             raise BadConfig(f"SGLang could give wrong answers: start it {', and '.join(said)}")
+        changed = {name for it in self.get("internal_states") for name in it[CHANGED_KEY]}
+        check_trusted("SGLang", not_known_to_be_safe(changed, self.told), trusted)
 
     def dtype(self, config: Json) -> str:
         """It doesn't tell what it has made of `--dtype auto`."""
@@ -105,5 +116,8 @@ class Settings:
         # Otherwise chats take top_k and the like from generation_config.json.
         if self.get("sampling_defaults") != "openai":
             yield "--sampling-defaults openai"
+        # SGLang turns this on by itself for some models. It copies weights only at the start.
+        if self.get("dcp_replicate_q_proj"):
+            yield "--no-dcp-replicate-q-proj"
         if self.is_open:  # Anyone could change its weights under our tag.
             yield "--api-key"
