@@ -46,3 +46,23 @@ About 70 folders were made with `save_pretrained`, Hugging Face's client, accele
 - Shards in a subfolder, which transformers loads, were refused as outside the folder.
 
 Left as they are: sibling folders named `ep1` and `ep2`, or `rank8` and `rank16`, are refused as ranks' shards. An index that leaves out a whole shard is believed, with a warning, as transformers believes it.
+
+## A folder that was published before
+
+**Problem.** A review pointed out that the mixture which passes the check of order happens in plain use: a job copies each checkpoint over `latest/`, and another publishes that folder.
+
+| Option | Result |
+|---|---|
+| Require `--hash` for a folder that was published before | It refuses a trainer that saves into one folder at each step. Not built. |
+| Refuse if some shards have an earlier version's chunk hashes | It refuses every model with frozen layers, and reads the weights once more. Not built. |
+| Keep each file's inode and times in a file on the publishing host | A job in a new container has no such file. Not built. |
+| Keep them in the folder | The folder may be read-only, and a copy may replace or delete the record. Not built. |
+| Put the ctime of the folder's last file into the version's labels, and refuse if some files are newer and some are not (chosen) | All 18 partial copies of the test are refused, in any order and with or without times. A save of frozen layers writes their shard again, and passes. It costs 28 bytes for a folder, and no read. |
+
+**It can't replace the check of order,** as we had hoped. If checkpoint 2 was never published and half of checkpoint 3 is copied over it, every file is newer than checkpoint 1's. Only the order shows that mixture.
+
+**What can't be told.** Let a folder hold a checkpoint that the label doesn't know, and let a copy bring only the last shards and the index. A trainer that paused after saving its first shards
+makes the same writes at the same times, and nothing else has seen the folder. So to refuse the one is to refuse the other.
+
+**What is refused though it is sound.** A copy that leaves unchanged shards untouched makes the same writes as one that was interrupted, so it needs `--hash` or `touch`. `rsync -a` is not such a copy, since it sets
+their times. We considered excusing shards that had not changed in the step before. But a layer may begin to change at any step, and a wrong version is worse than a refusal that one command lifts.

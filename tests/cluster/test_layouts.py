@@ -159,6 +159,19 @@ def test_a_checkpoint_that_is_being_saved_again_is_not_published(
     changed = cli("hash", folder).stdout.strip()
     assert f"published version 1 {changed}" in cli(*command, "--hash", changed).stdout
 
+    # A copy that brings only the last shard and the index leaves the order of a finished save.
+    save_file({"b": np.zeros(3)}, folder / shards["b"])
+    (folder / "model.safetensors.index.json").touch()
+    with TensorFiles(folder) as files, weightrelay.Publisher(local.config_path) as publisher:
+        assert_one_clear_line(cli(*command), "a.safetensors is not")
+        with pytest.raises(Corrupt, match=r"a\.safetensors is not"):
+            publisher.publish(files)
+        for name, shard in shards.items():
+            save_file({name: np.zeros(3)}, folder / shard)
+        (folder / "model.safetensors.index.json").touch()
+        with TensorFiles(folder) as finished:
+            assert publisher.publish(finished).number == 2
+
 
 def test_a_folder_with_an_adapter_beside_its_model_is_not_published(
     launch: Launch, tmp_path: Path

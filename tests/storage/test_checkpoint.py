@@ -273,8 +273,66 @@ def test_links_of_which_only_some_lead_to_another_checkpoint_are_refused(folder:
         read(folder)
 
 
+def publish(
+    folder: Path, last_labels: dict[str, str], known_hash: str | None = None
+) -> dict[str, str]:
+    """Make a publisher's checks, and return the labels that it would give the version."""
+    with TensorFiles(folder) as files:
+        deltafile.check_finished(files, known_hash)
+        files.check_all_replaced(last_labels)
+        labels = files.arrivals.labels_after(last_labels)
+    tick(folder)
+    return labels
+
+
+@pytest.mark.parametrize("keeps_times", [True, False])
+def test_no_part_of_a_copy_over_a_published_checkpoint_passes_in_any_order(
+    tmp_path: Path, keeps_times: bool
+) -> None:
+    names = [A, B, INDEX]
+    parts = [it for count in (1, 2) for it in itertools.permutations(names, count)]
+    for number, part in enumerate(parts):
+        labels = publish(folder := save(tmp_path / str(number), A, B, index=INDEX), {})
+        new = save(tmp_path / "new", A, B, index=INDEX, step=2)
+        with pytest.raises(Corrupt, match="half copied"):
+            publish(copy(new, part, folder, keeps_times=keeps_times), labels)
+        assert publish(copy(new, names, folder, keeps_times=keeps_times), labels) != labels
+
+
+def test_a_trainer_may_save_frozen_layers_into_one_folder_at_each_step(folder: Path) -> None:
+    labels: dict[str, str] = {}
+    for step in range(3):
+        save(save(folder, A), B, step=step)
+        (folder / INDEX).write_text(json.dumps({"weight_map": {A: A, B: B}}))
+        labels = publish(folder, labels)
+        assert publish(folder, labels) == labels
+
+
+def test_a_copy_that_skips_a_frozen_shard_needs_one_step(folder: Path) -> None:
+    labels = publish(save(folder, A, B, index=INDEX), {})
+    copy(save(folder.parent / "new", A, B, index=INDEX), [B, INDEX], folder, keeps_times=False)
+    assert publish(folder, labels, deltafile.hash_files(folder.parent / "new"))
+    with pytest.raises(Corrupt, match=f"{B} is new since .* and {A} is not") as refusal:
+        publish(folder, labels)
+    subprocess.run(str(refusal.value).split("`")[1], shell=True, check=True)
+    assert publish(folder, labels)
+
+
+def test_folders_that_are_published_in_turn_are_each_remembered(tmp_path: Path) -> None:
+    labels: dict[str, str] = {}
+    for name in "abcdefg":
+        labels = publish(save(tmp_path / name, A, B, index=INDEX), labels)
+    labels = publish(save(tmp_path / "single", "model.safetensors"), labels)
+    assert len(labels["folders"].split()) == 4
+    (link := tmp_path / "latest").symlink_to("d")
+    with pytest.raises(Corrupt, match="half copied"):
+        publish(copy(tmp_path / "g", [B, INDEX], link, keeps_times=False), labels)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W9: it looks like a save")
-def test_a_copy_of_only_the_last_shard_and_the_index_is_refused(folder: Path) -> None:
+def test_a_copy_of_the_last_shard_and_the_index_over_what_was_never_published_is_refused(
+    folder: Path,
+) -> None:
     save(folder, A, B, index=INDEX)
     new = save(folder.parent / "new", A, B, index=INDEX, step=2)
     with pytest.raises(Corrupt, match="half copied"):
@@ -319,6 +377,19 @@ def test_a_download_of_one_commit_is_whole_in_any_order(
         tick(folder := download(source, name, "second"))
     with pytest.raises(WeightRelayError):
         read(folder)
+
+
+def test_a_download_of_the_next_commit_may_leave_a_frozen_shard_alone(tmp_path: Path) -> None:
+    source = save(tmp_path / "hub", A, B, index=INDEX)
+    for name in (A, B, INDEX):
+        tick(folder := into_a_local_dir(source, name, "first"))
+    labels = publish(folder, {})
+    for name in (B, INDEX):
+        tick(into_a_local_dir(source, name, "second"))
+    with pytest.raises(Corrupt, match="half copied"):
+        publish(folder, labels)
+    (folder / f".cache/huggingface/download/{A}.metadata").write_text("second\n")
+    assert publish(folder, labels)
 
 
 def test_an_index_that_leaves_out_one_of_its_shards_is_refused(folder: Path) -> None:

@@ -1,4 +1,5 @@
 import asyncio
+from dataclasses import replace
 from typing import Annotated
 
 import typer
@@ -67,6 +68,7 @@ def run(
     )
     with TensorFiles(path, whole=whole) as weights, showing_progress():
         check_finished(weights, known_hash)
+        options = replace(options, on_disk=weights)
         asyncio.run(check_without_fencing(load_cluster(config), OnDisk(weights), options))
         with Publisher(config, after_rollback=after_rollback) as publisher:
             version = publisher.publish(

@@ -1,9 +1,12 @@
-"""Whether a folder's shards are all of one checkpoint, as far as the file system shows.
+"""Tells whether a folder's shards are all of one checkpoint, as far as the file system shows.
 
 A save or a copy over an older checkpoint replaces the shards one by one, and all the while the
-folder looks whole. A save writes the shards in order and then the index. `cp -r` and `tar` go in
-the directory's order, and if interrupted may have brought the index and only some shards. So only
-a save's order is trusted. A copy can set a file's mtime, but no tool can set its ctime.
+folder looks whole. A finished checkpoint has replaced every file of the one before, so each version
+notes when its folder's last file came, and the next publish requires that no file is that old
+unless all are. Where the older checkpoint was never published, only the order of the files is left:
+a save writes the shards in order and then the index, while an interrupted `cp -r` or `tar` may have
+brought the index and only some shards. A copy can set a file's mtime, but no tool can set its
+ctime. See journal/folders.md.
 """
 
 import os
@@ -13,9 +16,51 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
+from weightrelay.weights.hashing import hash_chunk
+
 Statuses = Mapping[Path, os.stat_result]
 
 _SHARD = re.compile(r"model-[0-9]+-of-[0-9]+\.safetensors")
+# This label has a `FOLDER:TIME` for each folder that was lately published, with the latest last.
+# FOLDER is a digest of the path, and TIME the ctime in nanoseconds of the last file that came.
+FOLDERS_LABEL = "folders"
+_ENTRY = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})")
+_FOLDERS_NOTED = 4  # A trainer may save into a few folders in turn.
+
+
+class Arrivals:
+    """When each shard and the index came into a folder, as seen when they were opened.
+
+    The times are all the file system's own and travel in a version's labels. So no host's clock
+    matters, and the next publish may come from another host.
+    """
+
+    def __init__(self, folder: Path, files: Statuses) -> None:
+        self._key = hash_chunk(os.fsencode(folder.resolve())).hex()[:8]
+        self._files = files
+        self._came_ns = {path: _came_ns(path, status) for path, status in files.items()}
+
+    def half_replaced(self, last_labels: Mapping[str, str]) -> str | None:
+        """Return a reason if only some files have been replaced since the folder was published."""
+        published_ns = _times_ns_in(last_labels).get(self._key, 0)
+        old = [path for path, came_ns in self._came_ns.items() if came_ns <= published_ns]
+        if not 0 < len(old) < len(self._files) or _is_one_download(self._files):
+            return None
+        new = next(path for path in self._files if path not in old)
+        return f"{new.name} is new since it was last published, and {old[0].name} is not"
+
+    def labels_after(self, last_labels: Mapping[str, str]) -> dict[str, str]:
+        """Return the label for a version of these files, which also keeps other folders' times."""
+        times_ns = _times_ns_in(last_labels)
+        if self._came_ns:
+            times_ns.pop(self._key, None)
+            times_ns[self._key] = max(self._came_ns.values())
+        entries = [f"{key}:{it}" for key, it in times_ns.items()][-_FOLDERS_NOTED:]
+        return {FOLDERS_LABEL: " ".join(entries)} if entries else {}
+
+
+def _times_ns_in(labels: Mapping[str, str]) -> dict[str, int]:
+    return {key: int(it) for key, it in _ENTRY.findall(labels.get(FOLDERS_LABEL, ""))}
 
 
 def out_of_order(index: Path, indexed: os.stat_result, shards: Statuses) -> str | None:

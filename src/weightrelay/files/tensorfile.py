@@ -8,6 +8,7 @@ import os
 import re
 import shlex
 import stat
+from collections.abc import Mapping
 from contextlib import ExitStack, closing, suppress
 from functools import cached_property, partial
 from itertools import chain
@@ -18,7 +19,7 @@ import numpy as np
 
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.files.checkpoint import JOIN_ADVICE, find_checkpoint
-from weightrelay.files.finished import newer_stray, out_of_order
+from weightrelay.files.finished import Arrivals, newer_stray, out_of_order
 from weightrelay.files.runs import runs_of
 from weightrelay.files.whole import check_is_whole
 from weightrelay.runtime.garbage import without_collections
@@ -114,6 +115,11 @@ class TensorFiles:
             if not (whole or may_lack_shards):
                 self._check_is_whole(needs_proof=False)
             self._files = files.pop_all()
+        statuses = {file.path: file.status for file in self._shards}
+        if self.index and self._index_status and len(statuses) > 1:
+            self.arrivals = Arrivals(checkpoint.folder, statuses | {self.index: self._index_status})
+        else:  # A single file is replaced as a whole.
+            self.arrivals = Arrivals(checkpoint.folder, {})
         # With the data, this is enough to write the same file again.
         self.header = headers[0] if len(self._opened) == 1 else None
         if checkpoint.left_out:
@@ -180,19 +186,28 @@ class TensorFiles:
         if not self.has_known_hash:
             self._check_times()
 
+    def check_all_replaced(self, last_labels: Mapping[str, str]) -> None:
+        """Raise Corrupt if only some of the files are new since this folder was last published."""
+        if not self.has_known_hash and (doubt := self.arrivals.half_replaced(last_labels)):
+            raise self._unfinished(doubt)
+
     def _check_times(self) -> None:
         statuses = {file.path: file.status for file in self._shards}
         last = self.index or self.shards[0]
         status = self._index_status or statuses[last]
         doubt = out_of_order(last, status, statuses) or newer_stray(last, status, self._left_out)
         if doubt:
-            folders = sorted({shlex.quote(str(it.parent)) for it in self.shards})
-            shards = " ".join(f"{folder}/*.safetensors" for folder in folders)
-            raise Corrupt(
-                f"{self.path} may be half saved again or half copied, as {doubt}: wait for its"
-                f" writer. If it is finished, say so by `touch {shards} {shlex.quote(str(last))}`,"
-                " or prove it by --hash, with what `weightrelay hash` prints for the original"
-            )
+            raise self._unfinished(doubt)
+
+    def _unfinished(self, doubt: str) -> Corrupt:
+        folders = sorted({shlex.quote(str(it.parent)) for it in self.shards})
+        shards = " ".join(f"{folder}/*.safetensors" for folder in folders)
+        last = shlex.quote(str(self.index or self.shards[0]))
+        return Corrupt(
+            f"{self.path} may be half saved again or half copied, as {doubt}: wait for its"
+            f" writer. If it is finished, say so by `touch {shards} {last}`,"
+            " or prove it by --hash, with what `weightrelay hash` prints for the original"
+        )
 
     def _open_shards(self, files: ExitStack, may_lack_some: bool) -> dict[InputFile, Header]:
         opened, errors = {}, []

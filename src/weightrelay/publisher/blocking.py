@@ -328,6 +328,7 @@ class Publisher:
                 labels=options.labels | _step_label(step),
                 scheme=scheme_of(quantize),
                 is_from_memory=not isinstance(weights, TensorFiles),
+                on_disk=weights if isinstance(weights, TensorFiles) else None,
                 lineage=lineage_of(weights, self._config),
             )
             if self._group.rank == LEADER:

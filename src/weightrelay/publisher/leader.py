@@ -114,6 +114,7 @@ class Leader:
                 return self._version
             raise
         await self._previous.check(state.head, self._ranks.layout, options)
+        options = replace(options, labels=self._previous.labels_for(options))
         files = await self._previous.files_for(self._ranks.layout, options)
         if options.correct_files:
             files = await in_thread(None, options.correct_files, files)

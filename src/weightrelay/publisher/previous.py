@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Corrupt, Missing, Unavailable
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -68,6 +69,7 @@ class Options:
     # Makes the files say what the live model does, whether they are given or carried over.
     correct_files: Callable[[Files], Files] | None = None
     is_from_memory: bool = False  # so the caller is a trainer, which may have resumed
+    on_disk: TensorFiles | None = None  # the weights, if they are files
     lineage: Lineage | None = None
     if_changed: bool = False  # See `Publisher.submit`.
 
@@ -93,6 +95,8 @@ class Previous:
         """Raises BadWeights if weights of this layout may not follow the head."""
         if head and (self._manifest is None or self._manifest.entry != head):
             await self._fetch_manifest(head, options)
+        if self._manifest and options.on_disk:
+            options.on_disk.check_all_replaced(self._manifest.labels)
         if self._manifest is None or options.new_layout:
             return
         difference = Difference.between(self._manifest.layout.weights, layout)
@@ -102,6 +106,13 @@ class Previous:
                 f"nothing was published: compared with version {self._manifest.version}, this"
                 f" {difference}.{cause} If that is meant, say new_layout=True (--new-layout)"
             )
+
+    def labels_for(self, options: Options) -> dict[str, str]:
+        """Return the labels of the next version, whose weights have passed `check`."""
+        if options.on_disk is None:
+            return options.labels
+        last = self._manifest.labels if self._manifest else {}
+        return options.on_disk.arrivals.labels_after(last) | options.labels
 
     async def files_for(self, layout: Layout, options: Options) -> Files:
         """The files of the next version, whose weights have passed `check`."""
