@@ -13,8 +13,10 @@ from torch.nn.functional import pad
 from transformers import DynamicCache
 
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.transformers.choices import Choice, Prompt, Step
-from weightrelay.integrations.transformers.sampling import sample
+from weightrelay.integrations.transformers.choices import Choice, Prompt, Step, Token
+from weightrelay.integrations.transformers.sampling import reported, sample
+
+_SCORED_AT_ONCE = 512  # tokens of a prompt. The logits of a long one would take gigabytes.
 
 Made = list[tuple[Choice, Step]]
 
@@ -58,6 +60,10 @@ class Batch:
         return sum(map(len, self._groups.values()))
 
     def join(self, prompt: Prompt) -> Made:
+        if prompt.reply.asked.echo:
+            echo = prompt.choices[0].echo_of(self._score(prompt))
+            for choice in prompt.choices:
+                choice.begin_with(echo)
         return self._join(prompt.ids, prompt.choices)
 
     def unfinished(self) -> list[Prompt]:
@@ -77,6 +83,20 @@ class Batch:
         for row in turning:  # Its keys were made with the short frequencies.
             made += self._join(row.prompt_ids + row.ids, [row])
         return made
+
+    def _score(self, prompt: Prompt) -> list[tuple[Token, list[Token]]]:
+        """Give the logprobs of a prompt's tokens but the first, if the request asks for any."""
+        ids, count, cache = prompt.ids, prompt.reply.asked.top_count, DynamicCache()
+        # LongRoPE chooses its frequencies by the length so far, so it must read all in one pass.
+        size = len(ids) if len(ids) > self._short_tokens else _SCORED_AT_ONCE
+        scored = []
+        with torch.inference_mode():
+            for at in range(0, len(ids), size) if count is not None else ():
+                some = torch.tensor([ids[at : at + size]])
+                logits = self._model(some, past_key_values=cache, use_cache=True).logits[0]
+                rows = zip(logits, ids[at + 1 :], strict=False)
+                scored += [reported(row.float().log_softmax(-1), it, count) for row, it in rows]
+        return scored
 
     def _join(self, ids: list[int], choices: list[Choice]) -> Made:
         kind = len(ids) > self._short_tokens if self._pads else object()

@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import NamedTuple
 
 from weightrelay.integrations.stop_strings import first_stop
@@ -85,7 +86,7 @@ class Reply:
         step = self._steps[choice][-1]
         given = step.logprobs or {}
         logprobs = given.get("token_logprobs") or [it["logprob"] for it in given.get("content", ())]
-        return progress_of(step.made_by, choice.prompt_ids, step.ids, logprobs)
+        return progress_of(step.made_by, choice.prompt_ids, step.ids, logprobs[-1:])
 
     def usage_chunk(self) -> Json:
         return self._render({}) | {"usage": self._usage()}
@@ -139,10 +140,25 @@ class Choice:
         self._speller = reply.vocabulary.speller(asked, prompt_ids)
         self._held = ""  # It may turn out to begin a stop string.
         self._text_length = 0
+        self._echo: Step | None = None  # It goes out with the first token.
 
     @property
     def is_running(self) -> bool:
         return self.finish_reason is None and self.reply.is_wanted
+
+    def echo_of(self, scored: list[tuple[Token, list[Token]]]) -> Step:
+        """Spell the prompt, with the logprobs of all its tokens but the first if it was scored."""
+        speller = self.reply.vocabulary.speller(self.reply.asked, [])
+        texts = [speller.add(it) for it in self.prompt_ids]
+        logprobs = self._logprobs(Token(self.prompt_ids[0], 0.0), [], 0)
+        if logprobs:
+            first = logprobs | {"token_logprobs": [None], "top_logprobs": [None]}
+            places = zip(scored, accumulate(map(len, texts)), strict=False)
+            logprobs = _joined([first, *(self._logprobs(*it, at) or {} for it, at in places)])
+        return Step([], "".join(texts) + speller.pending, logprobs, None)
+
+    def begin_with(self, echo: Step) -> None:
+        self._echo, self._text_length = echo, len(echo.text)
 
     def add(self, token: Token, likeliest: list[Token]) -> Step:
         """A token that stops the choice has its id reported, but no text."""
@@ -158,6 +174,9 @@ class Choice:
         self._text_length += len(spelled)
         text = self._release(spelled)
         held_text = self._held + self._speller.pending
+        if echo := self._echo:
+            self._echo, text = None, echo.text + text
+            logprobs = _joined([echo.logprobs, logprobs]) if echo.logprobs and logprobs else None
         return Step([token.id], text, logprobs, self.finish_reason, held_text)
 
     def _release(self, spelled: str) -> str:

@@ -97,8 +97,8 @@ def parse(request: Request) -> Asked:
             asked = msgspec.convert(body, Chat, str_keys=True)
     except msgspec.ValidationError as error:
         raise Rejected(f"fix the request: {error}") from None
-    if asked.echo:
-        raise Rejected("this engine can't echo a prompt: leave that option out")
+    if asked.echo and (isinstance(asked, Chat) or request.across_versions):
+        raise Rejected("this engine can't echo a chat, nor with across_versions: leave echo out")
     if isinstance(asked, Completion) and len(asked.prompts) * asked.n > _MAX_CHOICES:
         raise Rejected(f"ask for at most {_MAX_CHOICES} choices at once")
     return asked

@@ -28,7 +28,12 @@ def sample(logits: torch.Tensor, choice: Choice) -> tuple[Token, list[Token]]:
         picked = int(torch.searchsorted(reached, draw, right=True))
     if math.isnan(logprobs[0]):
         raise ArithmeticError("its logits are not numbers")
-    likeliest = logprobs.topk(asked.top_count).indices.tolist() if asked.top_count else []
+    return reported(logprobs, picked, asked.top_count)
+
+
+def reported(logprobs: torch.Tensor, picked: int, count: int | None) -> tuple[Token, list[Token]]:
+    """Give a token with its logprob, and so many of the likeliest tokens with theirs."""
+    likeliest = logprobs.topk(count).indices.tolist() if count else []
     token, *others = (
         Token(id_, max(float(logprobs[id_]), _LOWEST_LOGPROB)) for id_ in (picked, *likeliest)
     )
