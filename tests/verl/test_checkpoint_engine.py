@@ -176,12 +176,19 @@ def test_one_host_s_part_is_not_taken_for_the_update(launch: Launch) -> None:
 
 
 @pytest.mark.usefixtures("one_actor")
-def test_the_bare_base_of_a_lora_model_is_never_published(launch: Launch) -> None:
+def test_neither_the_bare_base_of_a_lora_model_nor_a_rounded_sum_is_published(
+    launch: Launch,
+) -> None:
     config = launch().config_path
     engine = RelayCheckpointEngine(bucket_size=1, config=str(config))
     engine.init_process_group("update")
-    with pytest.raises(BadConfig, match=r"frozen base.*lora\.merge=True.*rounds"):
+    with pytest.raises(BadConfig, match=r"frozen base.*naive backend without lora\.merge"):
         asyncio.run(send(Trainer({"r": 8}), engine, global_steps=1))
+    for rank, lora in (8, {"merge": True}), (0, {"merge": True, "rank": 8}):  # FSDP's, Megatron's
+        merging: Any = Trainer()
+        merging.model_config = SimpleNamespace(lora_rank=rank, lora=lora)
+        with pytest.raises(BadConfig, match=r"with lora\.merge.*rounds"):
+            asyncio.run(send(merging, engine, global_steps=1))
     with Publisher(config) as publisher:
         assert publisher.publish({"first": torch.ones(1)}).number == 1
 

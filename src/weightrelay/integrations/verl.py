@@ -26,6 +26,7 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.attachment import Attachment, Weights, attach
 
 _COUNT_LABEL = "tensors"  # A pin doesn't say whether its worker has all of them.
+_FOR_LORA = "train all the weights, or use verl's naive backend without lora.merge"
 _POLL_S = 0.05
 _RENEW_EVERY_S = 0.5
 
@@ -77,13 +78,12 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         """The publisher stays open, because it holds the base of the next delta."""
 
     async def send_weights(self, engine: Any, global_steps: int | None = None) -> dict[str, float]:
+        _refuse_merged_lora(engine)
         weights, adapter_config = engine.get_per_tensor_param()
         if adapter_config is not None:
             raise BadConfig(
                 "verl gives a checkpoint engine only the frozen base of a LoRA model, so rollouts"
-                " would never see what it learns. Train all the weights, or use verl's naive"
-                " backend. With actor_rollout_ref.model.lora.merge=True verl sends their sum, but"
-                " in BF16, which rounds most of a small update away"
+                f" would never see what it learns: {_FOR_LORA}"
             )
         ranks = Ranks.from_env()
         if self._publisher is None:
@@ -153,6 +153,20 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
             if now_s() > deadline_s:
                 raise Unavailable(f"the update has not come in {self._timeout_s:g} s: {reason}")
             await asyncio.sleep(_POLL_S)
+
+
+def _refuse_merged_lora(engine: Any) -> None:
+    """verl's own sum of a base and an adapter looks like any other weights, so ask its settings."""
+    settings = getattr(engine, "model_config", None)
+    lora = getattr(settings, "lora", None) or {}
+    has_adapter = lora.get("rank") or any(
+        getattr(settings, it, None) for it in ("lora_rank", "lora_adapter_path")
+    )
+    if has_adapter and lora.get("merge"):
+        raise BadConfig(
+            "with lora.merge, verl adds the adapter to the base in BF16, which rounds most of a"
+            f" small update away: {_FOR_LORA}"
+        )
 
 
 def _own_share(weights: Iterable[tuple[str, Any]], ranks: Ranks) -> dict[str, Any]:
