@@ -38,23 +38,29 @@ def main(
     with (
         local_cluster(regions, threads=max(1, half // regions)) as cluster,
         weightrelay.Publisher(cluster.config_path) as publisher,
-        Rollouts({region: client_of(cluster, region) for region in cluster.regions}) as rollouts,
+        Rollouts(
+            {region: client_of(cluster, region) for region in cluster.regions},
+            (workers := weightrelay.Workers(cluster.config_path)).excluded,
+        ) as rollouts,
     ):
+        check = weightrelay.LogprobCheck(workers, model)
         version = publisher.publish(
             model, step=0, dtype=torch.bfloat16, files=files, begins_run=True
         )
         report = Report(version, 2 * model.num_parameters(), max_lag, outage)
         for step in range(1, steps + 1):
             fresh, dropped = rollouts.take(groups, oldest=version.number - max_lag)
+            check.step(version, [it for group in fresh for it in group.as_rollouts()])
             play_outage(cluster, step, outage)
-            learner.step(fresh)
+            learner.step([group for group in fresh if group.worker not in workers.excluded])
             version = publisher.publish(model, step=step, dtype=torch.bfloat16)
 
             report.add(step, fresh, dropped, version)
             if step > steps - CHECKPOINTS:
                 save_checkpoint(model, checkpoints / f"step-{step}.safetensors")
+        check.wait()
         link_bytes = {name: cluster.network.link_bytes(name).down for name in cluster.regions}
-    report.save(out, link_bytes)
+    report.save(out, link_bytes, {worker: it.mean for worker, it in check.gaps.items()})
 
 
 if __name__ == "__main__":

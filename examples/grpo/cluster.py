@@ -35,11 +35,13 @@ def local_cluster(regions: int, threads: int) -> Iterator[LocalCluster]:
         yield cluster
 
 
-def client_of(cluster: LocalCluster, region: str) -> openai.OpenAI:
-    """Its requests cross the region's link too, so an outage holds replies back."""
-    address = cluster.network.route(region, cluster.address(f"{region}-worker-1"))
+def client_of(cluster: LocalCluster, region: str) -> tuple[str, openai.OpenAI]:
+    """Give the address of the region's worker, and a client for it. The client's requests cross the
+    region's link too, so an outage holds replies back."""
+    worker = cluster.address(f"{region}-worker-1")
+    address = cluster.network.route(region, worker)
     trust, headers = cluster.rollout_credentials()
-    return openai.OpenAI(
+    return worker, openai.OpenAI(
         base_url=f"https://{address}/v1",
         api_key=headers["Authorization"].removeprefix("Bearer "),
         http_client=openai.DefaultHttpxClient(verify=trust or True, trust_env=False),

@@ -52,9 +52,9 @@ class Report:
         size = f"{changed:>7}  {version.size_bytes / MB:5.1f}"
         print(f"{step:4}  {reward:6.2f}  {size}  {lags:15} {fresh[0].example}", flush=True)
 
-    def save(self, out: Path, link_bytes: dict[str, int]) -> None:
+    def save(self, out: Path, link_bytes: dict[str, int], gaps: dict[str, float]) -> None:
         run = {"steps": self._steps, "groups": self._groups, "link_bytes": link_bytes}
-        (out / "run.json").write_text(json.dumps(run, indent=1))
+        (out / "run.json").write_text(json.dumps(run | {"logprob_gaps": gaps}, indent=1))
         self._figure().savefig(out / "run.png", dpi=90)
         size_bytes = mean(self._column("size_bytes"))
         changed = mean(share for share in self._column("changed") if share is not None)

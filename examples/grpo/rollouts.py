@@ -2,13 +2,14 @@
 
 import queue
 import threading
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from dataclasses import dataclass
 from typing import Any, Self
 
 import openai
 
 from examples.grpo import task
+from weightrelay.segments import Rollout, Segment
 
 GROUP_SIZE = 8
 PATIENCE_S = 300
@@ -19,15 +20,25 @@ class Group:
     """Replies to one prompt, all by one version."""
 
     region: str
+    worker: str  # its address
     version: int
+    hash: str
     prompt: list[int]
     replies: list[list[int]]
     logprobs: list[list[float]]
     rewards: list[float]
     example: str
 
+    def as_rollouts(self) -> list[Rollout]:
+        """Give the replies in the form that `weightrelay.Workers` would, for the logprob check."""
+        segments = [
+            Segment(self.version, self.hash, "", ids, logprobs, workers=(self.worker,))
+            for ids, logprobs in zip(self.replies, self.logprobs, strict=True)
+        ]
+        return [Rollout([it], self.prompt, "stop") for it in segments]
 
-def roll_out(region: str, client: openai.OpenAI) -> Group:
+
+def roll_out(region: str, worker: str, client: openai.OpenAI) -> Group:
     words = task.draw()
     reply: dict[str, Any] = client.chat.completions.create(
         model="policy",
@@ -41,7 +52,9 @@ def roll_out(region: str, client: openai.OpenAI) -> Group:
     choices = reply["choices"]
     return Group(
         region=region,
+        worker=worker,
         version=reply["weights_version"],  # the tag
+        hash=reply["weights_hash"],
         prompt=reply["prompt_token_ids"],
         replies=[choice["token_ids"] for choice in choices],
         logprobs=[[t["logprob"] for t in choice["logprobs"]["content"]] for choice in choices],
@@ -56,8 +69,12 @@ def roll_out(region: str, client: openai.OpenAI) -> Group:
 class Rollouts:
     """A worker in each region makes the next groups while the trainer trains on the last."""
 
-    def __init__(self, clients: Mapping[str, openai.OpenAI]) -> None:
-        self._clients = clients
+    def __init__(
+        self, clients: Mapping[str, tuple[str, openai.OpenAI]], excluded: Container[str]
+    ) -> None:
+        """`clients` has the address and the client of each region's worker. A worker is no longer
+        asked once its address is in `excluded`."""
+        self._clients, self._excluded = clients, excluded
         # It is short, because groups that are made too early only grow old.
         self._arrived: queue.Queue[Group | Exception] = queue.Queue(maxsize=1)
         self._stopped = threading.Event()
@@ -82,9 +99,10 @@ class Rollouts:
         return fresh, dropped
 
     def _keep_busy(self, region: str) -> None:
-        while not self._stopped.is_set():
+        worker, client = self._clients[region]
+        while not (self._stopped.is_set() or worker in self._excluded):
             try:
-                self._arrived.put(roll_out(region, self._clients[region]))
+                self._arrived.put(roll_out(region, worker, client))
             except (openai.InternalServerError, openai.APIConnectionError):
                 self._stopped.wait(1)  # A stale worker refuses with a 503, until it has caught up.
             except Exception as error:

@@ -8,6 +8,7 @@ from weightrelay.errors import (
     BadLog,
     BadWeights,
     Fenced,
+    LogprobMismatch,
     NoSpace,
     PinRevoked,
     Rejected,
@@ -19,6 +20,7 @@ from weightrelay.errors import (
 
 if TYPE_CHECKING:
     from weightrelay.client.trust import worker_tls
+    from weightrelay.integrations.logprobs.check import LogprobCheck
     from weightrelay.publisher import Publisher, Ranks, Rows, Version
     from weightrelay.rollouts.workers import Workers
     from weightrelay.worker.attachment import Weights, attach
@@ -28,6 +30,8 @@ __all__ = [
     "BadLog",
     "BadWeights",
     "Fenced",
+    "LogprobCheck",
+    "LogprobMismatch",
     "NoSpace",
     "PinRevoked",
     "Publisher",
@@ -47,6 +51,7 @@ __all__ = [
 
 # Imported on first use, so that a reader doesn't load the publisher, nor a command either of them.
 _HOMES = {
+    "LogprobCheck": "integrations.logprobs.check",
     "Publisher": "publisher",
     "Ranks": "publisher",
     "Rows": "publisher",

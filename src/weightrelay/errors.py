@@ -73,5 +73,9 @@ class Rejected(WeightRelayError):
     """The request is the client's fault, and no worker would answer it as it is."""
 
 
+class LogprobMismatch(WeightRelayError):
+    """The workers' engines compute other logprobs from a version than the trainer does."""
+
+
 class PinRevoked(WeightRelayError):
     """The pinned weights may have changed while they were read. Discard what was made from them."""

@@ -40,6 +40,11 @@ def test_it_trains_on_every_region_and_drops_just_what_is_too_old(run: Any) -> N
     assert all(group["kept"] == (0 <= group["lag"] <= MAX_LAG) for group in groups)
 
 
+def test_the_workers_logprobs_were_compared_with_the_trainer_s(run: Any) -> None:
+    assert run["logprob_gaps"]
+    assert all(0 < gap < 0.15 for gap in run["logprob_gaps"].values())
+
+
 def test_every_step_changes_the_weights_and_costs_a_small_part_of_them(run: Any) -> None:
     assert len({step["hash"] for step in run["steps"]}) == STEPS
     assert all(step["size_bytes"] < 269e6 / 5 for step in run["steps"])

@@ -14,6 +14,7 @@ Waiting out refusals is left to the client's `max_retries`.
 """
 
 import contextlib
+from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from itertools import accumulate
 from typing import TYPE_CHECKING, Any
@@ -24,6 +25,8 @@ if TYPE_CHECKING:
     from openai import AsyncOpenAI
 
 _Json = dict[str, Any]
+
+MADE_BY = "weightrelay_workers"  # `Workers` adds this field to a reply, with the worker's address.
 
 _UNFINISHED = "abort"
 _ACROSS = "across_versions"
@@ -70,6 +73,8 @@ class Segment:
     logprobs: list[float]  # of those tokens, if asked for
     step: int | None = None
     run: int | None = None
+    # The addresses of the workers that made it, if it came from `Workers`.
+    workers: tuple[str, ...] = field(default=(), compare=False)
 
 
 @dataclass(frozen=True)
@@ -79,6 +84,7 @@ class Rollout:
     finish_reason: str  # still "abort" if `max_segments` were not enough, or it could not go on
     reasoning: str = ""  # what the engine's reasoning parser keeps out of `text`
     tool_calls: list[_Json] = field(default_factory=list)  # as OpenAI's API has them
+    has_media: bool = False  # Its prompt has an image or a sound, which its token ids don't hold.
 
     @property
     def text(self) -> str:
@@ -104,7 +110,8 @@ async def chat(
     client: "AsyncOpenAI", *, messages: list[Any], max_tokens: int, **options: Any
 ) -> Rollout:
     """`options` are as for `complete`."""
-    return await _roll_out(client, max_tokens, messages=messages, **options)
+    rollout = await _roll_out(client, max_tokens, messages=messages, **options)
+    return replace(rollout, has_media=_has_media(messages))
 
 
 async def _roll_out(
@@ -219,7 +226,8 @@ def _as_segments(reply: _Json) -> list[Segment]:
     for span in choice.get("weights_spans") or [whole]:
         own = slice(span.get("start"), span.get("end"))
         made = "", ids[own], logprobs[own]
-        segments.append(Segment(span["version"], span["hash"], *made, span["step"], span["run"]))
+        origin = span["step"], span["run"], tuple(reply.get(MADE_BY, ()))
+        segments.append(Segment(span["version"], span["hash"], *made, *origin))
     return segments
 
 
@@ -238,18 +246,22 @@ def _finish_reason(choice: _Json, tokens_left: int) -> str:
 
 def _can_go_on(asked: _Json) -> bool:
     others = asked.keys() - _PROMPT_OPTIONS - _CARRIED_OPTIONS
-    messages = map(dict, asked.get("messages", ()))  # One may be the object of an earlier reply.
-    lists = [it for message in messages if (it := message.get("content"))]
-    parts = [part for it in lists if not isinstance(it, str) for part in it]
     return (
         all(asked[name] in _IDLE_VALUES.get(name, ()) for name in others)
         # Token ids hold only the place of an image or a sound.
-        and all(isinstance(part, str) or part.get("type") == "text" for part in parts)
+        and not _has_media(asked.get("messages", ()))
         # A decoding doesn't show which stop strings came too early to count.
         and not (asked.get("stop") and asked.get("min_tokens"))
         # Nor whether this was a character, or only the first bytes of one.
         and not any("\ufffd" in stop for stop in _stops_of(asked))
     )
+
+
+def _has_media(messages: Iterable[Any]) -> bool:
+    # A message may be the object of an earlier reply.
+    lists = [it for message in map(dict, messages) if (it := message.get("content"))]
+    parts = [part for it in lists if not isinstance(it, str) for part in it]
+    return not all(isinstance(part, str) or part.get("type") == "text" for part in parts)
 
 
 def _stops_of(asked: _Json) -> list[str]:
@@ -410,7 +422,8 @@ def _joined(earlier: list[Segment], reply: _Json) -> list[Segment]:
     for new in _as_segments(reply):
         if new.version == (last := segments[-1]).version:
             ids, logprobs = last.token_ids + new.token_ids, last.logprobs + new.logprobs
-            segments[-1] = replace(last, token_ids=ids, logprobs=logprobs)
+            workers = tuple(dict.fromkeys(last.workers + new.workers))
+            segments[-1] = replace(last, token_ids=ids, logprobs=logprobs, workers=workers)
         elif new.token_ids:
             segments.append(new)
     return segments

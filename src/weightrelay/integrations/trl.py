@@ -1,15 +1,24 @@
 """Gives TRL's GRPOTrainer its rollouts from the workers. See docs/trl.md."""
 
 import random
+import sys
 import weakref
 from collections.abc import Callable, Mapping
+from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
+import torch
+from trl.trainer.utils import add_fused_lm_head
+
+from weightrelay.client.segments import Rollout
 from weightrelay.errors import BadConfig, Fenced
 from weightrelay.integrations.callback import PublishCallback
+from weightrelay.integrations.logprobs.check import LogprobCheck
 from weightrelay.integrations.request_fields import KNOWN_FIELDS
+from weightrelay.publisher import Version
 from weightrelay.rollouts.workers import Workers
+from weightrelay.runtime.logging import logger
 
 # With the values at which they do nothing. Those are not sent, as engines differ in spelling them.
 _SAMPLING = {"temperature": 1, "top_p": 1, "top_k": 0, "min_p": 0, "repetition_penalty": 1}
@@ -25,10 +34,25 @@ _CORRECTED = weakref.WeakSet[Any]()  # trainers
 
 
 class WorkerRollouts:
-    """A `rollout_func`. `options` are more fields for each request, such as `stop`."""
+    """A `rollout_func`. `options` are more fields for each request, such as `stop`.
 
-    def __init__(self, workers: Workers, callback: PublishCallback, **options: Any) -> None:
+    It makes the logprob check on the first batch, and then on one in `check_every`, unless that is
+    None. `check_tolerance` multiplies the check's limits.
+    """
+
+    def __init__(
+        self,
+        workers: Workers,
+        callback: PublishCallback,
+        *,
+        check_every: int | None = 10,
+        check_tolerance: float = 1.0,
+        **options: Any,
+    ) -> None:
         self._workers, self._callback = workers, callback
+        self._check_every, self._check_tolerance = check_every, check_tolerance
+        self._checked: tuple[Any, LogprobCheck] | None = None  # Each `train` has a new state.
+        self._has_warned = False
         self._unchecked = options.pop("extra_body", None) or {}
         self._options = options
         self._step, self._calls = 0, 0  # The calls are counted within that step.
@@ -40,16 +64,15 @@ class WorkerRollouts:
         if self._callback.may_be_off_policy and trainer.args.vllm_importance_sampling_correction:
             self._correct_the_loss(trainer)
         options = _request_of(trainer, self._options, self._unchecked)
-        if options.get("seed") is not None:
-            options["seed"] = self._next_seed(options["seed"], trainer)
         prompt_ids, version = _token_ids(prompts, trainer), self._callback.wait()
-        rollouts = self._workers.generate(prompt_ids, min_version=version.number, **options)
-        for segment in (it for rollout in rollouts for it in rollout.segments):
-            if segment.run not in self._callback.runs and segment.hash != version.hash:
-                raise Fenced(
-                    f"a rollout came from version {segment.version}, of another run than this"
-                    f" trainer's version {version.number}: check for a second publisher"
-                )
+        generate = partial(self._generate, trainer, version, options)
+        is_from_trl = sys._getframe(1).f_locals.get("self") is trainer
+        if check := self._check_for(trainer, is_from_trl):
+            is_current = version.step == trainer.state.global_step
+            checked = partial(check.step, version if is_current else None)
+            rollouts = _from_sound_workers(prompt_ids, generate, checked, trainer.accelerator)
+        else:
+            rollouts = generate(prompt_ids)
         read = zip(rollouts, prompt_ids, strict=True)  # The worker may have cut a prompt short.
         # TRL's own logprobs are from after the temperature. Without ours, it compares with those.
         are_comparable = trainer.args.temperature == 1
@@ -59,6 +82,44 @@ class WorkerRollouts:
             "logprobs": [it.logprobs for it in rollouts] if are_comparable else None,
             "weights_version": [it.segments[-1].version for it in rollouts],
         }
+
+    def _generate(
+        self, trainer: Any, version: Version, options: dict[str, Any], prompt_ids: list[list[int]]
+    ) -> list[Rollout]:
+        if options.get("seed") is not None:
+            options = options | {"seed": self._next_seed(options["seed"], trainer)}
+        rollouts = self._workers.generate(prompt_ids, min_version=version.number, **options)
+        for segment in (it for rollout in rollouts for it in rollout.segments):
+            if segment.run not in self._callback.runs and segment.hash != version.hash:
+                raise Fenced(
+                    f"a rollout came from version {segment.version}, of another run than this"
+                    f" trainer's version {version.number}: check for a second publisher"
+                )
+        return rollouts
+
+    def _check_for(self, trainer: Any, is_from_trl: bool) -> LogprobCheck | None:
+        """The check has collectives. TRL calls on every rank, but a user's code may not."""
+        # An evaluation may have other weights in the model, as under a schedule-free optimizer.
+        if self._check_every is None or not (trainer.is_in_train and trainer.model.training):
+            return None
+        if trainer.args.world_size > 1 and not is_from_trl:
+            if trainer.rollout_func is not self and not self._has_warned:
+                self._has_warned = True
+                logger.warning(
+                    "no logprobs are compared, since your own rollout_func may not call"
+                    " WorkerRollouts on every rank: use a LogprobCheck in it, and check_every=None"
+                )
+            return None
+        if self._checked is None or self._checked[0] is not trainer.state:
+            check = LogprobCheck(
+                self._workers,
+                trainer.model,
+                forward=partial(_logprobs_of_the_loss, trainer),
+                every=self._check_every,
+                tolerance=self._check_tolerance,
+            )
+            self._checked = trainer.state, check
+        return self._checked[1]
 
     def _correct_the_loss(self, trainer: Any) -> None:
         """TRL weighs tokens by the sampler's logprobs only under `use_vllm`. Anywhere but in the
@@ -84,6 +145,36 @@ class WorkerRollouts:
         step, rank = trainer.state.global_step, trainer.args.process_index
         self._step, self._calls = step, self._calls + 1 if step == self._step else 1
         return random.Random(f"{seed} {rank} {step} {self._calls}").getrandbits(30)
+
+
+def _from_sound_workers(
+    prompt_ids: list[list[int]],
+    generate: Callable[[list[list[int]]], list[Rollout]],
+    checked: Callable[[list[Rollout]], list[Rollout]],
+    accelerator: Any,
+) -> list[Rollout]:
+    """TRL needs a rollout for each prompt, so those of an excluded worker are made again."""
+    rollouts = generate(prompt_ids)
+    while True:
+        kept = set(map(id, checked(rollouts)))
+        dropped = [at for at, it in enumerate(rollouts) if id(it) not in kept]
+        if not accelerator.gather(torch.tensor([len(dropped)], device=accelerator.device)).any():
+            return rollouts
+        for at, again in zip(dropped, generate([prompt_ids[at] for at in dropped]), strict=True):
+            rollouts[at] = again
+
+
+def _logprobs_of_the_loss(trainer: Any, ids: Any) -> Any:
+    """Score tokens by the method that the loss uses, but at a temperature of 1, as engines do."""
+    with ExitStack() as stack:
+        if trainer.temperature != 1:  # TRL has built it into the model's forward method.
+            model = getattr(trainer.model, "get_base_model", lambda: trainer.model)()
+            stack.callback(setattr, model, "forward", model.forward)
+            stack.callback(setattr, trainer, "temperature", trainer.temperature)
+            trainer.temperature, in_fp32 = 1.0, trainer.args.cast_lm_head_to_fp32
+            add_fused_lm_head(model, cast_lm_head_to_fp32=in_fp32)
+        given = trainer.model, ids, ids.new_ones(ids.shape), ids.shape[1] - 1
+        return trainer._get_per_token_logps_and_entropies(*given)[0]
 
 
 def _as_under_vllm(

@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, NoReturn, Protocol, Self, TypeVar
 
+from weightrelay.client.latest import Latest
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, BadWeights, WeightRelayError
 from weightrelay.files.tensorfile import TensorFiles
@@ -339,7 +340,10 @@ class Publisher:
                 given = replace(given, files=contents, correct_files=correct)
             return lambda tensors: self._role.publish(tensors, given)
 
-        return self._enter(weights, form, prepare, on_end)
+        latest = Latest()
+        job = self._enter(weights, form, prepare, partial(_tell_both, latest, on_end))
+        latest.put_up_for(self._config)
+        return job
 
     def _enter(
         self, weights: Model, form: _Form, prepare: Callable[[], _Work[V]], on_end: _OnEnd[V]
@@ -605,6 +609,11 @@ def _closed() -> BadConfig:
 
 async def _fail(error: WeightRelayError) -> NoReturn:
     raise error
+
+
+def _tell_both(latest: Latest, on_end: _OnEnd[Version], task: asyncio.Task[Version]) -> None:
+    latest.end(None if task.cancelled() or task.exception() else task.result().number)
+    on_end(task)
 
 
 def _pass_on(

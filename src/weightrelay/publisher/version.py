@@ -3,6 +3,7 @@
 import re
 from collections.abc import Mapping
 from dataclasses import dataclass
+from itertools import takewhile
 from typing import Self
 
 from weightrelay.protocol.manifest import Manifest
@@ -19,9 +20,12 @@ class Version:
     # As in a reply's tag. The run is higher for each new publisher, and after a failed publish.
     step: int | None = None
     run: int = 0
+    is_quantized: bool = False  # Some of its weights have 8 bits or fewer.
 
     @classmethod
     def of(cls, manifest: Manifest, changed: float) -> Self:
+        # A layout has its narrowest tensors last, so a large one is not read through.
+        narrow = takewhile(lambda it: it.dtype.bits <= 8, reversed(manifest.layout.tensors))
         return cls(
             manifest.version,
             manifest.hash,
@@ -31,6 +35,7 @@ class Version:
             changed=changed if manifest.base else None,
             step=step_in(manifest.labels),
             run=manifest.attempt.fence,
+            is_quantized=any(not it.is_file and it.dtype.name != "BOOL" for it in narrow),
         )
 
 

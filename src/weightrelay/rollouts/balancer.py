@@ -3,7 +3,7 @@
 import math
 import random
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from weightrelay.protocol.reports import Condition, Row
 
@@ -15,7 +15,10 @@ _REST_S = 2.0  # after a failure, which the worker's relay may not know of yet
 class Balancer:
     """Workers are known by their addresses."""
 
-    def __init__(self) -> None:
+    def __init__(self, excluded: Mapping[str, str] | None = None) -> None:
+        """`excluded` has the workers that get no rollouts, each with the reason. It may change."""
+        self._excluded = {} if excluded is None else excluded
+        self._random = random.Random()  # The trainer's own random numbers are left alone.
         self.running = Counter[str]()
         self._conditions: dict[str, Condition] = {}
         self._heard_at_s: dict[str, float] = {}
@@ -50,11 +53,7 @@ class Balancer:
 
     def all_are_misconfigured(self, now_s: float) -> bool:
         """Each must have said so again after its rest, by when new keys would have been loaded."""
-        spans = [
-            self._misconfigured_s.get(worker, (now_s, now_s))
-            for worker, said in self._conditions.items()  # Those that are starting count too.
-            if said.is_first and said.state != "stopped" and not self.is_lost(worker, now_s)
-        ]
+        spans = [self._misconfigured_s.get(it, (now_s, now_s)) for it in self.present(now_s)]
         return bool(spans) and all(
             last_s - first_s >= _REST_S and now_s - last_s < LOST_S for first_s, last_s in spans
         )
@@ -62,17 +61,27 @@ class Balancer:
     def choose(self, now_s: float) -> str | None:
         """The least busy. Other ranks are choosing too, so ties are broken at random."""
         rested_at_s = self._rested_at_s
-        willing = [it for it in self._serving(now_s) if now_s >= rested_at_s.get(it, -math.inf)]
-        return min(willing, key=lambda it: (self.running[it], random.random()), default=None)
+        willing = [it for it in self.serving(now_s) if now_s >= rested_at_s.get(it, -math.inf)]
+        return min(willing, key=lambda it: (self.running[it], self._random.random()), default=None)
 
     def why_none(self, now_s: float) -> str:
         for worker, said in self._conditions.items():
             if said.reason and not self.is_lost(worker, now_s):
                 return f"{said.name}: {said.reason}"
+        for worker, reason in self._excluded.items():
+            return f"{worker} is excluded: {reason}"
         return "the relays know of no worker that serves"
 
-    def _serving(self, now_s: float) -> list[str]:
-        known = self._conditions.items()
+    def present(self, now_s: float) -> list[str]:
+        """List the workers that serve, or that may do so once they have started or caught up."""
+        return [
+            worker
+            for worker, said in self._conditions.items()
+            if said.is_first and said.state != "stopped" and not self.is_lost(worker, now_s)
+        ]
+
+    def serving(self, now_s: float) -> list[str]:
+        known = [it for it in self._conditions.items() if it[0] not in self._excluded]
         return [it for it, said in known if _takes_requests(said) and not self.is_lost(it, now_s)]
 
 

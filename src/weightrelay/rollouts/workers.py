@@ -2,7 +2,7 @@
 failure. See journal/task-pages.md."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -11,6 +11,7 @@ from typing import Any, NoReturn
 import aiohttp
 
 from weightrelay.client import segments
+from weightrelay.client.latest import latest_number
 from weightrelay.client.progress import Progress
 from weightrelay.client.segments import Rollout
 from weightrelay.codec import packing
@@ -19,7 +20,7 @@ from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.reports import MAX_REPORT_BYTES, RegistryReport
+from weightrelay.protocol.reports import MAX_REPORT_BYTES, RegistryReport, Row
 from weightrelay.rollouts.balancer import LOST_S, Balancer
 from weightrelay.rollouts.gateway import Credentials, Gateway, Misconfigured, open_session
 from weightrelay.runtime.clock import now_s
@@ -41,27 +42,43 @@ class Workers:
 
     def __init__(self, config: str | Path, *, patience_s: float = 900.0) -> None:
         """`patience_s` is for how long a rollout is tried again. Engines take minutes to start."""
-        self._config, self._patience_s = config, patience_s
+        self.config, self._patience_s = Path(config).absolute(), patience_s
+        self._published_to = self.config.resolve()  # A link may lead elsewhere later.
+        # These workers get no more rollouts. Each address has the reason. `LogprobCheck` adds them.
+        self.excluded: dict[str, str] = {}
         Credentials(load_cluster(config).keys_dir)
 
     def generate(
-        self, prompts: Iterable[Prompt], *, min_version: int, max_tokens: int, **options: Any
+        self,
+        prompts: Iterable[Prompt],
+        *,
+        min_version: int | None = None,
+        max_tokens: int,
+        **options: Any,
     ) -> list[Rollout]:
         """One finished rollout for each prompt, in order, with its token ids and logprobs.
 
-        Every token is of `min_version` or a later one. `options` are the request's other fields.
+        Every token is of `min_version` or a later one. By default that is the version that this
+        process published last. `options` are the request's other fields.
         A `seed` is the first prompt's, and rises by one with each, so that equal prompts differ.
         """
         batch = self.agenerate(prompts, min_version=min_version, max_tokens=max_tokens, **options)
         return run_apart(batch)
 
     async def agenerate(
-        self, prompts: Iterable[Prompt], *, min_version: int, max_tokens: int, **options: Any
+        self,
+        prompts: Iterable[Prompt],
+        *,
+        min_version: int | None = None,
+        max_tokens: int,
+        **options: Any,
     ) -> list[Rollout]:
         """`generate`, for a caller that has an event loop."""
         if isinstance(prompts, str):
             raise BadConfig("give a list of prompts, even of one")
-        cluster = load_cluster(self._config)
+        if min_version is None:
+            min_version = await latest_number(self._published_to)
+        cluster = load_cluster(self.config)
         options = (options.pop("extra_body", None) or {}) | options
         options.setdefault("model", cluster.engine.model if cluster.engine else "policy")
         options |= {"min_weights_version": min_version, "max_tokens": max_tokens}
@@ -70,7 +87,8 @@ class Workers:
             Client(cluster, keys) as client,
             open_session(cluster.cluster, cluster.id) as session,
         ):
-            return await _Batch(client, session, options, self._patience_s).run(list(prompts))
+            batch = _Batch(client, session, options, self._patience_s, self.excluded)
+            return await batch.run(list(prompts))
 
 
 class _Requests:
@@ -118,10 +136,11 @@ class _Batch:
         session: aiohttp.ClientSession,
         options: dict[str, Any],
         patience_s: float,
+        excluded: Mapping[str, str] | None = None,
     ) -> None:
         self._client, self._session = client, session
         self._options, self._patience_s = options, patience_s
-        self._balancer = Balancer()
+        self._balancer = Balancer(excluded)
         self._credentials = Credentials(client.cluster.keys_dir)
         self._relay_errors: dict[str, str | None] = {}  # of those that have been asked
         self._warn_at_s = now_s() + _WARN_EVERY_S
@@ -149,11 +168,8 @@ class _Batch:
         return Gateway(self._session, self._credentials, self._client.url(worker))
 
     async def _ask_relay(self, relay: str) -> None:
-        """Also of the workers that ask another, which may be out of the trainer's reach."""
         try:
-            reply = await self._client.request(relay, "GET", "/report?all", timeout_s=LOST_S / 2)
-            report = packing.unpack(memoryview(reply), MAX_REPORT_BYTES, "a relay's report")
-            self._balancer.hear(messages.decode(report, RegistryReport).rows, now_s())
+            self._balancer.hear(await workers_known_to(self._client, relay), now_s())
             self._relay_errors[relay] = None
         except WeightRelayError as error:
             self._relay_errors[relay] = str(error)
@@ -188,7 +204,7 @@ class _Batch:
                 made = await first_of(reply, self._loss_of(worker))
                 if not route.endswith("/decode"):
                     requests.count_tokens_in(made)
-                return made
+                return _made_by(worker, made)
             except Unavailable as error:
                 is_misconfigured = isinstance(error, Misconfigured)
                 balancer.rest(worker, now_s(), is_misconfigured=is_misconfigured)
@@ -199,7 +215,7 @@ class _Batch:
                 requests.count_tokens_in(progress.as_cut_reply())
                 requests.note_failure(f"{worker}: {error}")
                 if progress.length:
-                    return progress.as_cut_reply()
+                    return _made_by(worker, progress.as_cut_reply())
             finally:
                 balancer.running[worker] -= 1
             await self._pause(requests)
@@ -237,6 +253,18 @@ class _Batch:
             await asyncio.sleep(_LOOK_EVERY_S)
             if self._balancer.is_lost(worker, now_s()):
                 raise Unavailable(f"neither it nor a relay has told of it for {LOST_S:g} s")
+
+
+async def workers_known_to(client: Client, relay: str) -> Iterable[Row]:
+    """Ask a relay for its region's workers. That includes those that use another relay, which may
+    be out of the trainer's reach."""
+    reply = await client.request(relay, "GET", "/report?all", timeout_s=LOST_S / 2)
+    report = packing.unpack(memoryview(reply), MAX_REPORT_BYTES, "a relay's report")
+    return messages.decode(report, RegistryReport).rows
+
+
+def _made_by(worker: str, reply: object) -> object:
+    return reply | {segments.MADE_BY: [worker]} if isinstance(reply, dict) else reply
 
 
 async def _keep_asking(

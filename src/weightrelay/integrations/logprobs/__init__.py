@@ -1,0 +1,1 @@
+"""Compares a trainer's logprobs with its workers'. See docs/logprob-check.md."""

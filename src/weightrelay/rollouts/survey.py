@@ -1,0 +1,80 @@
+"""Asks several workers for the logprobs of the same sequences, on one version."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from weightrelay.config import load_cluster
+from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.rollouts.balancer import Balancer
+from weightrelay.rollouts.gateway import Credentials, Gateway, open_session
+from weightrelay.rollouts.workers import Workers, workers_known_to
+from weightrelay.runtime.clock import now_s
+
+_TIMEOUT_S = 120.0  # for one worker to load the version and to score every sequence
+
+
+@dataclass
+class Survey:
+    # For each worker that answered, and each sequence, the logprobs of all tokens but the first.
+    logprobs: dict[str, list[list[float]]] = field(default_factory=dict)
+    present: list[str] = field(default_factory=list)  # all workers, whether asked or not
+    failure: str = ""  # why a worker gave no answer
+
+
+async def survey(
+    workers: Workers,
+    sequences: Sequence[list[int]],
+    number: int,
+    version_hash: str,
+    choose: Callable[[list[str]], list[str]],
+) -> Survey:
+    """Ask the workers that `choose` picks among those that serve. An answer counts only if it came
+    from weights with that hash, which a worker waits for if it is not yet at version `number`."""
+    cluster, balancer, found = load_cluster(workers.config), Balancer(workers.excluded), Survey()
+    credentials = Credentials(cluster.keys_dir)
+    body = {"model": cluster.engine.model if cluster.engine else "policy", "return_text": False}
+    # SGLang scores a prompt only for a request that also asks for the likeliest token.
+    body |= {"echo": True, "logprobs": 1, "max_tokens": 1, "min_weights_version": number}
+
+    async def hear_from(relay: str) -> None:
+        with suppress(WeightRelayError):
+            balancer.hear(await workers_known_to(client, relay), now_s())
+
+    async def ask(worker: str) -> None:
+        gateway = Gateway(session, credentials, client.url(worker))
+        try:
+            async with asyncio.timeout(_TIMEOUT_S):
+                reply = await gateway.post("/completions", body | {"prompt": sequences})
+            found.logprobs[worker] = _read(reply, sequences, version_hash)
+        except (WeightRelayError, TimeoutError) as error:
+            found.failure = f"{worker}: {str(error) or 'it did not answer in time'}"
+
+    keys = Keyring.any_of(cluster, Role.TRAINER, Role.OPERATOR)
+    async with (
+        Client(cluster, keys) as client,
+        open_session(cluster.cluster, cluster.id) as session,
+    ):
+        await asyncio.gather(*(hear_from(it.address) for it in cluster.relays))
+        found.present = balancer.present(now_s())
+        if not (serving := balancer.serving(now_s())):
+            found.failure = balancer.why_none(now_s())
+        await asyncio.gather(*map(ask, choose(serving)))
+    return found
+
+
+def _read(reply: Any, sequences: Sequence[list[int]], version_hash: str) -> list[list[float]]:
+    with suppress(LookupError, TypeError, msgspec.ValidationError):
+        if reply["weights_hash"] != version_hash:
+            raise Unavailable(f"it had gone on to version {reply['weights_version']}")
+        given = {it["index"]: it["logprobs"]["token_logprobs"] for it in reply["choices"]}
+        found = [given[at][1 : len(it)] for at, it in enumerate(sequences)]
+        if [len(it) + 1 for it in found] == list(map(len, sequences)):
+            return msgspec.convert(found, list[list[float]])
+    raise Unavailable("its engine gives no logprobs for a prompt")
