@@ -12,8 +12,9 @@ from weightrelay.rollouts.gateway import Gateway
 from weightrelay.rollouts.workers import _Batch, _Requests
 
 
-def outages_outlasted(gained: list[int], is_drained: bool) -> int:
-    """Of ten that take 240 s each, with the default patience."""
+def outages_outlasted(gained: list[int], is_drained: bool, has_worker: bool = False) -> int:
+    """Of ten that take 240 s each, with the default patience of 900 s. If the rollout `has_worker`,
+    that time is a run on one, and otherwise a wait for one."""
     batch = _Batch(MagicMock(cluster=MagicMock(keys_dir=None)), MagicMock(), {}, 900)
     tries = list[Progress]()
 
@@ -29,6 +30,8 @@ def outages_outlasted(gained: list[int], is_drained: bool) -> int:
         requests = _Requests(batch._send, 900)
         for count in range(10):
             tries.clear()
+            if not has_worker:
+                requests.placed_at_s = clock.return_value
             await requests.post("/completions", body={"return_token_ids": True}, cast_to=None)
             clock.return_value += 240
             if clock.return_value > requests.deadline_s:
@@ -47,4 +50,6 @@ def outages_outlasted(gained: list[int], is_drained: bool) -> int:
 @pytest.mark.parametrize("is_drained", [False, True])
 def test_outages_add_up_only_while_the_rollout_gains_no_token(is_drained: bool) -> None:
     assert outages_outlasted([7], is_drained) == 10
-    assert outages_outlasted([], is_drained) < 10
+    assert outages_outlasted([], is_drained) == 3
+    # Each run but the last uses up a tenth of the patience: 8 * 90 + 240 is the first sum over 900.
+    assert outages_outlasted([], is_drained, has_worker=True) == 8
