@@ -15,6 +15,7 @@ from weightrelay.errors import BadLog, Corrupt, Missing, Unavailable
 from weightrelay.log.comparison import Copy
 from weightrelay.log.etcd import Log
 from weightrelay.log.record import decode_state, encode_state
+from weightrelay.net.refusals import error_in
 from weightrelay.protocol.log import (
     Keyframe,
     LogState,
@@ -85,6 +86,12 @@ def test_an_etcd_that_can_t_be_used_is_not_said_to_be_down(error: Exception, adv
     client = Mock(cluster=Mock(etcd=["a", "b", "c"]), ask=AsyncMock(side_effect=error))
     with pytest.raises(Unavailable, match=f"^etcd can't be used.*{advice}"):
         asyncio.run(Log(Mock(cluster="lab"), client).read())
+
+
+@pytest.mark.parametrize("fields", [["error", "message"], ["message"]], ids=["3.5", "3.6"])
+def test_etcd_s_reason_is_read_in_either_form(fields: list[str]) -> None:
+    body = {"code": 3} | dict.fromkeys(fields, "etcdserver: user name is empty")
+    assert str(error_in("a", 400, json.dumps(body).encode())) == "a: etcdserver: user name is empty"
 
 
 def test_a_later_format_is_refused() -> None:

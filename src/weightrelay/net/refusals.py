@@ -32,7 +32,8 @@ _ERROR_OF = {status: error for error, status in STATUS_OF.items()}
 
 
 class _Failure(msgspec.Struct):
-    error: str
+    error: str = ""
+    message: str = ""  # From 3.6 on, etcd gives only this.
 
 
 def error_in(address: str, status: int, body: bytes) -> WeightRelayError:
@@ -45,9 +46,10 @@ def error_of(address: str, status: int, reason: str) -> WeightRelayError:
 
 def _reason(body: bytes, status: int) -> str:
     try:
-        return msgspec.json.decode(body, type=_Failure).error
+        failure = msgspec.json.decode(body, type=_Failure)
     except (msgspec.DecodeError, UnicodeError, RecursionError):
-        return f"HTTP {status}"
+        failure = _Failure()
+    return failure.error or failure.message or f"HTTP {status}"
 
 
 def refusal(request: web.Request, status: int, error: Exception) -> web.Response:
