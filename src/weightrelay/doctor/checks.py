@@ -15,7 +15,8 @@ from weightrelay.errors import BadConfig, BadLog, Corrupt, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import SIGNERS, Keyring, Role
-from weightrelay.weights.parts import WHOLE
+from weightrelay.weights.parts import WHOLE, Selection
+from weightrelay.worker.room import footprint_bytes
 
 _DELTA_SHARE = 0.011  # of the model, with 3% of its elements changed
 _HEAD_TIMEOUT_S = 20.0
@@ -24,6 +25,7 @@ _HEAD_TIMEOUT_S = 20.0
 class _Model(NamedTuple):
     size_bytes: int = 0
     delta_bytes: int = 0
+    buffer_bytes: int = 0  # what one of a worker's buffers takes
 
 
 class Doctor:
@@ -41,7 +43,7 @@ class Doctor:
         self._cluster, self._role, self._node = cluster, role, node
         self._part = node.model_part if isinstance(node, WorkerNode) else WHOLE
         size_bytes //= self._part.count  # Without a layout, stages are taken to be equal.
-        self._model = _Model(size_bytes, int(_DELTA_SHARE * size_bytes))
+        self._model = _Model(size_bytes, int(_DELTA_SHARE * size_bytes), size_bytes)
 
     async def examine(self) -> AsyncIterator[Finding]:
         for finding in check_keys(self._cluster, self._role):
@@ -103,17 +105,20 @@ class Doctor:
         size_bytes = head.layout.size_bytes
         part_bytes = sum(tensor.size_bytes for tensor in self._part.tensors(head.layout))
         delta_share = head.size_bytes / max(size_bytes, 1) if head.base else _DELTA_SHARE
-        self._model = _Model(part_bytes, round(delta_share * part_bytes))
+        buffer_bytes = footprint_bytes(Selection(self._part, head.layout).layout)
+        self._model = _Model(part_bytes, round(delta_share * part_bytes), buffer_bytes)
         text = f"version {head.version} is {decimal(size_bytes)}"
         text += f", and this host's part {decimal(part_bytes)}" * (self._part != WHOLE)
         return Finding("model", "ok", text)
 
     def _examine_host(self) -> Iterator[Finding]:
         role, node, size_bytes = self._role, self._node, self._model.size_bytes
-        buffers = self._cluster.shm_dir(node.name) if node and role is Role.WORKER else None
-        yield host.check_memory(role, size_bytes, host.bytes_under(buffers) if buffers else 0)
-        if buffers:
-            yield host.check_shared_memory(buffers, size_bytes)
+        if isinstance(node, WorkerNode):
+            buffer_bytes = self._model.buffer_bytes
+            yield host.check_memory(role, buffer_bytes, self._cluster.shm_dir(node.name))
+            yield host.check_shared_memory(self._cluster, node.name, buffer_bytes)
+        else:
+            yield host.check_memory(role, size_bytes, None)
         if node:
             yield host.check_disk(self._cluster, role, node, size_bytes)
         if isinstance(node, StoreNode):

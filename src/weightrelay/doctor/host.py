@@ -1,6 +1,7 @@
 """Memory, disk and the kernel's settings."""
 
 import contextlib
+import math
 import os
 import re
 import shutil
@@ -11,21 +12,23 @@ from rich.filesize import decimal
 from weightrelay.config import Cluster, Node, StoreNode, split_address
 from weightrelay.doctor.findings import Finding
 from weightrelay.net.keyring import Role
-from weightrelay.runtime.host import MODELS_IN_A_WORKER, PAGE_TABLE_SHARE, memory_limits
+from weightrelay.runtime.host import PAGE_TABLE_SHARE, memory_limits
 from weightrelay.storage.disk_files import ETCD_BYTES
+from weightrelay.worker import room
 
-# The publisher keeps the last version.
-_MODELS_IN_MEMORY = {Role.WORKER: MODELS_IN_A_WORKER, Role.TRAINER: 1.0 + PAGE_TABLE_SHARE}
-_PROCESS_BYTES = {Role.WORKER: 200_000_000}
 _LARGEST_PROCESS_BYTES = 1_000_000_000
 _MODELS_ON_DISK = 5
 _TCP_BUFFER_BYTES = 128 << 20
 
 
-def check_memory(role: Role, size_bytes: int, held_bytes: int) -> Finding:
-    """`held_bytes` are in the buffers of this very worker, which a new start would free."""
-    need_bytes = int(_MODELS_IN_MEMORY.get(role, 0) * size_bytes)
-    need_bytes += _PROCESS_BYTES.get(role, _LARGEST_PROCESS_BYTES)
+def check_memory(role: Role, size_bytes: int, buffers: Path | None) -> Finding:
+    """`buffers` is a worker's folder. What it holds already would be freed by a new start."""
+    need_bytes, held_bytes = _LARGEST_PROCESS_BYTES, 0
+    if buffers:
+        need_bytes = room.least_memory_bytes(_nearest(buffers), size_bytes)
+        held_bytes = bytes_under(buffers)
+    elif role is Role.TRAINER:  # The publisher keeps the last version.
+        need_bytes += int((1 + PAGE_TABLE_SHARE) * size_bytes)
     available = re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())
     free_bytes = 1024 * int(available[1] if available else 0) + held_bytes
     advice = "free some, or use a larger host"
@@ -37,18 +40,26 @@ def check_memory(role: Role, size_bytes: int, held_bytes: int) -> Finding:
     return _room("memory", free_bytes, need_bytes, advice)
 
 
-def check_shared_memory(folder: Path, size_bytes: int) -> Finding:
+def check_shared_memory(cluster: Cluster, name: str, size_bytes: int) -> Finding:
+    folder = cluster.shm_dir(name)
     if refusal := _check_writable("shared memory", folder, "shm_dir"):
         return refusal
     if os.path.lexists(folder) and not _is_own(folder):
         advice = "remove it, or set shm_dir"
         return Finding("shared memory", "fail", f"someone else has made {folder}", advice)
-    free_bytes = shutil.disk_usage(_nearest(folder)).free + bytes_under(folder)
+    nearest, held_bytes = _nearest(folder), bytes_under(folder)
+    free_bytes = room.space_in(nearest).free_bytes + held_bytes
     advice = (
         f"run `mount -o remount,size={-(-2.1 * size_bytes // 2**20):.0f}m {folder.parent}`"
         " and put that size in /etc/fstab; in a container, raise --shm-size or sizeLimit"
     )
-    return _room("shared memory", free_bytes, 2 * size_bytes, advice)
+    need_bytes = room.least_shared_bytes(size_bytes)
+    found = _room("shared memory", free_bytes, need_bytes, advice)
+    if lack := room.lack_for_engine(cluster, name, nearest, max(need_bytes - held_bytes, 0)):
+        if found.verdict == "fail":
+            return Finding(found.subject, "fail", found.text, f"{advice}; {lack}")
+        return Finding(found.subject, "warn", found.text, lack)
+    return found
 
 
 def check_failure_domain(store: StoreNode) -> Finding:
@@ -102,8 +113,9 @@ def bytes_under(folder: Path) -> int:
     return total_bytes
 
 
-def _room(subject: str, free_bytes: int, need_bytes: int, advice: str) -> Finding:
-    text = f"{decimal(free_bytes)} to be had" + f", {decimal(need_bytes)} needed" * bool(need_bytes)
+def _room(subject: str, free_bytes: float, need_bytes: int, advice: str) -> Finding:
+    text = "no limit" if free_bytes == math.inf else f"{decimal(int(free_bytes))} to be had"
+    text += f", {decimal(need_bytes)} needed" * bool(need_bytes)
     if free_bytes < need_bytes:
         return Finding(subject, "fail", text, advice)
     return Finding(subject, "ok", text)

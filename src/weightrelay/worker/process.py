@@ -15,12 +15,14 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.server import serving
 from weightrelay.net.service import lock_folder, own_folder
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import run_and_drain
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.worker.leftovers import empty
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S
 from weightrelay.worker.node import Worker
+from weightrelay.worker.room import lack_for_engine
 from weightrelay.worker.serving.readers import serving_readers
 
 if TYPE_CHECKING:
@@ -41,6 +43,8 @@ async def run_worker(
         own_folder(cluster.data_dir(node)),
         _own_shared_memory(shm_dir, will_restart) as restore_folder,
     ):
+        if lack := lack_for_engine(cluster, node.name, shm_dir, 0):
+            logger.warning(lack)
         async with Client(cluster, Keyring(cluster, Role.WORKER, node.replica), node) as client:
             if make_engine is None:
                 worker = Worker(cluster, node, client, version)

@@ -1,4 +1,7 @@
-"""Whether this host has the memory for one more buffer, and what to tell the operator if not."""
+"""Judges whether this host has the memory for a worker, and says what to change if it hasn't.
+
+The worker and `doctor` both go by the functions here, so that they can't disagree.
+"""
 
 import asyncio
 import math
@@ -6,7 +9,9 @@ import mmap
 import shutil
 from functools import lru_cache
 from pathlib import Path
+from typing import NamedTuple
 
+from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.host import (
@@ -20,6 +25,8 @@ from weightrelay.weights.layout import Layout
 
 _LOOK_FOR_ROOM_S = 0.1
 _PROCESS_BYTES = 100_000_000  # that a worker needs, whatever the model's size
+_DEV_SHM = Path("/dev/shm")
+_VLLM_QUEUES_BYTES = (160 + 240) << 20  # between its core and a rank, whatever the model's size
 
 header_of = lru_cache(maxsize=2)(encode_header)
 
@@ -39,13 +46,10 @@ class Room:
     ) -> None:
         """Readers take a moment to unmap a deleted buffer, be it this process's or the last's."""
         need_bytes, deadline_s = footprint_bytes(layout), now_s() + self._patience_s
-        usage = shutil.disk_usage(self._folder)
-        if not usage.total:  # A tmpfs without a limit.
-            return
-        is_too_small = usage.total < 2 * need_bytes
+        is_too_small = space_in(self._folder).total_bytes < least_shared_bytes(need_bytes)
         if is_too_small and not has_version:  # With a version, it serves on.
             raise BadConfig(advice(self._folder, layout))
-        while shutil.disk_usage(self._folder).free + reused_bytes < need_bytes:
+        while space_in(self._folder).free_bytes + reused_bytes < need_bytes:
             if is_too_small:
                 raise NoSpace(advice(self._folder, layout))
             if now_s() > deadline_s:
@@ -58,7 +62,7 @@ class Room:
     def _check_memory_limits(self, layout: Layout, reused_bytes: int, has_version: bool) -> None:
         """Beyond one of these no allocation fails. The kernel kills the worker instead."""
         need_bytes = footprint_bytes(layout)
-        all_bytes = MODELS_IN_A_WORKER * need_bytes + _PROCESS_BYTES
+        all_bytes = least_memory_bytes(self._folder, need_bytes)
         for limit_bytes, used_bytes in memory_limits():
             limit = f"the memory limit of this container or unit, {limit_bytes // 10**6:,} MB,"
             if limit_bytes < all_bytes:  # With a version, it serves on.
@@ -73,6 +77,45 @@ class Room:
                     f"{limit} leaves no room for a buffer beside the {used_bytes // 10**6:,} MB"
                     " in use: raise it, or look for a process that holds a deleted buffer"
                 )
+
+
+class Space(NamedTuple):
+    total_bytes: float
+    free_bytes: float
+
+
+def space_in(folder: Path) -> Space:
+    """Measures the folder's file system. A tmpfs without a limit reports a size of 0."""
+    usage = shutil.disk_usage(folder)
+    return Space(usage.total, usage.free) if usage.total else Space(math.inf, math.inf)
+
+
+def least_shared_bytes(buffer_bytes: int) -> int:
+    return 2 * buffer_bytes
+
+
+def least_memory_bytes(folder: Path, buffer_bytes: int) -> int:
+    """Returns the memory that a worker needs. Buffers on a disk need none that can't be dropped."""
+    return math.ceil(MODELS_IN_A_WORKER * buffer_bytes * is_in_memory(folder)) + _PROCESS_BYTES
+
+
+def lack_for_engine(cluster: Cluster, name: str, folder: Path, coming_bytes: int) -> str | None:
+    """Says so if the vLLM that this worker starts would find too little of /dev/shm, once buffers
+    have taken `coming_bytes` more in `folder`. That is no reason to refuse, since a vLLM with one
+    GPU needs none."""
+    engine = cluster.engine
+    if not engine or engine.kind != "vllm" or not _DEV_SHM.is_dir():
+        return None
+    if "url" in engine.options | engine.worker_options.get(name, {}):
+        return None
+    is_shared = folder.stat().st_dev == _DEV_SHM.stat().st_dev
+    lack_bytes = _VLLM_QUEUES_BYTES + coming_bytes * is_shared - space_in(_DEV_SHM).free_bytes
+    if lack_bytes <= 0:
+        return None
+    return (
+        f"vLLM needs {math.ceil(_VLLM_QUEUES_BYTES / 1e6)} MB of {_DEV_SHM} for itself, unless it"
+        f" runs on a single GPU: make that {math.ceil(lack_bytes / 1e6):,} MB larger"
+    )
 
 
 def advice(folder: Path, layout: Layout) -> str:

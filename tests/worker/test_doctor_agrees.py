@@ -1,0 +1,72 @@
+"""`doctor` and the worker judge a host's memory alike."""
+
+import asyncio
+from pathlib import Path
+from typing import Any
+from unittest.mock import Mock, patch
+
+import pytest
+
+from weightrelay.config import Cluster, EngineSettings, Settings
+from weightrelay.doctor.host import check_memory, check_shared_memory
+from weightrelay.errors import BadConfig
+from weightrelay.net.keyring import Role
+from weightrelay.runtime.host import MemoryLimit
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.worker.room import Room, footprint_bytes
+
+MB = 1_000_000
+LAYOUT = Layout([Tensor("w", DTYPES["U8"], (10 * MB,))])
+BUFFER_BYTES = footprint_bytes(LAYOUT)
+
+
+def cluster_with(engine: EngineSettings | None = None, shm_dir: str = "/dev/shm") -> Cluster:
+    settings = Settings(shm_dir=shm_dir)
+    return Cluster(cluster="doctored", etcd=[], stores=[], settings=settings, engine=engine)
+
+
+@pytest.mark.parametrize(
+    ("shm_bytes", "limit_bytes", "is_in_memory", "is_fit"),
+    [
+        (2 * BUFFER_BYTES, 121 * MB, True, True),
+        (2 * BUFFER_BYTES - 1, 121 * MB, True, False),
+        (2 * BUFFER_BYTES, 120 * MB, True, False),
+        (2 * BUFFER_BYTES, 120 * MB, False, True),
+        (0, 121 * MB, True, True),  # a tmpfs without a limit
+    ],
+)
+def test_both_give_the_same_verdict(
+    tmp_path: Path, shm_bytes: int, limit_bytes: int, is_in_memory: bool, is_fit: bool
+) -> None:
+    cluster, limits = cluster_with(shm_dir=str(tmp_path)), [MemoryLimit(limit_bytes, 0)]
+    with (
+        patch("shutil.disk_usage", return_value=Mock(total=shm_bytes, free=shm_bytes)),
+        patch("weightrelay.worker.room.is_in_memory", return_value=is_in_memory),
+        patch("weightrelay.worker.room.memory_limits", return_value=limits),
+        patch("weightrelay.doctor.host.memory_limits", return_value=limits),
+    ):
+        memory = check_memory(Role.WORKER, BUFFER_BYTES, cluster.shm_dir("w"))
+        shared = check_shared_memory(cluster, "w", BUFFER_BYTES)
+        try:
+            asyncio.run(Room(tmp_path, 0).wait_for(LAYOUT, 0, has_version=False))
+            has_room = True
+        except BadConfig:
+            has_room = False
+    assert (has_room, memory.verdict == shared.verdict == "ok") == (is_fit, is_fit)
+
+
+@pytest.mark.parametrize(
+    ("shm_mb", "options", "verdict"),
+    [(64, {}, "warn"), (430, {}, "warn"), (440, {}, "ok"), (64, {"url": "http://a"}, "ok")],
+)
+def test_a_vllm_that_the_worker_starts_needs_room_beside_the_buffers(
+    shm_mb: int, options: Any, verdict: str
+) -> None:
+    cluster = cluster_with(EngineSettings("vllm", options=options))
+    with patch("shutil.disk_usage", return_value=Mock(total=shm_mb * MB, free=shm_mb * MB)):
+        found = check_shared_memory(cluster, "w", BUFFER_BYTES)
+    assert (found.verdict, "vLLM needs 420 MB" in (found.advice or "")) == (
+        verdict,
+        verdict == "warn",
+    )
