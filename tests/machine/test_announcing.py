@@ -1,5 +1,6 @@
 """What the relays hear of a worker that `run` refuses to start."""
 
+import json
 import socket
 from contextlib import ExitStack
 from pathlib import Path
@@ -32,7 +33,19 @@ def test_a_worker_whose_run_exits_at_once_is_missed(site: Site, is_port_taken: b
             options.append("--data-root=/dev/null/data")
         site.spawn(worker, "run", str(folder), *options)
         assert site.runs[worker].wait(60) == 1
-    assert '"new"' in ask(site, "status", "--json").stdout
+    [report] = json.loads(ask(site, "status", "--json").stdout)["workers"]
+    assert report["name"] == "new"
+    assert is_port_taken or "last failed with: can't use /dev/null/data" in report["reason"]
+
+
+def test_status_gives_the_reason_for_which_a_worker_has_exited(site: Site) -> None:
+    folder, worker = _start_the_relay(site), site.hosts[3]
+    with (config := folder / "cluster.toml").open("a") as file:
+        file.write('[engine]\nkind = "absent:engine"\n')
+    site.spawn(worker, "worker", f"--config={config}", "--region=eu", f"--address={worker}")
+    assert site.runs[worker].wait(60) == 1
+    [report] = json.loads(ask(site, "status", "--json").stdout)["workers"]
+    assert "it last failed with: the engine 'absent:engine' can't be imported" in report["reason"]
 
 
 @pytest.mark.parametrize("spoiled", ["keys/worker/tls.pem", "cluster.toml", None])

@@ -18,7 +18,7 @@ from weightrelay.machine.data import (
 )
 from weightrelay.machine.folders import CONFIG, Machine, read_machine
 from weightrelay.machine.roles import check_ports, servers, workers
-from weightrelay.machine.supervisor import Role, Supervisor
+from weightrelay.machine.supervisor import Hopeless, Role, Supervisor
 from weightrelay.runtime.host import is_on_network
 from weightrelay.runtime.logging import logger, start_logging
 from weightrelay.runtime.writing import make_folder
@@ -58,11 +58,11 @@ def run(
         roles = servers(cluster, config, str(machine.host))
     try:
         _supervise(roles, cluster, machine, folder, is_default)
-    except BadConfig:
+    except BadConfig as error:
         for role in roles if machine.region and not options.get("version") else ():
             part = {option: options[option] for option in ("replica", "part", "tensors")}
             node = find_worker(cluster, role.name, machine.region, options["address"], **part)
-            say_failed(cluster, node)
+            say_failed(cluster, node, None if isinstance(error, Hopeless) else str(error))
         raise
 
 

@@ -18,7 +18,8 @@ from weightrelay.cli.options import (
     TensorPattern,
 )
 from weightrelay.config import load_cluster
-from weightrelay.errors import BadConfig
+from weightrelay.errors import BadConfig, WeightRelayError
+from weightrelay.machine.announcing import say_why
 from weightrelay.net.service import run_node
 from weightrelay.worker.process import run_worker
 from weightrelay.worker.unlisted import find_worker, fix_at_version
@@ -78,16 +79,22 @@ def run(
     """Run a worker, which serves the newest version to rollouts on this host."""
     cluster = load_cluster(config, data_root)
     node = find_worker(cluster, name, region, address, replica=replica, part=part, tensors=tensors)
-    make_engine = find_engine(cluster.engine.kind) if cluster.engine else None
-    if version:
-        given = dict(map(engine_option, engine_options or ()))
-        node, options = fix_at_version(cluster, node, version, given)
-        make_engine = make_engine and _with_options(make_engine, options)
-    elif engine_options:
+    if engine_options and not version:
         raise BadConfig("--engine-option goes with --version: set a live worker's under [engine]")
-    restart = threading.Event()
-    main = run_worker(cluster, node, make_engine, checkpoint, version, restart.is_set)
-    run_node(node.name, main, on_restart=restart.set)
+    try:
+        make_engine = find_engine(cluster.engine.kind) if cluster.engine else None
+        if version:
+            given = dict(map(engine_option, engine_options or ()))
+            node, options = fix_at_version(cluster, node, version, given)
+            make_engine = make_engine and _with_options(make_engine, options)
+        restart = threading.Event()
+        main = run_worker(cluster, node, make_engine, checkpoint, version, restart.is_set)
+        run_node(node.name, main, on_restart=restart.set)
+    except Exception as error:
+        if not version:  # A worker for one version is no part of the fleet.
+            is_expected = isinstance(error, WeightRelayError | OSError)
+            say_why(cluster, node, str(error) if is_expected else repr(error))
+        raise
 
 
 def engine_path(kind: str) -> tuple[str, str]:

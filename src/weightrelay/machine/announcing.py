@@ -14,24 +14,31 @@ from weightrelay.local.probe import Probe
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.reports import RESTARTING, Condition
+from weightrelay.protocol.reports import MAX_TEXT, RESTARTING, Condition
 
 _TIMEOUT_S = 5.0
 
 
-def announce(cluster: Cluster, node: WorkerNode) -> None:
+def announce(cluster: Cluster, node: WorkerNode, reason: str | None = None) -> None:
     """It returns at once. If the worker gets there first, its next report puts things right."""
-    _tell_relays(cluster, node, RESTARTING)
+    _tell_relays(cluster, node, RESTARTING, reason)
 
 
-def say_failed(cluster: Cluster, node: WorkerNode) -> None:
-    """For one that `run` can't so much as start, even if its port is taken.
+def say_failed(cluster: Cluster, node: WorkerNode, reason: str | None) -> None:
+    """Reports a worker that `run` can't so much as start, even if its port is taken.
 
-    That may be by the worker itself, whose options this `run` may not have been given. A goodbye
-    would end its lease if it is a first host, so the relays are then left to judge.
+    Its port may be taken by an earlier process of the same worker, which runs on. A goodbye would
+    end that one's lease if it is a first host, so the relays are then left to judge.
     """
     may_run = Probe(node.listen or node.address).listens()
-    for telling in _tell_relays(cluster, node, RESTARTING, may_run=may_run):
+    for telling in _tell_relays(cluster, node, RESTARTING, reason, may_run=may_run):
+        telling.join(_TIMEOUT_S)
+
+
+def say_why(cluster: Cluster, node: WorkerNode, reason: str) -> None:
+    """Gives `status` the error that ends this worker's process. It ends no lease, since the error
+    may be that the same worker is running already."""
+    for telling in _tell_relays(cluster, node, RESTARTING, reason, may_run=True):
         telling.join(_TIMEOUT_S)
 
 
@@ -42,10 +49,16 @@ def say_goodbye(cluster: Cluster, node: WorkerNode) -> None:
 
 
 def _tell_relays(
-    cluster: Cluster, node: WorkerNode, state: str, *, may_run: bool = False
+    cluster: Cluster,
+    node: WorkerNode,
+    state: str,
+    reason: str | None = None,
+    *,
+    may_run: bool = False,
 ) -> list[threading.Thread]:
     path = f"/goodbye?address={node.address}" + "&may_run" * may_run
-    condition = Condition(node.name, 0, None, state, None, False, 0, cluster.members_tag)
+    reason = reason and reason[:MAX_TEXT].encode(errors="replace").decode()
+    condition = Condition(node.name, 0, None, state, reason, False, 0, cluster.members_tag)
 
     async def tell(relay: str) -> None:
         with contextlib.suppress(WeightRelayError):

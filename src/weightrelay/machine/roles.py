@@ -84,12 +84,21 @@ def workers(
 
 
 def _announced(role: Role, config: Path, node: WorkerNode) -> Role:
+    killed: str | None = None  # A worker that exits by itself gives the relays its own reason.
+
+    def note_exit(code: int) -> None:
+        nonlocal killed
+        killed = f"it was killed by signal {-code}" if code < 0 else None
+
     def command() -> list[str]:
-        announce(load_cluster(config), node)
+        announce(load_cluster(config), node, killed)
         return role.command()
 
     return replace(
-        role, command=command, say_goodbye=lambda: say_goodbye(load_cluster(config), node)
+        role,
+        command=command,
+        note_exit=note_exit,
+        say_goodbye=lambda: say_goodbye(load_cluster(config), node),
     )
 
 

@@ -34,6 +34,10 @@ class Role:
     say_goodbye: Callable[[], None] = lambda: None  # for it, if it is stopped while it is not up
 
 
+class Hopeless(BadConfig):
+    """No role can start, and each has logged its own reason."""
+
+
 class Supervisor:
     def __init__(self, roles: Sequence[Role], processes: Processes) -> None:
         self._roles, self._processes = roles, processes
@@ -56,7 +60,7 @@ class Supervisor:
             if len(self._hopeless) == len(self._roles) or not all(t.is_alive() for t in threads):
                 self._stop(signal.SIGTERM)
                 names = ", ".join(role.name for role in self._roles)
-                raise BadConfig(f"can't run {names}: the lines above say why")
+                raise Hopeless(f"can't run {names}: the lines above say why")
         down = [role for role in self._roles if role.name not in self._up]
         self._stop(received)
         for role in down if received != RESTART_SIGNAL else ():

@@ -30,6 +30,7 @@ class Roster:
         self.listed = {node.name: node.address for node in listed}
         rows = [row for call in calls for row in call.rows]
         self.rows = _by_name(rows)
+        self._failures = _failures(rows)
         self._witnessed = {*self.listed, *(it.condition.name for it in rows if not it.is_hearsay)}
         self.addresses = self.listed | {name: row.address for name, row in self.rows.items()}
         self._relays_are_new = bool(calls) and all(call.running_s < JOINING_S for call in calls)
@@ -79,6 +80,9 @@ class Roster:
             if report.last_state == RESTARTING:
                 silence += ", and not back from a restart"
             report.reason = f"silent {silence}" + (f": {said}" if said else "")
+        is_out = condition.state == RESTARTING or report.state in ("starting", "unreachable")
+        if is_out and (failure := self._failures.get(name)):
+            report.reason = f"it last failed with: {failure}; {report.reason or report.state}"
         if not isinstance(said, Condition) and condition.name not in self._witnessed:
             report.is_hearsay = True
             report.reason = f"by hearsay, {report.reason or report.state}"
@@ -101,6 +105,13 @@ def _by_name(rows: list[Row]) -> dict[str, Row]:
     counts = Counter(name for name, _ in present)
     twins = {f"{name}@{at}": row for (name, at), row in present.items() if counts[name] > 1}
     return {name: row for name, row in named.items() if counts[name] < 2} | twins
+
+
+def _failures(rows: list[Row]) -> dict[str, str | None]:
+    """Finds why each worker last failed, unless it has since served, perhaps at another relay."""
+    telling = (it for it in rows if it.failure or it.condition.state == "serving")
+    oldest_first = sorted(telling, key=lambda it: (-it.silent_s, bool(it.failure)))
+    return {row.condition.name: row.failure for row in oldest_first}
 
 
 def _has_left(row: Row) -> bool:

@@ -118,6 +118,7 @@ class Row(_Record, frozen=True):
     slowest: Text | None  # the stage that most of that went on
     is_hearsay: bool = False  # This relay has only another's word that there is such a worker.
     has_namesake: bool = False  # Another worker of its name has run at the same time.
+    failure: Text | None = None  # why its last process ended, until another one serves
 
 
 class RegistryReport(_Record, frozen=True):

@@ -78,6 +78,7 @@ class _Entry:
     starting_s: float = 0.0  # since it last served, over all of its crashes
     asked_at_s: float = 0.0
     questions: int = 0  # that the relay is holding
+    failure: str | None = None  # why its last process ended, until another one serves
 
     @property
     def silent_s(self) -> float:
@@ -90,6 +91,13 @@ class _Entry:
     @property
     def is_connected(self) -> bool:
         return self.silent_s < SILENT_S and self.condition.connected_s > 0 and not self.is_leaving
+
+    def note_failure(self, said: Condition) -> None:
+        """Keeps a fatal reason through the next start, which may well end in the same way."""
+        if said.state == RESTARTING:
+            self.failure = said.reason or self.failure
+        elif said.state in ("serving", "stopped"):
+            self.failure = None
 
     def ended_s(self, since_s: float = 0.0) -> dict[str, float]:
         """When each stage of its version ended, counted from `since_s` on the relay's clock."""
@@ -225,6 +233,9 @@ class WorkerRegistry:
             leads_elsewhere = said.part and said.is_first and address not in (None, key[1])
             return is_meant(key) and may_speak_for(said.replica) and not leads_elsewhere
 
+        for key, entry in self._entries.items():
+            if may_replace(key, entry.condition):
+                entry.note_failure(condition)
         if not may_run:
             self._claims.drop(condition.name, address, may_speak_for)
         elif any(
@@ -333,6 +344,7 @@ class WorkerRegistry:
         was_out = entry.condition.state in ("starting", RESTARTING)
         entry.starting_s = entry.starting_s + gap_s if is_owed and was_out else 0.0
         entry.condition, entry.asked_at_s = condition, now
+        entry.note_failure(condition)
         entry.connected_at_s = now - condition.connected_s - 1  # It has rounded down.
         if is_new:
             entry.report, entry.reported_at_s = report, now
@@ -459,7 +471,8 @@ class WorkerRegistry:
         # A worker that keeps crashing as it starts must not seem to have only just joined.
         connected_s = max(entry.condition.connected_s, int(entry.starting_s))
         condition = replace(entry.condition, connected_s=connected_s)
-        return Row(condition, entry.address, int(entry.silent_s), took_s, slowest)
+        row = Row(condition, entry.address, int(entry.silent_s), took_s, slowest)
+        return replace(row, failure=entry.failure)
 
     # The versions.
 
@@ -531,4 +544,4 @@ def _stopped(condition: Condition) -> Condition:
 
 def _bare(row: Row) -> Row:
     """Without its free texts. All that will be said of a silent worker is that it is silent."""
-    return replace(row, condition=replace(row.condition, reason=None), slowest=None)
+    return replace(row, condition=replace(row.condition, reason=None), slowest=None, failure=None)
