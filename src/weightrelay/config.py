@@ -96,6 +96,8 @@ class BucketSettings(_Section, frozen=True):
     # For a server that isn't Amazon's. Credentials come from the stores' environment.
     endpoint: Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s@]+\Z")] | None = None
     region: Name | None = None
+    # Whether `endpoint` has the bucket's name in its host, for a server that takes it in no path.
+    virtual_hosted: bool | None = None
 
     @property
     def place(self) -> str:

@@ -307,12 +307,9 @@ class LocalCluster:
                 f"{name} needs {self.address(name)}, which is in use: stop what listens there"
             )
         command = self._etcd_command(name) if name in self._members else self.node_command(name)
-        self._run(
-            name,
-            [*command, *options],
-            self._cpus.get(name),
-            etcd.environment() | (s3.CREDENTIALS if self._s3 else {}),
-        )
+        variables = etcd.direct_environment() if name in self._members else etcd.environment()
+        variables |= s3.CREDENTIALS if self._s3 else {}
+        self._run(name, [*command, *options], self._cpus.get(name), variables)
 
     def _run(
         self,

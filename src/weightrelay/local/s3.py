@@ -14,6 +14,7 @@ from pathlib import Path
 
 from weightrelay.config import BucketSettings
 from weightrelay.errors import BadConfig
+from weightrelay.storage.bucket_options import client_options, s3_config
 
 _NAME = "weightrelay"
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": _NAME, "AWS_SECRET_ACCESS_KEY": _NAME}
@@ -34,7 +35,9 @@ class Server:
 
     @property
     def bucket(self) -> BucketSettings:
-        return BucketSettings(url=f"s3://{_NAME}", endpoint=f"http://{self.address}")
+        return BucketSettings(
+            url=f"s3://{_NAME}", endpoint=f"http://{self.address}", virtual_hosted=False
+        )
 
     def command(self, data_dir: Path) -> list[str]:
         data_dir.mkdir(parents=True, exist_ok=True)
@@ -69,10 +72,10 @@ class Server:
 
         store = S3Store(
             _NAME,
-            endpoint=f"http://{self.address}",
+            config=s3_config(self.bucket),
             access_key_id=_NAME,
             secret_access_key=_NAME,
-            client_options={"allow_http": True},
+            client_options=client_options(self.bucket),
             retry_config={"max_retries": 0},
         )
         try:

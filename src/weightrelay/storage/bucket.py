@@ -25,6 +25,7 @@ from weightrelay.protocol.log import LogState
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
 from weightrelay.storage.blobs import MANIFEST, BlobStore, items_named, key_of
+from weightrelay.storage.bucket_options import client_options, s3_config
 from weightrelay.storage.checks import is_misnamed
 
 # A request that hangs must leave `publish` the time to try it again.
@@ -57,8 +58,6 @@ class Bucket:
         assert cluster.bucket is not None
         self.cluster_name = cluster.cluster
         self.url = f"{cluster.bucket.url.rstrip('/')}/{cluster.cluster}"
-        given = {"endpoint": cluster.bucket.endpoint, "region": cluster.bucket.region}
-        config: Any = {key: value for key, value in given.items() if value}
         name, _, prefix = self.url.removeprefix("s3://").partition("/")
         self.timeout_s = cluster.settings.publish_timeout_s * _TIMEOUT_SHARE
         timeout = timedelta(seconds=self.timeout_s)
@@ -66,8 +65,8 @@ class Bucket:
             self._store = S3Store(
                 name,
                 prefix=prefix,
-                config=config,
-                client_options={"timeout": timeout, "allow_http": cluster.bucket.is_plaintext},
+                config=s3_config(cluster.bucket),
+                client_options=client_options(cluster.bucket) | {"timeout": timeout},
                 retry_config={"max_retries": 2, "retry_timeout": timeout / 2},
             )
 

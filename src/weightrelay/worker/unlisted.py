@@ -9,6 +9,7 @@ import msgspec
 
 from weightrelay.config import Cluster, WorkerNode, join_address, split_address
 from weightrelay.errors import BadConfig
+from weightrelay.runtime.logging import logger
 
 NAME_VARIABLE = "WEIGHTRELAY_NAME"
 
@@ -50,7 +51,18 @@ def find_worker(
     except msgspec.ValidationError as error:
         raise BadConfig(f"fix --name or --address, or --replica: {error}") from None
     node.check()
+    if listed:
+        _warn_of_variables(listed, node)
     return node
+
+
+def _warn_of_variables(listed: WorkerNode, node: WorkerNode) -> None:
+    """A variable stands for an option, but the operator may not know that it is set."""
+    for field in ("region", "address", "replica", "part", "tensors"):
+        variable, value = f"WEIGHTRELAY_{field.upper()}", getattr(node, field)
+        if os.environ.get(variable) and value != getattr(listed, field):
+            text = "%s is set, and %s goes by the %s %s, which cluster.toml doesn't give it"
+            logger.warning(text, variable, node.name, field, value)
 
 
 def _place(
