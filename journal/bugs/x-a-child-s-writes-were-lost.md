@@ -8,7 +8,7 @@
 
 **Fix.** There the kernel makes the copies, by `MADV_POPULATE_WRITE`, which can't race. The child still maps the file then, [until that is deleted](x-a-child-kept-a-deleted-buffer.md).
 
-**What is left.** Linux before 5.14 copies as before. So does the process that leaves the block, whose other threads must not write just then.
+**Since then** the child [copies at the fork](x-a-child-kept-a-deleted-buffer.md) instead. The other threads of the process that leaves the block must still not write just then.
 
 **Test.** `test_a_forked_child_loses_no_write_to_its_copy_or_to_a_smaller_model`.
 

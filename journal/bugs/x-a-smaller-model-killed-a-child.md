@@ -8,6 +8,8 @@
 
 **Fix.** The torch mapping has its own lock again. The scripts of both bugs then behaved.
 
-**Test.** `test_a_pin_s_torch_tensors_keep_its_file_from_shrinking`.
+**Since then** a child's copies [are not in that mapping](x-a-child-kept-a-deleted-buffer.md), and the lock is gone.
+
+**Test.** `test_no_write_is_lost_as_a_child_lets_go_of_a_deleted_file`.
 
 **Cost.** One `flock` for each pin that uses `torch_tensors`.

@@ -1,14 +1,12 @@
 """A program opens or maps a pin's file by itself, and keeps that after the block."""
 
 import contextlib
-import ctypes
 import mmap
 import os
 import subprocess
 import sys
 from pathlib import Path
 from types import SimpleNamespace
-from typing import Any
 
 import numpy as np
 import pytest
@@ -20,9 +18,10 @@ from tests.waiting import wait_until
 from weightrelay.config import Settings
 from weightrelay.worker import handles, views
 from weightrelay.worker.loans import Loans
-from weightrelay.worker.mapping import MappedFile, is_reserved
+from weightrelay.worker.mapping import is_reserved
 
 WORKER, PATIENT = "us-worker-1", Settings(cutoff_s=6.0)
+ONE_THREAD = os.environ | {"OMP_NUM_THREADS": "1"}  # OpenMP's threads don't survive a fork.
 
 
 def mapped(path: Path, access: int = mmap.ACCESS_READ, offset: int = 0) -> mmap.mmap:
@@ -282,50 +281,66 @@ def test_a_forked_child_loses_no_write_to_its_copy_or_to_a_smaller_model(launch:
             assert reader.communicate(b"\n")[0] == b"0\n"
 
 
-def test_a_pin_s_torch_tensors_keep_its_file_from_shrinking(launch: Launch) -> None:
-    """A child's copies of them would go with the pages, whatever became of its other tensors."""
+_WRITE_AT_EVERY_COPY = """import ctypes, multiprocessing, sys, threading, time, weightrelay
+from weightrelay.worker import views
+parent, child = multiprocessing.Pipe()
+move, own, count = ctypes.memmove, [], 0
+
+def overtaken(*places):
+    '''The child writes at the worst time: between a background copy and its taking effect.'''
+    global count
+    move(*places)
+    if threading.current_thread() is not threading.main_thread():
+        count += 1
+        for tensor in own:
+            tensor.add_(1)
+
+def keep():
+    own.extend([inherited, weights.torch_tensors["b"]])
+    child.send("asked")
+    child.recv()
+    while sys.argv[3] == "room" and weights._path.stem in open("/proc/self/maps").read():
+        time.sleep(0.05)
+    right = [bool((it == start + count).all()) for it, start in zip(own, (6, 1))]
+    child.send(f"{right} {read_only.max()}")
+
+ctypes.memmove = overtaken
+if sys.argv[3] == "no room":
+    views._LARGE_BYTES, views._free_bytes = 0, lambda: 0
+with weightrelay.attach(*sys.argv[1:3]).pin() as weights:
+    inherited, read_only = weights.torch_tensors["a"].add_(5), weights.tensors["c"]
+    multiprocessing.get_context("fork").Process(target=keep, daemon=True).start()
+    parent.recv()
+    del inherited, read_only
+print("left", flush=True)
+sys.stdin.read()
+parent.send("read")
+print(parent.recv())
+"""
+
+
+@pytest.mark.parametrize("memory", ["room", "no room"])
+def test_no_write_is_lost_as_a_child_lets_go_of_a_deleted_file(launch: Launch, memory: str) -> None:
+    """With no room for its copies the child keeps the file, and still loses no write."""
     pytest.importorskip("torch")
     local = launch(settings=PATIENT)
+    command = [sys.executable, "-c", _WRITE_AT_EVERY_COPY, str(local.config_path), WORKER, memory]
+    folder, pipe = local.cluster.shm_dir(WORKER), subprocess.PIPE
+
+    def publish(number: int, size: int) -> None:
+        model = {name: np.full(size, number, np.float32) for name in "abc"}
+        local.wait_for_version(publisher.publish(model, new_layout=True).number)
+
     with weightrelay.Publisher(local.config_path) as publisher:
-        local.wait_for_version(publisher.publish({"a": np.ones(1000, np.float32)}).number)
-
-    def locks() -> int:
-        lines = Path("/proc/locks").read_text().splitlines()
-        inode = weights._path.stat().st_ino
-        return sum(
-            "FLOCK" in it and f" {os.getpid()} " in it and f":{inode} " in it for it in lines
-        )
-
-    with weightrelay.attach(local.config_path, WORKER).pin() as weights:
-        assert weights.tensors["a"].all()
-        before = locks()
-        assert weights.torch_tensors["a"].all() and locks() == before + 1
-
-
-def copied_under_writes(path: Path) -> MappedFile:
-    path.write_bytes(b"a" * 200_000)
-    file = MappedFile.open_private(path)
-    file.copy_under_writes(*file.uncopied([range(400)]))
-    return file
-
-
-def test_a_child_s_copy_lets_go_of_a_deleted_file(tmp_path: Path) -> None:
-    file = copied_under_writes(path := tmp_path / "buffer")
-    file.release()
-    assert str(path) not in Path("/proc/self/maps").read_text()
-    assert bytes(file.view[:400]) == b"a" * 400
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pages are copied, then swapped")
-def test_no_write_is_lost_as_a_child_lets_go_of_a_deleted_file(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    file, move = copied_under_writes(tmp_path / "buffer"), ctypes.memmove
-
-    def overtaken(*places: Any) -> None:
-        move(*places)
-        file.view[:1] = b"b"
-
-    monkeypatch.setattr(ctypes, "memmove", overtaken)
-    file.release()
-    assert bytes(file.view[:1]) == b"b"
+        publish(1, 30_000)
+        with subprocess.Popen(
+            command, stdin=pipe, stdout=pipe, text=True, env=ONE_THREAD
+        ) as reader:
+            assert reader.stdout and reader.stdout.readline() == "left\n"
+            if memory == "room":
+                wait_until(
+                    lambda: not any(map(is_reserved, folder.glob("*.safetensors"))), "a copy"
+                )
+            for number in (2, 3):
+                publish(number, 1000)
+            assert reader.communicate(timeout=120)[0] == "[True, True] 1.0\n"

@@ -81,7 +81,7 @@ class Weights:
         self.tensors: Tensors = self._views[0]  # read-only views of that file
         self._folder = path.with_suffix("")
         self._file_names = grant.file_names
-        self._header, self._link = buffer.header, link
+        self._header, self._link, self._owner = buffer.header, link, os.getpid()
         buffer.pins[link] = self._views
 
     @cached_property
@@ -99,8 +99,10 @@ class Weights:
         """
         self._check_is_pinned()
         with self._opening():
-            file = MappedFile.open_private(self._path, keeps_size=True)
+            file = MappedFile.open_private(self._path)
         views = Views(file, self._header, as_torch)
+        if os.getpid() != self._owner:
+            views.detach()
         self._views.append(views)
         return views
 
@@ -214,12 +216,16 @@ class _MappedBuffers:
         finally:
             with self._lock:
                 views = buffer.pins.pop(link)
-            for private in views[1:]:
-                private.file.release()
-                with self._lock:
-                    if not self._needs_thread:
-                        self._start_thread()
-                    self._copies.append(Copies([private]))
+            self._release_private(views)
+
+    def _release_private(self, views: list[Views]) -> None:
+        """Unmaps a pin's private mappings, and frees their copies as the program drops them."""
+        for private in views[1:]:
+            private.file.release()
+            with self._lock:
+                if not self._needs_thread:
+                    self._start_thread()
+                self._copies.append(Copies([private]))
 
     def end_views(
         self, buffer: _MappedBuffer, version: int, link: socket.socket, is_reserved: bool = False
@@ -228,6 +234,10 @@ class _MappedBuffers:
         is reserved for a forked child, which goes on working meanwhile."""
         for each in (views := buffer.pins[link]):
             each.close()
+        if is_reserved and any(it.exposed() for it in views[1:]):
+            raise NoSpace(
+                "it had no room to copy them before it could write, and now it is too late"
+            )
         if views[0].is_in_use:
             with self._lock:  # First, or a pin on a later version might be given this mapping.
                 buffer.copied_version = version
@@ -235,7 +245,9 @@ class _MappedBuffers:
         if any(each.is_in_use for each in views):
             with buffer.copying:
                 if is_reserved or not _has_ended(link):
-                    copy_what_is_kept(views, may_be_written=is_reserved)
+                    copy_what_is_kept(views)
+        if is_reserved:
+            self._release_private(views)
 
     def _newest(self) -> dict[Path, _MappedBuffer]:
         return {buffer.path: buffer for buffer in self._buffers}
@@ -325,6 +337,7 @@ class Attachment:
                 path=lambda: weights.path,
                 has_ended=partial(_has_ended, link),
                 revoke=partial(link.shutdown, socket.SHUT_RD),
+                writable=lambda: weights._views[1:],
                 copy_tensors=partial(
                     _mapped_buffers.end_views, buffer, grant.version, link, is_reserved=True
                 ),

@@ -1,22 +1,24 @@
 """A process that is forked inside a pin has the pin's tensors, and may outlive its block.
 
-Copying them at the fork would be wasted on a child that ends in time. So the child inherits a
-mapping of the pin's own file, for which the worker reserves the buffer (see `loans`). Once the pin
-has ended, a thread in the child copies the tensors that it still has, and gives that mapping up.
-See journal/bugs/x-a-fork-inside-a-pin.md.
+The child inherits a mapping of the pin's own file, for which the worker reserves the buffer (see
+`loans`). It copies its writable tensors at the fork, when it has no other thread that could write.
+Once the pin has ended, a thread copies the read-only ones that the child still has, and gives that
+mapping up. See journal/bugs/x-a-child-kept-a-deleted-buffer.md.
 """
 
 import contextlib
 import fcntl
+import gc
 import os
 import select
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from weightrelay.errors import NoSpace, PinRevoked
 from weightrelay.worker.mapping import MappedFile
+from weightrelay.worker.views import Views
 
 _LOOK_S = 0.1
 _LOOK_FOR_ROOM_S = 10.0  # Each look collects garbage.
@@ -27,7 +29,8 @@ class OpenPin:
     path: Callable[[], Path]  # of the pin's own file
     has_ended: Callable[[], bool]
     revoke: Callable[[], None]
-    copy_tensors: Callable[[], None]
+    writable: Callable[[], list[Views]]
+    copy_tensors: Callable[[], None]  # Raises NoSpace while the child still needs the buffer.
     reservation: MappedFile | None = None  # in a child, and in its parent during the fork
     has_forked: bool = False
 
@@ -50,19 +53,22 @@ class OpenPin:
             select.select([], [], [], _LOOK_S)  # Under libfaketime, `time.sleep` raises.
         while self.reservation:
             try:
-                # Siblings take turns, or all would count on the same free memory.
-                with Path(__file__).open("rb") as turn:
-                    fcntl.flock(turn, fcntl.LOCK_EX)
-                    self._copy_and_release(turn.fileno())
+                with _turn_to_copy(), _lock:
+                    if self.reservation:
+                        self.copy_tensors()
+                        self.close()
             except NoSpace:
+                gc.collect()  # The tensors that it has dropped may be in a cycle.
                 select.select([], [], [], _LOOK_FOR_ROOM_S)
 
-    def _copy_and_release(self, turn: int) -> None:
+
+@contextlib.contextmanager
+def _turn_to_copy() -> Iterator[None]:
+    """Makes siblings take turns, or all would count on the same free memory."""
+    with Path(__file__).open("rb") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
         try:
-            with _lock:
-                if self.reservation:
-                    self.copy_tensors()
-                    self.close()
+            yield
         finally:
             fcntl.flock(turn, fcntl.LOCK_UN)  # A child of its own may share the descriptor.
 
@@ -92,6 +98,9 @@ def _in_parent() -> None:
 
 def _in_child() -> None:
     _made_for_fork.clear()
+    for views in (it for pin in _pins if pin.reservation for it in pin.writable()):
+        with _turn_to_copy() if views.exposed() else contextlib.nullcontext():
+            views.detach()
     for pin in _pins:
         threading.Thread(target=pin.outlive, name="weightrelay-fork", daemon=True).start()
     _lock.release()

@@ -79,7 +79,6 @@ class MappedFile:
         self._is_taken = bytearray(-(-self._size_bytes // _SLICE_BYTES))  # for each slice
         self._kept_bytes = 0  # of the spare that it was made out of
         self._is_copied = bytearray(-(-self._length_bytes // _BLOCK_BYTES))  # for each block
-        self._still_of_the_file: list[range] = []  # copied, but in a mapping of the file
         self._is_private = bool(sharing & mmap.MAP_PRIVATE)
         self._map(mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0), sharing, fd)
         # It owns the addresses, so they stay ours for as long as this object exists.
@@ -95,13 +94,10 @@ class MappedFile:
             return cls(file.fileno(), writable=False)
 
     @classmethod
-    def open_private(cls, path: Path, *, keeps_size: bool = False) -> "MappedFile":
+    def open_private(cls, path: Path) -> "MappedFile":
         """It shows the file as that changes, except for pages that are written through it. Those
-        become copies, until `drop_pages`, or the file shrinks, which `keeps_size` prevents."""
+        become copies, until `drop_pages`, or the file shrinks."""
         with path.open("rb") as file:
-            if keeps_size:
-                with contextlib.suppress(BlockingIOError):  # It is going, and no pin holds it.
-                    fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
             return cls(file.fileno(), writable=True, sharing=mmap.MAP_PRIVATE | _MAP_NORESERVE)
 
     @classmethod
@@ -197,25 +193,10 @@ class MappedFile:
 
     def copy_in_place(self, run: range) -> None:
         """One of `uncopied`. Its views keep their bytes from now on, whatever becomes of the file.
-        Other threads may read them meanwhile."""
+        Other threads may read them meanwhile, but a write that comes just then would be lost."""
         at, size_bytes = self._address + run.start, len(run)
         with replacing_pages(range(at, at + size_bytes), self._protection_without_file) as copy:
             ctypes.memmove(copy, at, size_bytes)
-        self._note_copied(run)
-
-    def copy_under_writes(self, run: range) -> None:
-        """As `copy_in_place`, but other threads may write too, as the kernel copies each page in
-        one step. But a private mapping then keeps the whole file's memory, until `release`."""
-        if not (self._is_private and _CAN_POPULATE):
-            return self.copy_in_place(run)
-        for start in run[::_SLICE_BYTES]:
-            size_bytes = min(_SLICE_BYTES, run.stop - start)
-            if _libc.madvise(self._address + start, size_bytes, _POPULATE_WRITE):
-                raise MemoryError
-        self._still_of_the_file.append(run)
-        return self._note_copied(run)
-
-    def _note_copied(self, run: range) -> None:
         first, stop = run.start // _BLOCK_BYTES, -(-run.stop // _BLOCK_BYTES)
         self._is_copied[first:stop] = b"\1" * (stop - first)
 
@@ -233,9 +214,6 @@ class MappedFile:
 
     def release(self) -> None:
         """Unmaps the file. Any view that is left reads zeros from now on, unless it was copied."""
-        with contextlib.suppress(MemoryError):
-            while self._still_of_the_file:
-                self.copy_in_place(self._still_of_the_file.pop())
         self.drop_pages()
         for run in self.uncopied([range(self._length_bytes)]):
             self._map(self._protection_without_file, _BLANK, -1, run)

@@ -4,10 +4,15 @@ They view a buffer that the worker will write again, and a view can't be recalle
 when it is asked for, and watched by a weak reference. As the pin ends, the pages under those that
 are still alive become the program's own copies, at the same addresses. A program that keeps none
 copies nothing. See journal/bugs/w43-arrays-that-outlive-a-pin.md.
+
+That copy would lose a write that came meanwhile, and a forked child can't know when its parent's
+pin ends. So a child's writable tensors are copied before it can write to them: see `Views.detach`.
 """
 
+import contextlib
 import gc
 import re
+import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -22,6 +27,7 @@ from weightrelay.weights.layout import Tensor
 from weightrelay.worker.mapping import MappedFile
 
 _LARGE_BYTES = 64 << 20  # Copying less is quicker than looking for garbage, and for room.
+_STEP_BYTES = 16 << 20  # Each copy may become a mapping of its own, and a process has 65,530.
 
 
 class Views(Mapping[str, Any]):
@@ -31,6 +37,8 @@ class Views(Mapping[str, Any]):
         self.file = file
         self._layout, self._start_bytes, self._make = header.layout, len(header.encoded), make
         self._is_closed = False
+        self._detaching: threading.Lock | None = None  # set while each new view is to be a copy
+        self._detached_bytes = 0
         # Whatever is derived from a view refers to its array here. The id tells twins apart.
         self._lent = weakref.WeakValueDictionary[tuple[range, int], Any]()
 
@@ -42,6 +50,9 @@ class Views(Mapping[str, Any]):
         self._lent[place, id(flat)] = flat
         if self._is_closed:  # Only now, since another thread may be closing it.
             raise PinRevoked(f"the pin has ended: ask for {name!r} inside its block")
+        if lock := self._detaching:
+            with lock:
+                self._detach_place(place)
         return self._make(tensor, flat.data)
 
     def __contains__(self, name: object) -> bool:
@@ -55,6 +66,34 @@ class Views(Mapping[str, Any]):
 
     def close(self) -> None:
         self._is_closed = True
+
+    def detach(self) -> None:
+        """Copies the tensors that are in use, and from now on each one before it is handed out.
+
+        Call it in a forked child while no other thread can have them. Once there is no room for
+        a copy, none is made any more, and the remaining tensors stay `exposed`.
+        """
+        self._detaching = None
+        with contextlib.suppress(NoSpace):
+            copy_what_is_kept([self])
+            self._detaching = threading.Lock()
+
+    def _detach_place(self, place: range) -> None:
+        start, stop = (
+            place.start // _STEP_BYTES * _STEP_BYTES,
+            place.stop + -place.stop % _STEP_BYTES,
+        )
+        runs = self.file.uncopied([range(start, min(stop, len(self.file.view)))])
+        if not (runs and self._detaching):
+            return
+        self._detached_bytes += sum(map(len, runs))
+        try:
+            if not _has_room_for(self._detached_bytes):
+                raise MemoryError
+            for run in runs:
+                self.file.copy_in_place(run)
+        except MemoryError:
+            self._detaching = None
 
     @property
     def is_in_use(self) -> bool:
@@ -83,7 +122,7 @@ class Copies:
         return bool(places)
 
 
-def copy_what_is_kept(views: Sequence[Views], may_be_written: bool = False) -> None:
+def copy_what_is_kept(views: Sequence[Views]) -> None:
     """While the pin still holds. Raises NoSpace where a copy might get a process killed."""
 
     def size_bytes() -> int:
@@ -93,7 +132,7 @@ def copy_what_is_kept(views: Sequence[Views], may_be_written: bool = False) -> N
         check_room(size_bytes)
         for it in views:
             for run in it.exposed():
-                (it.file.copy_under_writes if may_be_written else it.file.copy_in_place)(run)
+                it.file.copy_in_place(run)
     except (MemoryError, OSError):
         raise NoSpace(
             f"tensors of {size_bytes() // 10**6:,} MB outlive their pin, and there is no room to"
@@ -105,8 +144,12 @@ def check_room(size_bytes: Callable[[], int]) -> None:
     """For a copy of what is not garbage. Raises MemoryError."""
     if size_bytes() > _LARGE_BYTES:
         gc.collect()
-        if size_bytes() > max(_free_bytes() / 2, _LARGE_BYTES):
+        if not _has_room_for(size_bytes()):
             raise MemoryError
+
+
+def _has_room_for(size_bytes: int) -> bool:
+    return size_bytes <= _LARGE_BYTES or size_bytes <= _free_bytes() / 2
 
 
 def _free_bytes() -> int:
