@@ -12,7 +12,7 @@ import sys
 import threading
 from collections.abc import Iterator
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
 import uvloop
@@ -30,6 +30,7 @@ from weightrelay.net.pump import Connection
 from weightrelay.net.transport import CHANNEL_PREAMBLE, HANDSHAKE_S, listening
 from weightrelay.protocol.announcements import Block, ItemSet, Ping, Request
 from weightrelay.release import PROTOCOL
+from weightrelay.transfer.tcp import Counts
 from weightrelay.transfer.uploader import Uploader, in_blocks
 
 HEAD_BYTES, BODY_BYTES = 40_000, 100_000
@@ -95,6 +96,28 @@ def test_a_message_sent_ahead_waits_for_three_frames_of_a_piece_at_most() -> Non
             while b"heartbeat" not in arrived:
                 arrived += bare.recv(1000)
             assert len(arrived) < 4 * FRAME_BYTES
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("info_bytes", [104, 232])
+def test_the_pump_counts_where_the_kernel_does_not(tmp_path: Path, info_bytes: int) -> None:
+    """gVisor answers TCP_INFO with zeros for its counts of bytes. A reply may also be short."""
+
+    def zeros(_socket: object, _level: int, _option: int, most_bytes: int) -> bytes:
+        return bytes(min(info_bytes, most_bytes))
+
+    async def scenario() -> None:
+        async with real(tmp_path) as ends:
+            sending = ends.server.send([block(0, DATA_BYTES)])
+            await asyncio.gather(sending, ends.client.receive(Batch))
+            with patch.object(socket.socket, "getsockopt", zeros):
+                arrived_bytes = ends.client.arrived_bytes()
+                assert DATA_BYTES < arrived_bytes < 1.01 * DATA_BYTES
+                assert Counts.of(ends.client.sockets).received_bytes == arrived_bytes
+                while ends.server.delivered_bytes() < arrived_bytes:
+                    await asyncio.sleep(0.01)
+                assert ends.server.delivered_bytes() == arrived_bytes
 
     uvloop.run(scenario())
 

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from weightrelay.errors import Corrupt, Unavailable
-from weightrelay.net.pump import Connection
+from weightrelay.net.pump import Connection, moved_bytes
 from weightrelay.net.transport import use_bbr
 from weightrelay.protocol import messages
 from weightrelay.runtime.clock import now_s
@@ -138,7 +138,9 @@ class Channel:
         if (plain := self._connection.socket).fileno() < 0:
             return 0, 0
         info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTE_COUNTS.size)
-        return _BYTE_COUNTS.unpack(info)
+        counts = _BYTE_COUNTS.unpack(info.ljust(_BYTE_COUNTS.size, b"\0"))
+        # A channel begins with a greeting, so zeros mean that this kernel doesn't count.
+        return counts if any(counts) else moved_bytes(plain)
 
 
 def _has_data(message: object) -> bool:

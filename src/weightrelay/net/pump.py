@@ -136,6 +136,16 @@ class Connection:
             self.on_news()
 
 
+def moved_bytes(plain: socket.socket) -> tuple[int, int]:
+    """Returns how much this loop's pump has written to a socket, and how much it has read from it.
+
+    These stand in for the kernel's counts under gVisor, whose TCP_INFO leaves them at zero. They
+    differ from the kernel's by what waits in the socket's buffers.
+    """
+    connection = _PUMPS[asyncio.get_running_loop()].connections[plain.fileno()]
+    return connection._native.moved_bytes()
+
+
 def _close_inherited_sockets() -> None:
     """A trainer's forked children would keep its connections open after it has closed them."""
     while _PUMPS:

@@ -8,6 +8,7 @@ from operator import sub
 from pathlib import Path
 from typing import NamedTuple
 
+from weightrelay.net.pump import moved_bytes
 from weightrelay.runtime.logging import logger
 
 BUFFER_BYTES = 128 << 20  # what docs/configuration.md asks for
@@ -32,7 +33,8 @@ class Counts(NamedTuple):
             with contextlib.suppress(OSError, ValueError):  # It may just have been closed.
                 info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size)
                 packet_bytes, packets, *rest = _INFO.unpack(info.ljust(_INFO.size, b"\0"))
-                rows.append((packet_bytes * packets, *rest))
+                # A channel begins with a greeting, so zero means that this kernel doesn't count.
+                rows.append((packet_bytes * packets or moved_bytes(plain)[1], *rest))
         return cls(*map(sum, zip(*rows, strict=True)))
 
     def since(self, earlier: "Counts") -> "Counts":

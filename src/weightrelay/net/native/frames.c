@@ -135,6 +135,7 @@ Ending frames_read(Connection *it, char *scratch) {
         size_t wanted = least(SMALL_READ_BYTES + it->body.size - it->body_bytes, BATCH_BYTES);
         ssize_t got = recv(it->fd, scratch, wanted, MSG_DONTWAIT);
         if (got <= 0) return got < 0 && must_wait() ? OPEN : LOST;
+        it->read_bytes += got;
         if (it->pump->openssl.BIO_write(it->incoming, scratch, got) != got) return NO_MEMORY;
         Ending ending = parse(it, &has_window);
         if (ending || (size_t)got < wanted) return ending;
@@ -215,6 +216,7 @@ Ending frames_write(Connection *it, char *scratch, bool *is_blocked) {
         if (sent <= 0) break;
         openssl->BIO_read(it->outgoing, scratch, sent); /* It has no other way to drop them. */
         it->recent_bytes += sent;
+        it->written_bytes += sent;
     }
     *is_blocked = openssl->BIO_get_mem_data(it->outgoing, &bytes) > 0;
     return ending;

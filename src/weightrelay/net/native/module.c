@@ -153,6 +153,11 @@ static PyObject *connection_pending_bytes(ConnectionObject *self, PyObject *Py_U
     return PyLong_FromSize_t(self->connection.pending_bytes);
 }
 
+static PyObject *connection_moved_bytes(ConnectionObject *self, PyObject *Py_UNUSED(none)) {
+    unsigned long long written = self->connection.written_bytes, read = self->connection.read_bytes;
+    return Py_BuildValue("KK", written, read);
+}
+
 static PyObject *connection_while_paused(ConnectionObject *self, PyObject *work) {
     if (!is_attached(self)) return raise_ending(LOST);
     pump_pause(&self->connection);
@@ -273,6 +278,7 @@ static PyMethodDef connection_methods[] = {
     {"allow_bodies", (PyCFunction)connection_allow_bodies, METH_VARARGS, NULL},
     {"receive", (PyCFunction)connection_receive, METH_NOARGS, NULL},
     {"pending_bytes", (PyCFunction)connection_pending_bytes, METH_NOARGS, NULL},
+    {"moved_bytes", (PyCFunction)connection_moved_bytes, METH_NOARGS, NULL},
     {"while_paused", (PyCFunction)connection_while_paused, METH_O, NULL},
     {"detach", (PyCFunction)connection_detach, METH_NOARGS, NULL},
     {0},

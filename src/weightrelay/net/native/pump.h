@@ -75,6 +75,7 @@ typedef struct Connection {
 
     atomic_size_t most_body_bytes;
     atomic_size_t pending_bytes; /* of bodies, whole or not, that the owner has not taken */
+    atomic_ullong written_bytes, read_bytes; /* in all, to the socket and from it */
 
     /* For the thread that serves it. */
     bool is_established;
