@@ -53,6 +53,13 @@ def test_no_name_waits_for_readiness_and_no_drain_is_cut_short() -> None:
             assert grace_s > Settings().stop_timeout_s + 15
 
 
+def test_workers_are_placed_on_tainted_gpu_nodes() -> None:
+    [workers] = [it for it in WORKLOADS if it["kind"] == "DaemonSet"]
+    for workload in workers, VLLM:
+        tolerations = workload["spec"]["template"]["spec"]["tolerations"]
+        assert {"key": "nvidia.com/gpu", "operator": "Exists"} in tolerations
+
+
 def test_a_member_of_etcd_may_wait_for_the_others_for_years() -> None:
     """A restart would delete its permit, and hide it from the others while it backs off."""
     [members] = [it for it in WORKLOADS if it["metadata"]["name"] == "etcd"]

@@ -47,6 +47,11 @@ def test_only_a_worker_sees_other_users_processes_such_as_sglang() -> None:
     assert hidden == ["invisible", "invisible", "", "invisible"]
 
 
+def test_an_engine_may_lock_memory_for_infiniband() -> None:
+    for instance in "worker@us", "run@eu-workers":
+        assert settings_of(instance)["LimitMEMLOCK"] == "infinity"
+
+
 def box_of(unit: dict[str, str], host: Path) -> Box:
     state = f"/var/lib/{unit['StateDirectory']}"
     mounts: list[object] = ["--ro-bind", host / "etc", "/etc/weightrelay", "--dir", "/var/lib"]

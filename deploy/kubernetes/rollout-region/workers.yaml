@@ -17,6 +17,7 @@ spec:
     metadata: {labels: {app: worker}}
     spec:
       nodeSelector: {weightrelay/worker: "true"}
+      tolerations: [{key: nvidia.com/gpu, operator: Exists}, {key: amd.com/gpu, operator: Exists}]
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
