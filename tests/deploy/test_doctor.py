@@ -143,6 +143,7 @@ def test_nodes_that_are_down_or_of_another_cluster_are_named(
             "fail +disk .* 200.0 MB needed",
         ),
         ("mkdir data; mount -t tmpfs -r none data", NEW_WORKER, "fail +disk .* can't write"),
+        ("ulimit -n 1024", NEW_WORKER, "warn +open files +up to 1024.*\n.*ulimit -Hn"),
         ("true", [*NEW_WORKER, "--address=192.0.2.1"], "fail +address +can't listen"),
         (
             "echo 127.0.1.1 w.lab > hosts; mount --bind hosts /etc/hosts",

@@ -13,6 +13,7 @@ import typer
 from weightrelay.errors import WeightRelayError
 from weightrelay.release import RELEASE
 from weightrelay.runtime.early_signals import put_off_signals
+from weightrelay.runtime.limits import raise_limits
 
 VERBS = (
     *("up", "demo", "run", "store", "relay", "worker", "monitor", "guard"),
@@ -27,6 +28,7 @@ def main() -> None:
         put_off_signals()
     # Nothing here multiplies matrices, and a BLAS pool costs each of many processes its memory.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    raise_limits()
     app = typer.Typer(
         callback=_before_the_verb,
         add_completion=False,

@@ -123,5 +123,8 @@ class Doctor:
             yield host.check_disk(self._cluster, role, node, size_bytes)
         if isinstance(node, StoreNode):
             yield host.check_failure_domain(node)
+        if node:
+            engine = self._cluster.engine if role is Role.WORKER else None
+            yield host.check_open_files(engine.max_requests if engine else 0)
         if role in (Role.STORE, Role.RELAY):
             yield host.check_tcp()

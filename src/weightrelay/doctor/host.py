@@ -5,6 +5,7 @@ import math
 import os
 import re
 import shutil
+import socket
 from pathlib import Path
 
 from rich.filesize import decimal
@@ -12,12 +13,15 @@ from rich.filesize import decimal
 from weightrelay.config import Cluster, Node, StoreNode, split_address
 from weightrelay.doctor.findings import Finding
 from weightrelay.net.keyring import Role
+from weightrelay.net.transport import use_bbr
+from weightrelay.runtime import limits
 from weightrelay.runtime.host import PAGE_TABLE_SHARE, memory_limits
 from weightrelay.storage.disk_files import ETCD_BYTES
 from weightrelay.worker import room
 
 _LARGEST_PROCESS_BYTES = 1_000_000_000
 _MODELS_ON_DISK = 5
+_LEAST_OPEN_FILES = 4096  # A relay has a few connections for each of its region's workers.
 _TCP_BUFFER_BYTES = 128 << 20
 
 
@@ -85,23 +89,42 @@ def check_disk(cluster: Cluster, role: Role, node: Node, size_bytes: int) -> Fin
     return _room("disk", free_bytes, need_bytes, f"make room in {folder}, or set --data-root")
 
 
+def check_open_files(requests: int) -> Finding:
+    """Checks that a node has descriptors for its peers, and a worker for so many rollouts."""
+    limit = limits.open_files_limit()
+    need = max(limits.open_files_for(requests), _LEAST_OPEN_FILES)
+    if limit >= need:
+        return Finding("open files", "ok", f"up to {limit}")
+    text = f"up to {limit}, so callers will wait or be refused under load"
+    return Finding("open files", "warn", text, f"{limits.ADVICE} to {need}")
+
+
 def check_tcp() -> Finding:
-    """The settings that docs/configuration.md asks for on a fast link."""
-
-    def setting(name: str) -> list[str]:
-        return Path("/proc/sys/net/ipv4", name).read_text().split()
-
-    wanted = [
-        f"net.ipv4.{name}='{' '.join(values[:2])} {_TCP_BUFFER_BYTES}'"
-        for name in ("tcp_wmem", "tcp_rmem")
-        if int((values := setting(name))[2]) < _TCP_BUFFER_BYTES
-    ]
-    if "bbr" not in setting("tcp_allowed_congestion_control"):
-        wanted.append("net.ipv4.tcp_congestion_control=bbr")
-    if not wanted:
+    """Checks the settings that docs/configuration.md asks for on a fast link."""
+    wanted, advice = [], []
+    for name in "tcp_wmem", "tcp_rmem":
+        with contextlib.suppress(FileNotFoundError):  # A sandbox may have no such setting.
+            least, usual, most = Path("/proc/sys/net/ipv4", name).read_text().split()
+            if int(most) < _TCP_BUFFER_BYTES:
+                wanted.append(f"net.ipv4.{name}='{least} {usual} {_TCP_BUFFER_BYTES}'")
+    if wanted:
+        advice.append(f"run `sysctl {' '.join(wanted)}`, and keep that in /etc/sysctl.d")
+    if not _may_use_bbr():
+        advice.append(
+            "set net.ipv4.tcp_congestion_control=bbr on the machine itself, since a container or a"
+            " pod can't allow BBR"
+        )
+    if not advice:
         return Finding("TCP", "ok", "its settings suit a long, fast link")
-    advice = f"run `sysctl {' '.join(wanted)}`, and keep that in /etc/sysctl.d"
-    return Finding("TCP", "warn", "its settings will hold back a long link", advice)
+    return Finding("TCP", "warn", "its settings will hold back a long link", "; ".join(advice))
+
+
+def _may_use_bbr() -> bool:
+    """Asks for BBR as a node does. A container may not see the list of allowed algorithms."""
+    with socket.socket() as trial:
+        use_bbr(trial)
+        chosen = trial.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+    return chosen.startswith(b"bbr")
 
 
 def bytes_under(folder: Path) -> int:

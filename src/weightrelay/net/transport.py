@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import socket
 import weakref
@@ -14,6 +15,8 @@ import aiohappyeyeballs
 from weightrelay.config import split_address
 from weightrelay.errors import BadConfig
 from weightrelay.net.keyring import Keyring
+from weightrelay.runtime import limits
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel
 
@@ -25,6 +28,8 @@ HANDSHAKE_S = 60.0  # from the connection, and as long as asyncio gives TLS
 
 _BACKLOG = 2048
 _KEEPALIVE_S = 8
+_LOOK_FOR_DESCRIPTORS_S = 0.05
+_LOOKS_BEFORE_A_WARNING, _LOOKS_FOR_A_WARNING = 10, 200
 # What a reader that has stopped can leave waiting in the kernel, however large the send buffer.
 _UNSENT_BYTES = 2 << 20
 
@@ -100,8 +105,12 @@ async def listening(
         connection.setblocking(False)
         tasks.add(serving := asyncio.create_task(serve(connection)))
         serving.add_done_callback(tasks.discard)
+        # The kernel gives out the lowest free descriptor, so all those below this one are in use.
+        if connection.fileno() >= limits.most_files_for_callers():
+            await _wait_for_descriptors(listener)
         await asyncio.sleep(0)  # A flood of callers mustn't stop everything else.
 
+    limits.raise_open_files_limit()
     with contextlib.ExitStack() as stack:
         listeners = bind(address, stack)
         for listener in listeners:
@@ -110,6 +119,18 @@ async def listening(
             yield listeners[0].getsockname()[1]
         finally:
             await cancel(tasks)
+
+
+async def _wait_for_descriptors(listener: socket.socket) -> None:
+    """Leaves further callers in the kernel's queue, so that they can't starve the node's work."""
+    for look in itertools.count(1):
+        os.close(lowest_free := os.dup(listener.fileno()))
+        if lowest_free < limits.most_files_for_callers():
+            return
+        if look % _LOOKS_FOR_A_WARNING == _LOOKS_BEFORE_A_WARNING:
+            limit = limits.open_files_limit()
+            logger.warning("callers wait, as only %d files may be open: %s", limit, limits.ADVICE)
+        await asyncio.sleep(_LOOK_FOR_DESCRIPTORS_S)
 
 
 async def _when_readable(it: socket.socket, read: Callable[[], T]) -> T:

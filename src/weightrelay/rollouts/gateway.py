@@ -18,6 +18,7 @@ from weightrelay.errors import BadConfig, Rejected, Unavailable
 from weightrelay.net.compatibility import CLUSTER_HEADER, CLUSTER_ID_HEADER
 from weightrelay.net.transport import make_socket
 from weightrelay.rollouts.balancer import LOST_S
+from weightrelay.runtime.limits import raise_open_files_limit
 from weightrelay.runtime.threads import DaemonThread
 
 _RECHECK_S = 1.0
@@ -71,6 +72,7 @@ class Credentials:
 
 def open_session(cluster_name: str, cluster_id: str | None = None) -> aiohttp.ClientSession:
     by_id = {CLUSTER_ID_HEADER: cluster_id} if cluster_id else {}
+    raise_open_files_limit()  # Each running rollout has a connection of its own.
     return aiohttp.ClientSession(
         headers={CLUSTER_HEADER: cluster_name} | by_id,
         connector=aiohttp.TCPConnector(limit=0, socket_factory=_make_socket),

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from weightrelay.client.progress import LINES
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Cut, Missing, Rejected, Stale, Unavailable, WeightRelayError
+from weightrelay.runtime import limits
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.worker.engine import (
@@ -246,6 +247,11 @@ class Gateway:
 
         if self._request_count >= self._settings.max_requests:
             raise Unavailable(f"{self._request_count} requests are here: try another worker")
+        if self._request_count >= limits.most_requests():
+            raise Unavailable(
+                f"its limit on open files allows only {self._request_count} requests: try another"
+                f" worker, or {limits.ADVICE}"
+            )
         self._request_count += 1
         try:
             yield take
