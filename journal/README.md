@@ -106,6 +106,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [vllm-self-check](vllm-self-check.md): checking vLLM's reload against a fresh server
 - [sglang](sglang.md): a probe tells what SGLang skips or rounds
 - [sglang-reloads](sglang-reloads.md): loads that SGLang survives, in every quantized format, and the settings that it may have
+- [host-limits](host-limits.md): the limit on open files, and counters that gVisor lacks
 - [example](example.md): online RL on a small real model
 
 **Running it**
