@@ -26,6 +26,7 @@ The process's start time from `/metrics`, the count of writes to the record, and
 **A wrong guess.** We thought that the store should fail `/readyz` while it is alone. But clients take that as the sign to give up a transfer, and the last store must still give up its weights.
 So it stays ready, and `status` shows the risk from its `needs_a_second`.
 
-**Tests.** `test_a_member_that_was_resumed_from_a_recent_snapshot_is_noticed` now runs in the simulation, with real stores, relays and workers.
+**Tests.** `test_a_member_that_was_resumed_from_a_recent_snapshot_is_noticed` now runs in the simulation, with real stores, relays and workers. At cd62d906 both workers serve version 8 there, after 9 was published.
+Its first draft passed at cd62d906 too. It froze the relays, and so had not kept the commit from everyone who ran on. It now kills them.
 Two tests of an unconfirmed head used to kill two stores. They now make those two fail to save their marks, which is the remaining way to have a signed head that is not confirmed.
 The campaign's and the audit's checkers count a worker as connected only through a store that reaches a second one, and so they now require the refusal too.

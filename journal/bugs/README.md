@@ -139,6 +139,8 @@
 - [x-callback-ranks-disagree](x-callback-ranks-disagree.md): the callback's ranks disagreed about an uncertain version
 - [x-peft-names](x-peft-names.md): mixed LoRA and LLaMA-Adapter under PEFT's names
 - [x-slow-relay](x-slow-relay.md): one slow relay made its region late
+- [x-variables-moved-the-bucket](x-variables-moved-the-bucket.md): variables decided where the weights went
+- [x-a-worker-s-last-error](x-a-worker-s-last-error.md): a worker's fatal error stayed in its own log
 - [x-wait-before-tethers](x-wait-before-tethers.md): `wait` returned before a restarted store could stand alone
 - [x-busy-vllm](x-busy-vllm.md): a busy vLLM was taken for dead
 - [t13-frozen-relay](t13-frozen-relay.md): T13, in part: a frozen relay made a dense delta late

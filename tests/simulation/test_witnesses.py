@@ -227,20 +227,24 @@ def test_a_commit_is_confirmed_only_once_most_members_have_applied_it() -> None:
 
 
 def _resume_etcd_from_a_snapshot(fleet: RealFleet) -> tuple[float, list[int | None]]:
-    """The members lose a commit within seconds, and no connection to them breaks."""
+    """The members lose a commit within seconds, and no connection to them breaks. The relays are
+    down meanwhile, so that nobody who runs on has heard of it."""
     _end_the_pins(fleet)
-    world, sleepers = fleet.world, [STORES[0], *fleet.relays, *fleet.workers]
+    world, last = fleet.world, fleet.processes[STORES[0]]
     backup, began_s = fleet.log_history[-1], world.now_s
-    for name in sleepers:
-        fleet.processes[name].freezes += 1
+    last.freezes += 1
+    for relay in fleet.relays:
+        fleet.kill(relay)
     assert _publishes_within(fleet, 30)
     for name in (TRAINERS[0], *STORES[1:]):
         fleet.kill(name)
     fleet.lose_log(backup, survivors=len(MEMBERS))
-    for name in sleepers:
-        world.thaw(fleet.processes[name])
+    world.thaw(last)
+    for relay in fleet.relays:
+        fleet.start(relay)
     age_s = world.now_s - began_s
     world.run(30)
+    assert fleet.seen_by(STORES[0]) == fleet.state_in(backup)
     return age_s, _admitted(fleet)
 
 
