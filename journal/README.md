@@ -24,6 +24,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 **Publishing, and keeping it safe**
 
 - [log](log.md): the log as one record in etcd
+- [hash-chain](hash-chain.md): proving that a log descends from the one that a store knew
 - [last-store](last-store.md): when one store could vouch for the log alone
 - [lone-store](lone-store.md): why it no longer may
 - [failure-domains](failure-domains.md): stores that share a hypervisor

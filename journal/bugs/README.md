@@ -410,7 +410,7 @@
 - [x-restore-under-a-retired-key](x-restore-under-a-retired-key.md): `restore` took versions under a retired key for lost
 - [x-an-old-log-s-gaps](x-an-old-log-s-gaps.md): After an upgrade, versions were taken for numbers that a restore had skipped
 - [x-restored-from-an-old-copy](x-restored-from-an-old-copy.md): Stores followed a log that was restored from an old copy of their data, and deleted its later versions
-- [x-published-on-an-old-copy](x-published-on-an-old-copy.md): Stores followed a log that had been published on from an old copy, and deleted their own head (partly open)
+- [x-published-on-an-old-copy](x-published-on-an-old-copy.md): Stores followed a log that had been published on from an old copy, and deleted their own head
 - [x-run-exits-unannounced](x-run-exits-unannounced.md): `wait` passed a restart whose `run` exited at once
 - [j35-a-job-that-a-task-submits](j35-a-job-that-a-task-submits.md): A Slurm job that a task submitted took itself for a rank (J35)
 - [k12-a-wrapper-with-an-image](k12-a-wrapper-with-an-image.md): A wrapper that needs an image was not judged (K12)
@@ -461,6 +461,6 @@
 - [x-penalties-a-step-late](x-penalties-a-step-late.md): SGLang's penalties counted each token a step late
 - [x-sound-experts-refused](x-sound-experts-refused.md): The self-check refuses a sound model with experts, now and then (open)
 - [x-a-goodbye-from-another-port](x-a-goodbye-from-another-port.md): A second `run` on another port ended a first host's lease
-- [x-a-lagging-store-refuses-a-restore](x-a-lagging-store-refuses-a-restore.md): A store that was behind refuses the log restored from its own branch (open)
+- [x-a-lagging-store-refuses-a-restore](x-a-lagging-store-refuses-a-restore.md): A store that was behind refuses the log restored from its own branch
 - [x-a-smaller-model-killed-a-child](x-a-smaller-model-killed-a-child.md): A smaller model killed a forked child
 - [x-the-trial-s-stand-ins](x-the-trial-s-stand-ins.md): The trial's stand-ins hid temperatures, and refused sound code

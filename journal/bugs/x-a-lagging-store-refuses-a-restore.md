@@ -1,4 +1,6 @@
-# A store that was behind refuses the log restored from its own branch (open)
+# A store that was behind refuses the log restored from its own branch
+
+[The chain of hashes](../hash-chain.md) has since fixed this, and the test passes.
 
 **Found by** an independent test of [the check for forks](x-published-on-an-old-copy.md), which causes it.
 

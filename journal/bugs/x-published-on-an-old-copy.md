@@ -1,10 +1,12 @@
-# Stores followed a log that had been published on from an old copy, and deleted their own head (partly open)
+# Stores followed a log that had been published on from an old copy, and deleted their own head
+
+[The chain of hashes](../hash-chain.md) has since replaced this fix, and closed what it left.
 
 **How it showed.** In an independent test of [the fix before](x-restored-from-an-old-copy.md), all servers' data had been copied at version 2, and 3 and 4 were published. After a power cut they started on the copy, and the trainer went on to version 8. Each store was then restarted on its real disk, and replaced its 3 and 4 with the others.
 
 **Cause.** A fork was seen only while both heads had the same number. A later head passed for a future of this one. It must, if this one was never confirmed, and a mark doesn't say whether it was.
 
-**Fix, in part.** The publisher gives the stores its account of a version only once that is confirmed. A store that starts with an account of its head looks that number up in etcd's history, before its mark first moves on. If other weights are there, it refuses the log (`store/forks.py`).
+**Fix, in part.** The publisher gives the stores its account of a version only once that is confirmed. A store that starts with an account of its head looks that number up in etcd's history, before its mark first moves on. If other weights are there, it refuses the log.
 A restore records the head that it went on from, so the real stores accept their own. The history no longer counts skipped numbers among its 10,000, or a restore that skips a million would erase it.
 
 A first try also took another store's mark with the same head as proof, so only the first store that was put right refused.

@@ -35,6 +35,7 @@ from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.client import Client
 from weightrelay.protocol import (
     catchup,
+    compacting,
     election,
     freshness,
     keeps,
@@ -374,9 +375,9 @@ def use_state(state: LogState) -> None:
     assert freshness.earliest_commit_s(0.0, state) < 1e6
     retention.is_garbage(ATTEMPT, state, None)
     retention.is_sent(state, 7, 200)
-    log.begin_compaction(state, 20)
+    compacting.begin_compaction(state, 20)
     with contextlib.suppress(Corrupt):
-        log.record_keyframe(state, Keyframe(ENTRY, 1, compacted=True))
+        compacting.record_keyframe(state, Keyframe(ENTRY, 1, compacted=True))
     with contextlib.suppress(Missing):
         catchup.choose_keyframe(state, OLDER)
     with contextlib.suppress(BadLog):

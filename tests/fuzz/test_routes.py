@@ -109,6 +109,7 @@ class Fleet:
             owner = {"cluster", "workers", "workers.partial"} if "relay" in name else set()
             owner |= {"registries", "registries.partial"} if name == STORE else set()
             owner |= {"origin", "origin.partial"} if name == STORE else set()
+            owner |= {"seen-copy", "seen-copy.partial", "links"} if name == STORE else set()
             assert held <= {"attempts", "partial", "seen", "seen.partial", *history, *owner}
         assert {path.name for path in (self.local.dir / "data").iterdir()} == set(self.local.names)
         self.trainer.assert_served(self.trainer.publish().number)
@@ -153,6 +154,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         ("GET", f"/manifests/{real.attempt}", b""),
         ("PUT", "/pending", packed(fuzz, PendingVersion(spare, real.attempt))),
         ("GET", "/inventory", b""),
+        ("GET", "/links/0", b""),
         ("PUT", "/history", packed(fuzz, Publication.of(real, 0.5, 1.0, {"commit": 1.0}))),
         ("POST", "/head", fuzz.edit(bytes(32))),
         ("POST", "/replicate", packed(fuzz, wish)),

@@ -3,8 +3,9 @@ import math
 from hypothesis import given
 from hypothesis import strategies as st
 
+from weightrelay.protocol.committing import take_fence
 from weightrelay.protocol.freshness import Read, Verdict, earliest_commit_s, judge
-from weightrelay.protocol.log import LogState, take_fence
+from weightrelay.protocol.log import LogState
 
 LEASE_S = 15.0
 seconds = st.floats(0, 40)

@@ -4,29 +4,19 @@ from msgspec.structs import replace
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Corrupt, Fenced, Missing, Unavailable
 from weightrelay.protocol.catchup import choose_keyframe
-from weightrelay.protocol.keeps import add_keep, remove_keep, room_advice
-from weightrelay.protocol.log import (
-    Chain,
-    Gap,
-    Keyframe,
-    LogState,
+from weightrelay.protocol.committing import commit, commit_prepared, lift_hold, prepare, take_fence
+from weightrelay.protocol.compacting import (
     begin_compaction,
-    begin_restore,
-    check_follows,
-    commit,
-    commit_prepared,
     expire_ended_chains,
-    finish_restore,
-    last_seen,
-    lift_hold,
-    prepare,
     record_keyframe,
     release_older_chain,
     supersede_compaction,
-    take_fence,
     version_to_compact,
 )
+from weightrelay.protocol.keeps import add_keep, remove_keep, room_advice
+from weightrelay.protocol.log import Chain, Gap, Keyframe, LogState, check_follows
 from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.restoring import begin_restore, finish_restore, last_seen
 from weightrelay.protocol.retention import is_garbage, is_superseded
 
 TOKEN, KEYFRAME_BYTES, DELTA_BYTES = 7, 1000, 100
@@ -339,7 +329,8 @@ def test_a_log_that_was_begun_anew_is_refused_even_once_restored(versions: int, 
 def test_a_restore_that_found_no_mark_gives_the_same_log_a_new_origin() -> None:
     restored = replace(log_of(7), origin=entry(7).attempt, epoch=5)
     check_follows(restored, log_of(4))
-    assert not log_of(4).is_rival_of(restored)
+    with pytest.raises(BadLog, match="gone backwards"):  # and not that it is another log
+        check_follows(log_of(4), restored)
 
 
 def test_a_log_of_one_version_outlasts_the_restore_of_another() -> None:

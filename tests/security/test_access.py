@@ -65,7 +65,7 @@ ROUTES = [
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
     *("POST /confirm", "GET /mark", "POST /forget", "GET /committed/1", "GET /trainer"),
-    *REGISTRY,
+    *(*REGISTRY, "GET /links/0"),
     *(*AMONG_HOSTS, "POST /replica", "POST /vote", "POST /restart"),
 ]
 
@@ -86,10 +86,11 @@ GRANTED = {
     | grant([*REPORTS, "GET /committed/1"], "trainer", "store", "relay", "operator")
     | grant(["GET /trainer"], "trainer", "store", "relay", "operator")
     | grant([GET_PIECES], "trainer", "operator")
-    | grant([SUBSCRIBE["store"], "GET /mark"], "store")
+    | grant([SUBSCRIBE["store"]], "store")
+    | grant(["GET /mark"], "trainer", "store", "operator")
     | grant(REGISTRY, "relay")
     | grant([SUBSCRIBE["relay"], "POST /vote"], "relay")
-    | grant(["POST /replicate", "POST /confirm", "GET /room/1"], "trainer", "store")
+    | grant(["POST /replicate", "POST /confirm", "GET /room/1", "GET /links/0"], "trainer", "store")
     | grant([*WRITES, "PUT /history", "POST /room"], "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)
     | grant([MANIFEST, CHUNK, GET_PIECES, "POST /head", "GET /committed/1"], "relay", "worker")

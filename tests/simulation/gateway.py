@@ -41,6 +41,10 @@ def _state(value: str) -> LogState:
 
 def _range(fleet: Fleet, arguments: Any) -> dict[str, object]:
     log = fleet.log_history[-1]
+    if "range_end" in arguments:
+        first, end = (base64.b64decode(arguments[it]) for it in ("key", "range_end"))
+        pairs = (pair for key, pair in log.items() if first <= base64.b64decode(key) < end)
+        return {"kvs": [{"value": value, "mod_revision": str(it)} for value, it in pairs]}
     if not (pair := log.get(arguments["key"])):
         return {}
     return {"kvs": [{"value": pair[0], "mod_revision": str(pair[1])}]}

@@ -215,6 +215,7 @@ class RealFleet(Fleet):
             "os.rename": self._disks.forgetting(os.rename),
             "weightrelay.store.node.boot_id": lambda: self.boot_id(self.world.current.name),
             "weightrelay.publisher.rollback.Keyring": lambda _, role: self._keys(role),
+            "weightrelay.publisher.branches.Keyring": lambda _, role: self._keys(role),
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
             "weightrelay.storage.disk.DiskBlobStore.remove": watched_remove,
             "weightrelay.storage.damage.Damage.discard": watched_discard,

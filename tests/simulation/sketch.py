@@ -19,7 +19,16 @@ from tests.simulation.lies import false_head
 from tests.simulation.world import Process, World
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Fenced, Missing, Unavailable, WeightRelayError, WrongBase
-from weightrelay.protocol import catchup, freshness, log, retention, signed_head
+from weightrelay.protocol import (
+    catchup,
+    committing,
+    compacting,
+    freshness,
+    log,
+    restoring,
+    retention,
+    signed_head,
+)
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.freshness import Read, Verdict
 from weightrelay.protocol.log import Keyframe, LogState
@@ -265,7 +274,7 @@ class Store(Node):
         await self._compact(state)
 
     async def _compact(self, state: LogState) -> None:
-        begin = partial(log.begin_compaction, every=self.fleet.shape.keyframe_every)
+        begin = partial(compacting.begin_compaction, every=self.fleet.shape.keyframe_every)
         if begin(state) != state:
             await self.change(begin)
             state = await self.read_log()
@@ -275,7 +284,7 @@ class Store(Node):
             self.disk.held[state.compacting.attempt, True] = None
             keyframe = Keyframe(state.compacting, 1000, compacted=True)
             await self.on_two_stores(lambda store: store.replicate(head, keyframe, is_new=False))
-            await self.change(lambda latest: log.record_keyframe(latest, keyframe))
+            await self.change(lambda latest: compacting.record_keyframe(latest, keyframe))
 
 
 class Relay(Node):
@@ -442,7 +451,7 @@ class Trainer(Node):
             await self._take_fence()
         token, (state, _) = cast(int, self._token), await self.ask_log(Member.read)
         log.check_follows(state, self._seen)
-        log.check_fence(state, token)
+        committing.check_fence(state, token)
         self._seen = state
         base = None if self.rng.random() < 0.04 else state.head
         attempt = Attempt(state.version + 1, state.fence, self.rng.getrandbits(63))
@@ -462,7 +471,7 @@ class Trainer(Node):
 
         def take(state: LogState) -> LogState:
             log.check_follows(state, self._seen)
-            return log.take_fence(state, token, self.lease_s, replacing=held)
+            return committing.take_fence(state, token, self.lease_s, replacing=held)
 
         await self.change(take)
         self._token, self._next_token = token, self.rng.getrandbits(63)
@@ -472,7 +481,7 @@ class Trainer(Node):
         entry, epoch = manifest.entry, self._seen.epoch
         try:
             self._seen = await self.change(
-                lambda state: log.commit(state, token, entry, manifest.base)
+                lambda state: committing.commit(state, token, entry, manifest.base)
             )
         except (Fenced, BadLog):
             if await self.ask_log(lambda member: member.committed(entry.version)) != entry:
@@ -490,7 +499,9 @@ class Operator(Node):
         epoch = max(disk.seen.epoch for disk in disks)
         fence = max(max([disk.seen.fence, *(a.fence for a, _ in disk.held)]) for disk in disks)
         lease_s = max(self.lease_s, *(disk.seen.lease_s for disk in disks))
-        state = await self.change(lambda s: log.begin_restore(s, token, epoch, fence, lease_s))
+        state = await self.change(
+            lambda s: restoring.begin_restore(s, token, epoch, fence, lease_s)
+        )
         await self.sleep(lease_s * freshness.DRIFT_MARGIN)
         disks = await self._inventories()
         held = {key for disk in disks for key in disk.held}
@@ -500,14 +511,14 @@ class Operator(Node):
         labels = {**old.labels, "restored_from": str(old.version)}
         manifest = _manifest(attempt, old.entry, old.layout, bytes(old.chunk_hashes), 10, labels)
         await self.upload(manifest, keyframe)
-        last = log.last_seen([disk.seen for disk in disks])
+        last = restoring.last_seen([disk.seen for disk in disks])
         oldest = last.keyframes[:1]
         kept = (
             *(k for k in oldest if keyframe.compacted and k.version < keyframe.version),
             keyframe,
         )
         older = LogState(last.cluster, ended=last.chains_before(kept[0].version))
-        await self.change(lambda s: log.finish_restore(s, token, manifest.entry, kept, older))
+        await self.change(lambda s: restoring.finish_restore(s, token, manifest.entry, kept, older))
         self.fleet.kill(self.name)
         await self.sleep(0)
 
@@ -521,7 +532,7 @@ class Operator(Node):
         return disks
 
     def _newest_whole(self, held: set[Held], seen: list[LogState]) -> tuple[Manifest, Keyframe]:
-        for attempt in log.best_to_restore({attempt for attempt, _ in held}, seen):
+        for attempt in restoring.best_to_restore({attempt for attempt, _ in held}, seen):
             newest = manifest = self.ledger.manifest(attempt)
             while (manifest.attempt, False) in held and manifest.base:
                 if (manifest.attempt, True) in held:

@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import msgspec
 import pytest
+from blake3 import blake3
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Corrupt, Missing, Unavailable
@@ -16,13 +17,9 @@ from weightrelay.log.comparison import Copy
 from weightrelay.log.etcd import Log
 from weightrelay.log.record import decode_state, encode_state
 from weightrelay.net.refusals import error_in
-from weightrelay.protocol.log import (
-    Keyframe,
-    LogState,
-    Prepared,
-    check_follows,
-    supersede_compaction,
-)
+from weightrelay.protocol.ancestry import hash_of, linked, place_of
+from weightrelay.protocol.compacting import supersede_compaction
+from weightrelay.protocol.log import Keyframe, LogState, Prepared, check_follows
 from weightrelay.protocol.manifest import Entry
 
 HEAD = Entry(Attempt(1, 1, 5), "hash", b"", 9)
@@ -43,7 +40,7 @@ def written(state: LogState) -> list[Any]:
 def test_records_of_the_first_format_and_of_this_one_are_read() -> None:
     first = f'["lab",0,2,1,7,{ENTRY},[[{ENTRY},9,false]],{ENTRY},false,15.0,0.0]'
     assert decode_state(first.encode()) == FIRST
-    assert decode_state(msgspec.json.encode(written(STATE))) == STATE
+    assert decode_state(msgspec.json.encode(written(STATE))) == linked(LogState("lab"), STATE)
 
 
 @pytest.mark.parametrize(("number", "prepared"), [(2, "null"), (3, f"[{ENTRY},false]")])
@@ -55,6 +52,17 @@ def test_records_of_the_second_and_third_formats_are_read(number: int, prepared:
     assert decode_state(record.encode()) == msgspec.structs.replace(
         FIRST, pinned=1, given_up=1, prepared=Prepared(HEAD, False) if number == 3 else None
     )
+
+
+def test_a_record_of_the_fifth_format_is_read_and_its_next_change_begins_the_chain() -> None:
+    fields = json.loads(msgspec.json.encode(STATE))[:-3]
+    state = json.dumps([*fields, [[[1, 1, 5], 1, [1, 1, 5]]]])  # It lists one restore.
+    checksum = blake3(state.encode()).hexdigest(16)
+    record = f'["{NOTICE}",{{"format":5,"state":{state},"checksum":"{checksum}"}}]'
+    old = decode_state(record.encode())
+    assert msgspec.structs.replace(old, unused=()) == STATE
+    first, second = linked(old, supersede_compaction(old)).links
+    assert (first.parent, first.place, second.parent) == (b"", place_of(STATE), hash_of(first))
 
 
 @pytest.mark.parametrize("count", [11, 13])  # before and since `pinned` and `given_up`
@@ -97,7 +105,7 @@ def test_etcd_s_reason_is_read_in_either_form(fields: list[str]) -> None:
 def test_a_later_format_is_refused() -> None:
     *fields, _ = written(STATE)
     with pytest.raises(BadLog, match="upgrade weightrelay"):
-        decode_state(json.dumps([*fields, {"format": 6, "state": "anything"}]).encode())
+        decode_state(json.dumps([*fields, {"format": 7, "state": "anything"}]).encode())
 
 
 def test_no_flipped_bit_makes_a_record_say_something_else() -> None:

@@ -1,18 +1,24 @@
 """A cluster that moves to a bucket in which an earlier one of its name has left its versions."""
 
 import asyncio
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from tests.protocol.test_log import entry
+from tests.store.branching import Branches
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Unavailable
+from weightrelay.errors import BadLog, Missing, Unavailable
+from weightrelay.log.ancestors import Ancestors
+from weightrelay.log.link_files import LinkFiles
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.storage.bucket import BucketHighWaterMarks
+from weightrelay.store.bucket_links import BucketLinks
 from weightrelay.store.durable import DurableBucket
 
 OURS, THEIRS = 1, 2  # the nonces of each log's attempts
@@ -47,7 +53,7 @@ class _Scene:
         self.marks.add(mark)
         ask = AsyncMock(side_effect=lambda work, *given: work(*given))
         bucket = Mock(ask=ask, trouble=None, marks=self.marks)
-        reader = Mock(read=AsyncMock(return_value=state))
+        self.reader = reader = Mock(read=AsyncMock(return_value=state))
         log = Mock(committed=AsyncMock(return_value=on_record))
         self.durable = DurableBucket(bucket, Mock(), Mock(), reader, Mock(seen=state), log, Mock())
 
@@ -104,6 +110,40 @@ def test_a_failed_read_of_another_log_s_mark_does_not_replace_it() -> None:
         asyncio.run(scene.durable.read_log())
     scene.server.get = get
     scene.assert_refused()
+
+
+def test_a_bucket_whose_mark_is_on_another_branch_is_left_as_it_is() -> None:
+    branches = Branches()
+    real = branches.publish(copy := branches.publish(LogState("test"), 2), 4)
+    rival, later = branches.publish(copy, 30), branches.publish(real, 30)
+    for state in rival, later:
+        scene = _Scene(real, state)
+        scene.reader.descent = Ancestors(lambda: [branches.links], AsyncMock())
+        with suppress(BadLog):
+            asyncio.run(scene.durable.read_log())
+        assert scene.marks.newest() == (real if state is rival else later)
+        assert scene.durable.is_of_this_log == (state is later)
+
+
+def test_a_store_that_lags_takes_no_link_out_of_the_bucket(tmp_path: Path) -> None:
+    branches, objects = Branches(), dict[str, bytes]()
+
+    def get(key: str) -> bytes:
+        if key not in objects:
+            raise Missing(key)
+        return objects[key]
+
+    def listing(folder: str) -> list[str]:
+        return [key.rpartition("/")[2] for key in objects if key.startswith(f"{folder}/")]
+
+    server = Mock(put=objects.__setitem__, get=get, sizes_in=listing)
+    bucket = Mock(ask=AsyncMock(side_effect=lambda work, *given: work(*given)), objects=server)
+    branches.publish(LogState("test"), 20)
+    links = list(branches.all_links)
+    for store, held in ("a", links), ("b", links[:5]), ("a", links[:1]):
+        (files := LinkFiles(tmp_path)).note(held)
+        asyncio.run((in_bucket := BucketLinks(bucket, files, store)).upload({0}))
+        assert set(asyncio.run(in_bucket.read(0))) == set(links)
 
 
 def test_a_stray_copy_of_a_mark_is_not_waited_for_to_be_signed_again() -> None:

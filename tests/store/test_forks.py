@@ -1,84 +1,209 @@
-"""A store that starts beside a log that was published on from an old copy of its data."""
+"""A store follows only a log that provably descends from its mark."""
 
 import asyncio
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from tests.protocol.test_log import entry, log_of
+from tests.store.branching import Branches
 from tests.store.test_other_logs import save_mark
-from weightrelay.codec.piece import Attempt
 from weightrelay.config import Settings
-from weightrelay.errors import BadLog
+from weightrelay.errors import OtherLog, Unavailable
+from weightrelay.log.ancestors import Source
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.protocol.log import LogState, Restore
+from weightrelay.log.link_files import LinkFiles
+from weightrelay.protocol.ancestry import RECENT_LINKS, SEGMENT_LINKS, merge, release_branch
+from weightrelay.protocol.log import Link, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark
+from weightrelay.protocol.retention import is_garbage
 from weightrelay.store.reader import Reader
 
-_RIVAL = replace(entry(4), attempt=Attempt(4, 2, 0), hash="other weights")
 
+class _Scene(Branches):
+    """All servers' data was copied at version 2, and the real log went on to version 4."""
 
-def _head_after(
-    folder: Path, state: LogState, fourth: Entry | None, *, is_confirmed: bool = True
-) -> int:
-    """A store whose head is version 4 hears of `state` from another store, and from etcd."""
+    def __init__(self, folder: Path) -> None:
+        super().__init__()
+        self.folder = folder
+        self.copy = self.publish(LogState("test"), 2)
+        self.real = self.publish(self.copy, 4)
+        self.in_etcd: Source = self.links
+        self.in_a_store: Source = self.links
+        self.history: dict[int, Entry | None] = {}  # etcd's, of commits
 
-    async def read() -> LogState:
-        return state
+    def reader(self, state: LogState) -> Reader:
+        """Starts the store, which then hears of `state` from another store and from etcd."""
+        others: Any = SimpleNamespace(
+            read=AsyncMock(return_value=state),
+            doubt=lambda: None,
+            links=self.in_etcd,
+            committed=AsyncMock(side_effect=self.history.get),
+            link_sources=lambda but: [self.in_a_store],
+            marks_in_reach=AsyncMock(return_value=[Mark("other", state, caught_up=True)]),
+            all_marks=AsyncMock(return_value=[Mark("other", state, caught_up=True)]),
+        )
+        mark = HighWaterMark("test", self.folder, of_store=True)
+        return Reader("store", Settings(), others, mark, others, others)
 
-    async def committed(_: int) -> Entry | None:
-        return fourth
-
-    async def marks_in_reach(**_: object) -> list[Mark]:
-        return [Mark("other", state, caught_up=True)]
-
-    async def start() -> int:
-        others: Any = SimpleNamespace(read=read, committed=committed, marks_in_reach=marks_in_reach)
-        account: Any = SimpleNamespace(hash=entry(4).hash) if is_confirmed else None
-        mark = HighWaterMark("test", folder, of_store=True)
-        reader = Reader("store", Settings(), others, mark, others, others, account=account)
-        await reader.catch_up()
-        try:
+    def head_after(self, state: LogState, mark: LogState | None = None) -> int:
+        async def start() -> None:
+            await reader.catch_up()
             await reader.read()
-        except BadLog as error:
-            assert "other weights than this store under version 4" in str(error)
-        return mark.seen.version
 
-    save_mark(folder, log_of(4))
-    return asyncio.run(start())
-
-
-def test_a_store_stays_at_a_confirmed_head_that_has_a_rival_in_the_log(tmp_path: Path) -> None:
-    assert _head_after(tmp_path, log_of(8), _RIVAL) == 4
-
-
-def test_it_follows_a_log_that_has_its_head(tmp_path: Path) -> None:
-    assert _head_after(tmp_path, log_of(8), entry(4)) == 8
+        if mark:
+            save_mark(self.folder, mark)
+        self.last_reader = reader = self.reader(state)
+        try:
+            asyncio.run(start())
+        except OtherLog as error:
+            assert "does not descend from this store's version" in str(error)
+        return reader.seen.version
 
 
-def test_it_gives_up_a_head_that_was_never_confirmed(tmp_path: Path) -> None:
-    assert _head_after(tmp_path, log_of(8), _RIVAL, is_confirmed=False) == 8
+async def _no_links(_: int) -> list[Link]:
+    return []
 
 
-@pytest.mark.parametrize(("source", "head"), [(entry(4), 8), (entry(7), 4)])
-def test_it_follows_a_restore_only_from_its_own_branch(
-    tmp_path: Path, source: Entry, head: int
+async def _silent(_: int) -> list[Link]:
+    raise Unavailable("no answer in time")
+
+
+@pytest.fixture
+def scene(tmp_path: Path) -> _Scene:
+    return _Scene(tmp_path)
+
+
+@pytest.mark.parametrize("head", [3, 4])
+@pytest.mark.parametrize("rival_head", [5, 600])
+def test_a_store_stays_at_a_head_that_has_a_rival_in_the_log_also_after_a_restart(
+    scene: _Scene, head: int, rival_head: int
 ) -> None:
-    restore = Restore(entry(8).attempt, source.version, source.attempt)
-    assert _head_after(tmp_path, replace(log_of(8), epoch=5, restores=(restore,)), _RIVAL) == head
+    own, rival = scene.publish(scene.copy, head), scene.publish(scene.copy, rival_head)
+    assert scene.head_after(rival, own) == head
+    assert scene.head_after(rival) == head
+    assert [(it.first, it.last) for it in scene.last_reader.descent.set_aside] == [(3, head)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only etcd's history is asked")
-def test_a_fork_is_noticed_though_etcd_has_lost_its_history(tmp_path: Path) -> None:
-    restore = Restore(entry(8).attempt, 7, entry(7).attempt)
-    assert _head_after(tmp_path, replace(log_of(8), epoch=5, restores=(restore,)), None) == 4
+def test_it_follows_a_log_that_has_its_head(scene: _Scene) -> None:
+    assert scene.head_after(scene.publish(scene.real, 600), scene.real) == 600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore names only its own head")
-def test_a_store_that_was_behind_follows_a_restore_from_its_own_branch(tmp_path: Path) -> None:
-    restore = Restore(entry(8).attempt, 5, entry(5).attempt)
-    assert _head_after(tmp_path, replace(log_of(8), epoch=5, restores=(restore,)), _RIVAL) == 8
+def test_it_follows_a_log_that_has_lost_only_a_fence(scene: _Scene) -> None:
+    assert scene.head_after(scene.publish(scene.real, 8), scene.fence(scene.real)) == 8
+
+
+def test_it_refuses_a_log_that_lacks_only_a_keep(scene: _Scene) -> None:
+    restored = scene.restore(scene.real, 8)
+    assert scene.head_after(restored, scene.keep_the_head(scene.real)) == 4
+    assert [(it.first, it.last) for it in scene.last_reader.descent.set_aside] == [(4, 4)]
+
+
+def test_it_refuses_a_fork_though_its_mark_is_damaged(scene: _Scene) -> None:
+    save_mark(scene.folder, scene.real, is_damaged=True)
+    assert scene.head_after(scene.publish(scene.copy, 8)) == 4
+    assert scene.head_after(scene.publish(scene.real, 8)) == 8
+
+
+def test_it_follows_a_restore_only_from_its_own_branch(scene: _Scene) -> None:
+    assert scene.head_after(scene.restore(scene.publish(scene.copy, 7), 8), scene.real) == 4
+    assert scene.head_after(scene.restore(scene.real, 8)) == 8
+
+
+@pytest.mark.parametrize("rival_head", [7, 30])
+def test_a_fork_is_noticed_though_etcd_has_lost_its_history(scene: _Scene, rival_head: int) -> None:
+    restored = scene.restore(scene.publish(scene.copy, rival_head), 40)
+    scene.in_etcd = _no_links
+    assert scene.head_after(restored, scene.real) == 4
+    scene.in_a_store = _no_links
+    assert scene.head_after(restored) == 4
+
+
+@pytest.mark.parametrize("real_head", [5, 30])
+def test_a_store_that_was_behind_follows_a_restore_from_its_own_branch(
+    scene: _Scene, real_head: int
+) -> None:
+    """etcd stayed on the copy, so all that it has on record is the other branch's."""
+    rivals = Branches()
+    scene.history[4] = rivals.publish(scene.copy, 4).head
+    scene.in_etcd = rivals.links
+    restored = scene.restore(scene.publish(scene.real, real_head), 40)
+    assert scene.head_after(restored, scene.real) == 40
+
+
+def test_a_store_that_is_a_few_changes_behind_asks_nobody(scene: _Scene) -> None:
+    later = scene.publish(scene.real, 4 + RECENT_LINKS - 1)
+    scene.in_etcd = scene.in_a_store = _silent
+    assert scene.head_after(later, scene.real) == later.version
+
+
+def test_a_silent_source_of_links_is_waited_for_and_is_no_fork(scene: _Scene) -> None:
+    later = scene.publish(scene.real, 30)
+    scene.in_etcd, scene.in_a_store = _no_links, _silent
+    with pytest.raises(Unavailable, match="links"):
+        scene.head_after(later, scene.real)
+    scene.in_etcd, scene.in_a_store = _silent, scene.links
+    assert scene.head_after(later) == 30
+
+
+def test_a_false_link_proves_nothing(scene: _Scene) -> None:
+    async def forged(segment: int) -> list[Link]:
+        return [replace(it, place=scene.real.links[-1].place) for it in await scene.links(segment)]
+
+    scene.in_etcd = scene.in_a_store = forged
+    assert scene.head_after(scene.publish(scene.copy, 30), scene.real) == 4
+
+
+def test_a_merged_branch_is_followed_from_and_is_garbage_only_once_it_is_released(
+    scene: _Scene,
+) -> None:
+    merged = merge(scene.publish(scene.copy, 8), scene.real, shared_version=2)
+    assert scene.head_after(merged, scene.real) == 8
+    assert scene.real.head and not is_garbage(scene.real.head.attempt, merged, chain=())
+    released = release_branch(merged, merged.set_aside[0].name)
+    assert is_garbage(scene.real.head.attempt, released, chain=())
+
+
+def test_an_empty_store_copies_all_links_and_again_those_that_rot(scene: _Scene) -> None:
+    def held() -> set[Link]:
+        return {it for segment in range(3) for it in LinkFiles(scene.folder).read(segment)}
+
+    state = scene.publish(scene.real, 2 * SEGMENT_LINKS)
+    for _ in range(2):
+        assert scene.head_after(state) == state.version and held() != set(scene.all_links)
+        with patch("weightrelay.store.descent._KEEP_EVERY_S", 0):
+            asyncio.run(scene.last_reader.descent.keep_links())
+        assert held() == set(scene.all_links)
+        (scene.folder / "links/1").write_bytes(b"rot")
+
+
+def test_the_links_of_a_saved_mark_are_on_the_disk_or_in_the_mark(scene: _Scene) -> None:
+    mark, state = HighWaterMark("test", scene.folder, of_store=True), scene.real
+    mark.note_caught_up()
+    for version in range(5, 25):
+        mark.expect()(state := scene.publish(state, version))
+        asyncio.run(mark.save_or_raise())
+        assert {*LinkFiles(scene.folder).read(0), *state.links} >= set(list(scene.all_links)[1:])
+
+
+@pytest.mark.parametrize(("on_record", "head"), [(entry(4), 30), (entry(4, 2), 4), (None, 4)])
+def test_a_mark_from_before_the_first_link_is_proven_by_etcd_s_history(
+    scene: _Scene, on_record: Entry | None, head: int
+) -> None:
+    later = scene.publish(log_of(9), 30)
+    scene.history = {4: on_record, 30: later.head}
+    assert scene.head_after(later, log_of(4)) == head
+
+
+def test_that_history_proves_nothing_of_a_branch_that_it_lacks(scene: _Scene) -> None:
+    scene.history = {4: entry(4)}
+    assert scene.head_after(replace(log_of(9), head=entry(9, fence=2)), log_of(4)) == 4
+
+
+def test_the_mark_at_which_the_links_begin_needs_no_history(scene: _Scene) -> None:
+    assert scene.head_after(scene.publish(log_of(4), 30), log_of(4)) == 30

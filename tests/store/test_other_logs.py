@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,15 +12,11 @@ from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol import messages
-from weightrelay.protocol.log import (
-    Keyframe,
-    LogState,
-    Restore,
-    begin_restore,
-    finish_restore,
-    take_fence,
-)
+from weightrelay.protocol.committing import take_fence
+from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.restoring import begin_restore, finish_restore
+from weightrelay.store.descent import Descent
 
 
 def save_mark(folder: Path, state: LogState, *, is_damaged: bool = False) -> None:
@@ -32,7 +29,11 @@ def save_mark(folder: Path, state: LogState, *, is_damaged: bool = False) -> Non
 
 
 def _follow(folder: Path, state: LogState, *, of_store: bool = True) -> None:
-    HighWaterMark("test", folder, of_store=of_store).expect()(state)
+    mark = HighWaterMark("test", folder, of_store=of_store)
+    if of_store:
+        log = Mock(committed=AsyncMock(side_effect=entry))
+        asyncio.run(Descent("store", log, mark, Mock()).check(state, mark.seen))
+    mark.expect()(state)
 
 
 def _restored_without_a_mark(keyframe: Entry, version: int) -> LogState:
@@ -61,11 +62,13 @@ def test_so_does_one_whose_mark_is_from_before_origins(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("seen", [log_of(4), _OLD_FORMAT])
-def test_it_follows_a_restore_that_builds_on_one_of_its_commits(
+def test_a_shared_keyframe_does_not_prove_that_a_restore_has_its_later_commits(
     tmp_path: Path, seen: LogState
 ) -> None:
     save_mark(tmp_path, seen)
-    _follow(tmp_path, _restored_without_a_mark(entry(1), 5))
+    with pytest.raises(BadLog, match="--data-root"):
+        _follow(tmp_path, _restored_without_a_mark(entry(1), 5))
+    _follow(tmp_path, _restored_without_a_mark(entry(4), 5))
 
 
 def test_a_worker_follows_one_that_has_left_all_its_commits_behind(tmp_path: Path) -> None:
@@ -77,10 +80,13 @@ def test_a_worker_follows_one_that_has_left_all_its_commits_behind(tmp_path: Pat
     "other",
     [take_fence(LogState("test"), 1, 15.0), replace(log_of(7), origin=_OTHER_UPLOAD.attempt)],
 )
+@pytest.mark.parametrize("has_a_copy", [True, False])
 def test_a_store_whose_mark_is_damaged_follows_only_its_own_log(
-    tmp_path: Path, other: LogState
+    tmp_path: Path, other: LogState, has_a_copy: bool
 ) -> None:
     save_mark(tmp_path, log_of(4), is_damaged=True)
+    if not has_a_copy:
+        (tmp_path / "seen-copy").unlink()
     with pytest.raises(BadLog):
         _follow(tmp_path, other)
     _follow(tmp_path, log_of(9))
@@ -91,13 +97,6 @@ def test_a_store_whose_mark_is_damaged_follows_only_its_own_log(
 def test_an_idle_store_notes_an_origin_that_its_folder_lacks(tmp_path: Path) -> None:
     (tmp_path / "seen").write_bytes(messages.seal(log_of(4)))
     asyncio.run(HighWaterMark("test", tmp_path, of_store=True).scrub())
-    (tmp_path / "seen").unlink()
+    for name in "seen", "seen-copy":
+        (tmp_path / name).unlink()
     assert HighWaterMark("test", tmp_path, of_store=True).seen.origin == entry(1).attempt
-
-
-@pytest.mark.parametrize(("epoch", "is_missed"), [(5, False), (0, True)])
-def test_a_mark_that_an_older_node_saved_has_missed_only_the_later_restores(
-    epoch: int, is_missed: bool
-) -> None:
-    state = replace(log_of(9), epoch=5, restores=(Restore(Attempt(3, 5, 0), knew=2),))
-    assert state.was_restored_without(replace(log_of(7), epoch=epoch)) == is_missed

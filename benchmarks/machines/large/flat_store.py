@@ -7,7 +7,8 @@ but only two with flat ones, so it would never stop compacting.
 import runpy
 from unittest import mock
 
-from weightrelay.protocol.log import LogState, version_to_compact
+from weightrelay.protocol.compacting import version_to_compact
+from weightrelay.protocol.log import LogState
 from weightrelay.store import replicator
 
 

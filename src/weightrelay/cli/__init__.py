@@ -18,7 +18,8 @@ from weightrelay.runtime.limits import raise_limits
 VERBS = (
     *("up", "demo", "run", "store", "relay", "worker", "monitor", "guard"),
     *("publish", "export", "status", "log", "explain", "wait", "forget"),
-    *("rollback", "unhold", "keep", "prune", "restore", "init", "rotate", "doctor"),
+    *("rollback", "unhold", "keep", "prune", "restore", "branches"),
+    *("init", "rotate", "doctor"),
     *("diff", "patch", "hash", "inspect", "synth"),
 )
 

@@ -11,7 +11,7 @@ from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.machine.folders import read_machine
 from weightrelay.net.keyring import Keyring
-from weightrelay.storage.export import AT_STORES, IN_REGION, export
+from weightrelay.storage.export import AT_STORES, IN_REGION, export, export_branch
 
 
 def run(
@@ -24,12 +24,21 @@ def run(
     region: Annotated[
         str | None, typer.Option(help="Read from this region's relays, with a worker's keys.")
     ] = None,
+    branch: Annotated[
+        str | None, typer.Option(help="Read a branch that is set aside, from the stores.")
+    ] = None,
 ) -> None:
     """Write a published version to a file, or to a folder."""
     cluster = load_cluster(config)
     region = _choose_region(cluster, config.parent, region)
+    if branch and region:
+        raise BadConfig("only the stores have a branch: use an operator's keys, without --region")
     with showing_progress():
-        manifest = asyncio.run(export(cluster, version, output, as_folder=folder, region=region))
+        manifest = asyncio.run(
+            export_branch(cluster, branch, version, output, as_folder=folder)
+            if branch
+            else export(cluster, version, output, as_folder=folder, region=region)
+        )
     print(f"exported version {manifest.version} {manifest.hash} to {output}")
     if manifest.layout.files and not folder:
         print(f"with --folder you also get {', '.join(manifest.layout.files)}")

@@ -22,7 +22,7 @@ from weightrelay.monitor.fleet import (
     RegionReport,
     WorkerReport,
 )
-from weightrelay.protocol.log import hold_advice
+from weightrelay.protocol.committing import hold_advice
 
 _WATCH_S = 1.0
 _MOST_GROUPS = 6
@@ -95,6 +95,10 @@ def _summary(found: FleetStatus) -> Table:
     if found.hold:
         advice = hold_advice(found.hold, is_rolling_back=found.is_rolling_back)
         rows.add_row("hold", f"a rollback has stopped publishing: {advice}")
+    for branch in dict.fromkeys(it for store in found.stores for it in store.set_aside):
+        stores = ", ".join(it.name for it in found.stores if branch in it.set_aside)
+        versions = f"versions {branch.first} to {branch.last} of branch {branch.name}"
+        rows.add_row("set aside", Text(f"{versions}, by {stores}: see `weightrelay branches`"))
     if bucket := found.bucket:
         whole = (
             f"version {bucket.version}, with its chain" if bucket.version else "no whole version"

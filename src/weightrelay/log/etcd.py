@@ -34,8 +34,9 @@ from weightrelay.log.record import (
 from weightrelay.net.client import Client, Post, PostWithHeaders
 from weightrelay.net.hedging import Patience, Sources
 from weightrelay.protocol.address import Address
+from weightrelay.protocol.ancestry import SEGMENT_LINKS, linked
 from weightrelay.protocol.holder import Holder
-from weightrelay.protocol.log import LogState, check_follows
+from weightrelay.protocol.log import Link, LogState, check_follows
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.reports import ALARMED, NO_MAJORITY
 from weightrelay.runtime.clock import now_s
@@ -47,6 +48,7 @@ _HEDGE_S = 0.25
 _TIMEOUT_S = 2.0
 _HISTORY_VERSIONS = 10_000
 _HISTORY_FENCES = 1000
+_HISTORY_LINKS = 10_000  # The stores keep all of them.
 _STRAY = "it may be of another cluster, as too few members name the same: empty it, and add it"
 _NO_MAJORITY = "etcd has no majority in reach, or is full; start its members"
 _NO_GATEWAY = (
@@ -146,15 +148,29 @@ class Log:
     async def change(
         self, change: Callable[[LogState], LogState], holder: Holder | None = None
     ) -> LogState:
-        """Applies one of `protocol.log`'s changes. After Unavailable it may still land.
+        """Applies a change (see `protocol/log.py`). After Unavailable it may still land.
 
-        A `holder` is noted for the resulting fence, in the same transaction.
+        The change gets its link here, unless it has made its own. A `holder` is noted for the
+        resulting fence, in the same transaction.
         """
         while True:
             copy = await self._read()
             new = change(old := self._state_in(copy))
-            if new == old or await self._swap(copy.mod_revision, old, new, holder):
+            if new == old:
                 return new
+            new = linked(old, new) if new.links == old.links else new
+            if await self._swap(copy.mod_revision, old, new, holder):
+                return new
+
+    async def links(self, segment: int) -> list[Link]:
+        """Returns those of a segment that are recent. They need no comparison between members,
+        since the caller checks each against its hash."""
+        first, end = (self._key(_link_key(it * SEGMENT_LINKS)) for it in (segment, segment + 1))
+        links = []
+        for pair in (await self._call("kv/range", {"key": first, "range_end": end}, _Range)).kvs:
+            with contextlib.suppress(BadLog):
+                links.append(decode_value(pair.value, Link))
+        return links
 
     async def committed(self, version: int) -> Entry | None:
         """What was committed under this number, if it is recent."""
@@ -291,6 +307,9 @@ class Log:
         if new.head != old.head:
             kept = new.version + 1 - new.oldest_of_last(_HISTORY_VERSIONS)  # with skipped numbers
             writes += self._append(_history_key, new.version, new.head, kept)
+        *earlier, last = (it for it in new.links if it not in old.links)
+        writes += (self._put(_link_key(it.depth), msgspec.json.encode(it)) for it in earlier)
+        writes += self._append(_link_key, last.depth, last, _HISTORY_LINKS)
         if holder:
             writes += self._append(_holder_key, new.fence, holder, _HISTORY_FENCES)
         unchanged = {"key": self._key("state"), "target": "MOD", "mod_revision": revision}
@@ -368,9 +387,9 @@ class Log:
     def _append(
         self, key_of: Callable[[int], str], number: int, value: object, kept: int
     ) -> list[dict[str, dict[str, str]]]:
-        first, end = (self._key(key_of(it)) for it in (0, max(1, number - kept)))
-        expire = {"request_delete_range": {"key": first, "range_end": end}}
-        return [self._put(key_of(number), msgspec.json.encode(value)), expire]
+        first, end = (self._key(key_of(it)) for it in (0, max(0, number - kept)))
+        expire = [{"request_delete_range": {"key": first, "range_end": end}}] * (first != end)
+        return [self._put(key_of(number), msgspec.json.encode(value)), *expire]
 
     def _put(self, key: str, value: bytes) -> dict[str, dict[str, str]]:
         encoded = base64.b64encode(value).decode()
@@ -460,6 +479,10 @@ def _key(cluster_name: str, key: str) -> str:
 
 def _history_key(version: int) -> str:
     return f"{HISTORY}{version:019d}"
+
+
+def _link_key(depth: int) -> str:
+    return f"links/{depth:019d}"
 
 
 def _holder_key(fence: int) -> str:

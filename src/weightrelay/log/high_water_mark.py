@@ -4,8 +4,11 @@ A store that has lost its mark may have been one of only two to see a commit. It
 once it has read a log that follows from the marks of all the other stores, and from any bucket's.
 Until then it saves no mark, so a mark on a store's disk is always one that can be relied on.
 
-A store also notes the log's origin in a file of its own. Without its mark it would otherwise follow
-any log that it found itself beside, and delete its versions as that log's garbage.
+A store without its mark would follow any log that it found itself beside, and delete its versions
+as that log's garbage. So it keeps a second copy of the mark, which is not synced and may be older.
+In case both are lost, a third file that never changes names the log's origin.
+
+This module compares only numbers. A store first proves the descent, in `store/descent.py`.
 """
 
 import asyncio
@@ -14,11 +17,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Unavailable
+from weightrelay.log.link_files import LinkFiles
 from weightrelay.protocol import messages
 from weightrelay.protocol.log import (
     LogState,
     check_follows,
-    check_store_may_follow,
     gone_backwards,
 )
 from weightrelay.runtime.logging import logger
@@ -36,20 +39,24 @@ class HighWaterMark:
     ) -> None:
         self._path = folder / "seen"
         self._origin_path = folder / "origin" if of_store else None
-        self._check = check_store_may_follow if of_store else check_follows
+        self._copy_path = folder / "seen-copy" if of_store else None
+        self.links = LinkFiles(folder)  # Only a store saves them.
         self._trouble = Trouble("save the log's state")
         self.write_trouble: str | None = None  # why the last write failed, if it did
         self._saving = asyncio.Lock()
         self._writer = DaemonThread()  # A write that hangs must not keep the node from stopping.
         self.changes = Notifier()
         loaded = self._load()
-        self.seen = loaded or self._load_origin() or LogState(cluster_name)
+        self.seen = (
+            loaded or _load(self._copy_path) or _load(self._origin_path) or LogState(cluster_name)
+        )
+        self.links.note(self.seen.links)
         self.caught_up = loaded is not None or not of_store
         self._saved: LogState | None = self.seen
         # How far the bucket says that the log went. A store with an empty disk has only that to
         # go by, so until it has been read this is None, and no read of the log is believed.
         self._bucket_mark = (
-            None if has_bucket and not self.seen.revision else LogState(cluster_name)
+            None if has_bucket and not (loaded and loaded.revision) else LogState(cluster_name)
         )
         self._marked_version = 0
         self._has_bucket_answered = self._has_bucket_failed = False
@@ -65,9 +72,14 @@ class HighWaterMark:
         """Another store's, if it is further along the same log."""
         if mark.is_after(self.seen):
             with contextlib.suppress(BadLog):
-                self._check(mark, self.seen)
-                self.seen = mark
-                self.changes.announce()
+                self._move_to(mark)
+
+    def _move_to(self, state: LogState) -> None:
+        check_follows(state, self.seen)
+        if self._copy_path:
+            self.links.note(it for it in state.links if it not in self.seen.links)
+        self.seen = state
+        self.changes.announce()
 
     def note_bucket_mark(self, mark: LogState, version: int) -> None:
         """`version` is the highest that was decided, of which only a damaged mark may tell."""
@@ -108,14 +120,12 @@ class HighWaterMark:
         before, mark, marked_version = self.seen, self._bucket_mark, self._marked_version
 
         def accept(state: LogState) -> LogState:
-            self._check(state, before)
+            check_follows(state, before)
             check_follows(state, mark or before)
             if state.decided_version < marked_version:
                 raise gone_backwards(state, marked_version)
             if state.is_after(self.seen):
-                self._check(state, self.seen)
-                self.seen = state
-                self.changes.announce()
+                self._move_to(state)
             return state
 
         return accept
@@ -151,7 +161,8 @@ class HighWaterMark:
     def _needs_writing(self) -> bool:
         if is_rotten := self._is_rotten():
             logger.warning("replacing %s, which is damaged on disk, or missing", self._path)
-        return is_rotten or self._lacks_origin_of(self.seen)
+        lacks_copy = bool(self._copy_path and self.seen.revision) and not _load(self._copy_path)
+        return is_rotten or lacks_copy or self._lacks_origin_of(self.seen)
 
     def _is_rotten(self) -> bool:
         try:
@@ -171,22 +182,29 @@ class HighWaterMark:
             logger.warning("starting as if with an empty disk, without %s: %s", self._path, error)
             return None
 
-    def _load_origin(self) -> LogState | None:
-        if self._origin_path:
-            with contextlib.suppress(Corrupt, OSError):
-                return messages.unseal(self._origin_path.read_bytes(), LogState, "the origin")
-        return None
-
     def _lacks_origin_of(self, state: LogState) -> bool:
-        return bool(self._origin_path and state.origin) and self._load_origin() != _bare(state)
+        return bool(self._origin_path and state.origin) and _load(self._origin_path) != _bare(state)
 
     def _read(self) -> LogState:
         return messages.unseal(self._path.read_bytes(), LogState, str(self._path))
 
     def _write(self, state: LogState) -> None:
-        replace_file(self._path, messages.seal(state), durable=True)
+        # The mark carries the last few links itself, so most commits wait for no second sync.
+        if any(it not in state.links for it in self.links.unsaved):
+            self.links.save()
+        replace_file(self._path, sealed := messages.seal(state), durable=True)
+        if self._copy_path:
+            with contextlib.suppress(OSError):
+                replace_file(self._copy_path, sealed, durable=False)
         if self._origin_path and self._lacks_origin_of(state):
             replace_file(self._origin_path, messages.seal(_bare(state)), durable=True)
+
+
+def _load(path: Path | None) -> LogState | None:
+    if path:
+        with contextlib.suppress(Corrupt, OSError):
+            return messages.unseal(path.read_bytes(), LogState, str(path))
+    return None
 
 
 def _bare(state: LogState) -> LogState:

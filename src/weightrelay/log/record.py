@@ -12,7 +12,7 @@ from weightrelay.protocol.manifest import Natural
 V = TypeVar("V")
 
 HISTORY = "versions/"  # Each commit has a key that begins so.
-_FORMAT = 5
+_FORMAT = 6
 _LAST_UNCHECKED_FORMAT = 4
 # The record opens with this, which tells it from the first format: that was the bare state.
 _NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"

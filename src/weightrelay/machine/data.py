@@ -8,7 +8,9 @@ from pathlib import Path
 from weightrelay.config import Cluster, Node, load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.log.high_water_mark import HighWaterMark
+from weightrelay.log.link_files import LinkFiles
 from weightrelay.net.service import lock_folder
+from weightrelay.protocol.ancestry import Walk, judge, place_of, recent_links
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime.writing import make_folder, sync_folder
 
@@ -73,11 +75,11 @@ def take_over_data(cluster: Cluster, node: Node) -> None:
         return
     latest = reduce(LogState.or_later, marks.values())  # The rest are backups.
     places = " and ".join(map(str, marks))
-    if any(map(latest.may_be_rival_of, marks.values())):
+    other = next(it for it in marks if marks[it] == latest)
+    if not all(_descends(latest, it, LinkFiles(other)) for it in marks.values()):
         raise BadConfig(f"{places} have the data of different logs: move the right one to {own}")
     if len(marks) > 1 and not all(it.revision for it in marks.values()):
         raise BadConfig(f"of {places}, one has a damaged mark: move the right one to {own}")
-    other = next(it for it in marks if marks[it] == latest)
     try:
         with lock_folder(other):
             make_folder(root)
@@ -88,9 +90,25 @@ def take_over_data(cluster: Cluster, node: Node) -> None:
         sync_folder(parent)
 
 
+def _descends(state: LogState, mark: LogState, files: LinkFiles) -> bool:
+    """Decides from one folder's links. A mark from before the log had any has only its origin."""
+    if not mark.links or not mark.head:
+        return not state.is_another_log(mark)
+    walk, place = Walk(state), place_of(mark)
+    links = walk.take(recent_links(state))
+    while links:
+        for link in links:
+            if (verdict := judge(link, place)) is not None:
+                return verdict
+        links = [] if walk.segment is None else walk.take(files.read(walk.segment))
+    return False
+
+
 def _mark_in(cluster: Cluster, folder: Path) -> LogState | None:
     try:
-        seen = HighWaterMark(cluster.cluster, folder, of_store=True).seen
+        mark = HighWaterMark(cluster.cluster, folder, of_store=True)
     except (BadConfig, NotADirectoryError):  # It is another cluster's, or no node's.
         return None
+    # The copy of a damaged mark may be older, so it can't say which folder is the latest.
+    seen = mark.seen if mark.caught_up else LogState(cluster.cluster, origin=mark.seen.origin)
     return seen if seen.revision or seen.origin else None

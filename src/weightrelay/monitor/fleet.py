@@ -6,7 +6,7 @@ bounded and printable, and has yet to be escaped.
 
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 from rich.filesize import decimal
@@ -69,6 +69,14 @@ class DiskReport(NodeReport, kw_only=True):
         return 1 - self.disk_free_bytes / max(self.disk_bytes + self.disk_free_bytes, 1)
 
 
+class BranchReport(msgspec.Struct, frozen=True):
+    """Versions of another branch of the log, which stay until an operator releases them."""
+
+    name: Annotated[str, msgspec.Meta(pattern=r"\A[!-~]{1,60}\Z")]  # `status` prints it.
+    first: Natural
+    last: Natural
+
+
 class StoreReport(DiskReport, kw_only=True):
     machine: str = ""  # Stores that count as one copy have the same.
     boot_id: str = ""
@@ -77,6 +85,7 @@ class StoreReport(DiskReport, kw_only=True):
     lacks_room_for_older: bool = False
     keeps: list[int] = []  # the versions that `keep` holds, as far as it has read the log
     lacking_keeps: list[int] = []  # of those, on its disk or in the bucket
+    set_aside: list[BranchReport] = []
     is_rotting: bool = False  # It has found damage, and can't yet say that all the rest is whole.
     needs_a_second: bool = False  # It signs no read of the head, since no second store answers it.
     compaction_shortfall_bytes: Natural = 0
@@ -291,6 +300,8 @@ def _disk_warning(node: DiskReport) -> str | None:
         warnings.append(f"compaction needs {decimal(node.compaction_shortfall_bytes)} more")
     if isinstance(node, StoreReport) and node.keeps and warnings:
         warnings.append(name_keeps(node.keeps[:MAX_KEEPS]))
+    if isinstance(node, StoreReport) and node.set_aside and warnings:
+        warnings.append("`weightrelay branches` lists versions that are set aside")
     return ", and ".join(warnings) or None
 
 

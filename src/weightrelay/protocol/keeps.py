@@ -5,11 +5,13 @@ A release is a change of the same record. So either the keep comes first, and no
 its files as garbage, or it finds the version gone.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 from rich.filesize import decimal
 
 from weightrelay.errors import NoSpace
-from weightrelay.protocol.log import Chain, LogState, in_order, with_keeps
+from weightrelay.protocol.log import Chain, LogState
 
 # Every worker gets the whole state with each read of the head, and a keep adds about 270 bytes.
 MAX_KEEPS = 64
@@ -37,6 +39,18 @@ def _with_keeps(state: LogState, keeps: tuple[Chain, ...]) -> LogState:
     if it had timed out."""
     state = with_keeps(state, keeps)
     return replace(state, revision=state.revision + 1, keeps_revision=state.keeps_revision + 1)
+
+
+def with_keeps(state: LogState, keeps: tuple[Chain, ...]) -> LogState:
+    """Any other keep goes, unless a rollback has pinned it."""
+    pinned = (it for it in state.lasting if it.floor == state.pinned and it not in keeps)
+    spared = tuple(it for it in pinned if state.rolling_back_to in (0, it.head.version))
+    return replace(state, keeps=keeps, spared=spared)
+
+
+def in_order(keeps: Iterable[Chain]) -> tuple[Chain, ...]:
+    by_version = {keep.head.version: keep for keep in keeps}
+    return tuple(by_version[version] for version in sorted(by_version))
 
 
 def keeps_bytes(*keeps: Chain) -> int:

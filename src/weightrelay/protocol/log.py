@@ -1,22 +1,22 @@
-"""The version log: one record, and every change that may be made to it.
+"""The version log's one record, and the checks that a node makes on each read of it.
 
-etcd stores the record and swaps it only if nobody else has since, so each change here is one
-transaction over the head and the fence together. Each is also idempotent: applied to a state that
-already shows it, it returns that state. A change that timed out is settled by applying it again.
+The changes that may be made to the record are in `committing.py`, `compacting.py`, `keeps.py`,
+`restoring.py` and `ancestry.py`. etcd swaps the record only if nobody else has since, so each
+change is one transaction over the head and the fence together. Each is also idempotent: applied to
+a state that already shows it, it returns that state. A change that timed out is settled by applying
+it again.
 """
 
-from collections.abc import Iterable, Sequence
 from operator import attrgetter
 from typing import Annotated
 
 import msgspec
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Corrupt, Fenced, Missing, OtherLog, Unavailable
+from weightrelay.errors import BadLog, Corrupt, Missing, OtherLog
 from weightrelay.protocol.manifest import Entry, Natural
 
 RESTORE_ADVICE = "run `weightrelay restore`"
-_MOST_RESTORES = 8  # that the log remembers
 
 _Lease = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
 
@@ -57,10 +57,53 @@ class Gap(msgspec.Struct, frozen=True, array_like=True):
     stop: Natural  # the version after them
 
 
-class Restore(msgspec.Struct, frozen=True, array_like=True):
-    attempt: Attempt  # of its commit
-    knew: Natural  # the highest number of which any store told it
-    head: Attempt | None = None  # the last commit that they had seen
+class Place(msgspec.Struct, frozen=True, array_like=True):
+    """What a state of the log asks the stores to hold. See `protocol/ancestry.py`."""
+
+    head: Attempt | None
+    kept: bytes  # a hash of the versions that are kept or set aside, or empty if none are
+
+    @property
+    def version(self) -> int:
+        return self.head.version if self.head else 0
+
+
+class Link(msgspec.Struct, frozen=True, array_like=True):
+    """One change of the log. Its hash covers its fields, so they can never be added to."""
+
+    depth: Natural  # how many links come before it
+    parent: bytes  # the hash of the link before, or empty for the first
+    place: Place
+    state: bytes  # a hash of the whole state that the change made
+    merged: tuple[Place, ...] = ()  # from which an operator has let stores come over
+
+
+class Branch(msgspec.Struct, frozen=True, array_like=True):
+    """Versions that were committed or kept on another branch of the log, and are set aside."""
+
+    first: Natural  # The chain's earlier versions are held only to build the later ones from.
+    chain: Chain
+
+    @property
+    def name(self) -> str:
+        return str(self.chain.head.attempt)
+
+    @property
+    def last(self) -> int:
+        return self.chain.head.version
+
+    def describe(self) -> str:
+        many = f"versions {self.first} to {self.last}"
+        return f"{many if self.first < self.last else f'version {self.last}'} of branch {self.name}"
+
+    def may_need(self, attempt: Attempt) -> bool:
+        """Decides by numbers alone, so that it holds even if a manifest is lost."""
+        head = self.chain.head.attempt
+        return self.chain.floor <= attempt.version <= head.version and attempt.fence <= head.fence
+
+
+class _Unused(msgspec.Struct, frozen=True, array_like=True):
+    pass
 
 
 class LogState(msgspec.Struct, frozen=True, array_like=True):
@@ -104,7 +147,9 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     # Its first commit, whose random nonce tells this log from any other of the same name. A restore
     # keeps it. A log of the first four formats gets one with its next commit.
     origin: Attempt | None = None
-    restores: tuple[Restore, ...] = ()  # the last few, oldest first
+    unused: tuple[_Unused, ...] = ()  # The fifth format listed its restores here.
+    links: tuple[Link, ...] = ()  # The last few, oldest first. See `protocol/ancestry.py`.
+    set_aside: tuple[Branch, ...] = ()  # until an operator releases them
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -206,6 +251,9 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         """Whether this version's files may be deleted. That is never taken back."""
         return version < self.oldest_kept and not self.is_in_a_keep(version)
 
+    def is_set_aside(self, attempt: Attempt) -> bool:
+        return any(it.may_need(attempt) for it in self.set_aside)
+
     def chains_before(self, version: int) -> tuple[Chain, ...]:
         return tuple(chain for chain in self.chains if chain.head.version < version)
 
@@ -241,336 +289,12 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         origin, without = (self.origin, other) if self.origin else (other.origin, self)
         return origin is not None and without.version >= origin.version
 
-    def is_rival_of(self, other: "LogState") -> bool:
-        """Whether neither goes on from the other. A restore that finds no mark makes its own commit
-        the origin, which is above all earlier numbers."""
-        older, newer = sorted((self, other), key=attrgetter("epoch"))
-        is_above = newer.origin is not None and newer.origin.version > older.version
-        return self.is_another_log(other) and not (newer.epoch > older.epoch and is_above)
-
-    def may_be_rival_of(self, other: "LogState") -> bool:
-        """Another log's restore can give it higher numbers too. So a store, which would delete
-        its versions, goes on from a restore only if that kept its origin or one of its commits."""
-        have_commits = all(it.head or it.origin for it in (self, other))
-        are_tied = self.origin == other.origin or bool(self.named & other.named)
-        is_in_doubt = have_commits and self.epoch != other.epoch and not are_tied
-        older, newer = sorted((self, other), key=attrgetter("epoch"))
-        return is_in_doubt or self.is_rival_of(other) or newer.was_restored_without(older)
-
-    def was_restored_without(self, earlier: "LogState") -> bool:
-        """Whether a restore went on from an old copy, and knew nothing of that state's head."""
-        missed = [it for it in self.restores if it not in earlier.restores]
-        if not earlier.restores:  # An older node saves none. A restore's fence is its epoch.
-            missed = [it for it in missed if it.attempt.fence > earlier.epoch]
-        return any(it.knew < earlier.version for it in missed)
-
     def or_later(self, other: "LogState") -> "LogState":
         return other if other.is_after(self) else self
 
 
-def take_fence(
-    state: LogState,
-    token: int,
-    lease_s: float,
-    *,
-    replacing: int | None = None,
-    rolling_back_to: int | None = None,
-    after_rollback: int | None = None,
-) -> LogState:
-    """Ends every attempt made so far. With `replacing`, only if that token still holds it.
-
-    A rollback's hold begins here and not at its commit, since this is what ends the trainer, whose
-    restart would take the fence back.
-    """
-    if state.fence_holder == token:
-        return state
-    if state.restoring:
-        raise BadLog(f"a restore of the log has not finished: wait for it, or {RESTORE_ADVICE}")
-    if replacing is not None:
-        check_fence(state, replacing)
-    if state.prepared:  # It may have been served, and the log have gone back since.
-        raise Unavailable(
-            f"version {state.prepared.entry.version} is being committed, which the stores do as"
-            " soon as the bucket takes their mark"
-        )
-    if rolling_back_to is None:
-        check_not_held(state, after_rollback)
-    former_s = max(state.former_lease_s, state.lease_s if state.lease_s > lease_s else 0.0)
-    return _changed(
-        state,
-        fence=state.fence + 1,
-        fence_holder=token,
-        lease_s=lease_s,
-        former_lease_s=former_s,
-        pinned=None if rolling_back_to is None else state.find(rolling_back_to)[1].version,
-        rolling_back_to=rolling_back_to or 0,
-        spared=tuple(it for it in state.spared if it.head.version == rolling_back_to),
-        hold=0 if rolling_back_to is None else next_hold(state, rolling_back_to),
-        last_hold=max(state.hold, state.last_hold),
-    )
-
-
-def next_hold(state: LogState, rolling_back_to: int) -> int:
-    """The number of the version that the rollback makes, unless another rollback has had that.
-
-    So an `after_rollback` that is left in a trainer's script can't lift a later hold. A rollback
-    that is only run again keeps its number.
-    """
-    is_repeated = state.is_rolling_back and state.rolling_back_to == rolling_back_to
-    unused = state.hold if is_repeated else max(state.hold, state.last_hold) + 1
-    return max(state.version + 1, unused)
-
-
-def lift_hold(state: LogState) -> LogState:
-    return _changed(state, hold=0, last_hold=state.hold) if state.hold else state
-
-
-def check_not_held(state: LogState, after_rollback: int | None = None) -> None:
-    if state.hold not in (0, after_rollback):
-        advice = hold_advice(state.hold, is_rolling_back=state.is_rolling_back)
-        raise Fenced(f"a rollback has stopped publishing, so that no restart undoes it: {advice}")
-
-
-def hold_advice(hold: int, *, is_rolling_back: bool = False) -> str:
-    first = "it has not finished, so wait for it, or run it again if it has failed. After that, "
-    return (first if is_rolling_back else "") + (
-        f"load a good checkpoint, and then say after_rollback={hold} (--after-rollback {hold}), or"
-        " run `weightrelay unhold`"
-    )
-
-
-def check_fence(state: LogState, token: int) -> None:
-    if state.fence_holder != token:
-        check_not_held(state)
-        raise Fenced("another publisher has taken over this cluster: stop one of the two")
-
-
-def commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> LogState:
-    if has_decided(state, entry):
-        return state
-    _check_may_commit(state, token, entry, base)
-    return _committed(state, entry, is_keyframe=base is None)
-
-
-def prepare(state: LogState, token: int, entry: Entry, base: Entry | None) -> LogState:
-    """With a bucket, a commit takes two steps, and the bucket gets a mark between them.
-
-    So a log that goes back over a version that was served either falls short of that mark, and is
-    refused, or still has the version prepared. Nobody can then take the fence before it is
-    committed again. Either way its number can't go to other weights, whatever disks have forgotten.
-    """
-    if has_decided(state, entry):
-        return state
-    _check_may_commit(state, token, entry, base)
-    return _changed(state, prepared=Prepared(entry, is_keyframe=base is None))
-
-
-def commit_prepared(state: LogState, marked: Prepared) -> LogState:
-    """Any store does this, once the bucket has the mark."""
-    if state.prepared != marked:
-        return state
-    return _committed(state, marked.entry, is_keyframe=marked.is_keyframe)
-
-
 def has_decided(state: LogState, entry: Entry) -> bool:
     return state.head == entry or (state.prepared is not None and state.prepared.entry == entry)
-
-
-def _check_may_commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> None:
-    check_fence(state, token)
-    if state.prepared or entry.version != state.version + 1 or base not in (None, state.head):
-        raise BadLog(f"the head moved under this publisher's fence: {RESTORE_ADVICE}")
-
-
-def _committed(state: LogState, entry: Entry, *, is_keyframe: bool) -> LogState:
-    if is_keyframe:
-        keyframe = Keyframe(entry, entry.total_bytes, compacted=False)
-        state = msgspec.structs.replace(
-            state, ended=state.chains, keyframes=(keyframe,), compacting=None
-        )
-    origin = state.origin or entry.attempt
-    return _changed(unpinned(state), head=entry, former_lease_s=0.0, prepared=None, origin=origin)
-
-
-def unpinned(state: LogState) -> LogState:
-    return msgspec.structs.replace(state, pinned=None, rolling_back_to=0, spared=())
-
-
-def version_to_compact(state: LogState, every: int) -> int | None:
-    """One is due once the chain is long, or outweighs a keyframe.
-
-    Stores that are late don't take the head. The older chain stays until the new keyframe gives
-    the last `every` versions, so a disk would need room for that many more deltas as they are late.
-    """
-    if state.head is None or state.compacting is not None or state.version <= state.given_up:
-        return None
-    newest = state.keyframes[-1]
-    chain_bytes = state.head.total_bytes - newest.entry.total_bytes
-    regular = state.version_after(newest.version, every)
-    if state.version < regular and chain_bytes < max(newest.size_bytes, 1):
-        return None
-    due = max(regular, state.oldest_of_last(every), state.given_up + 1)
-    return min(due, state.version)
-
-
-def begin_compaction(state: LogState, every: int, entry: Entry | None = None) -> LogState:
-    """Names a committed version as the next keyframe, if one is due. By default it is the head."""
-    entry = entry or state.head
-    if entry is None or version_to_compact(state, every) is None:
-        return state
-    if entry.version <= max(state.keyframes[-1].version, state.given_up):
-        return state
-    return _changed(state, compacting=entry)
-
-
-def record_keyframe(state: LogState, keyframe: Keyframe, every: int = 1) -> LogState:
-    """Only once two machines hold it and the chain after it: this releases an older chain."""
-    if state.compacting != keyframe.entry or state.is_older_chain_pinned:
-        return state
-    state = _changed(state, keyframes=(*state.keyframes, keyframe), compacting=None)
-    return _from(state, _oldest_to_keep(state, every))
-
-
-def expire_ended_chains(state: LogState, every: int) -> LogState:
-    """A trainer that sends many keyframes leaves no compaction to release the old ones."""
-    if not state.ended:
-        return state
-    return release_older_chain(state, _oldest_to_keep(state, every), every)
-
-
-def _oldest_to_keep(state: LogState, every: int) -> Keyframe:
-    """While disks have room. The keyframe before the newest stays for whoever is still fetching
-    that. Large deltas are compacted sooner than `every` versions, and they are what a rollback is
-    for. So older keyframes stay too, as far back as the last `every` versions need.
-    """
-    kept = state.kept_keyframes
-    if state.restored > state.version - every + 1:  # Numbers that it skipped are no versions.
-        return kept[0]
-    return min(state.oldest_needed(every), kept[-2], key=attrgetter("version"))
-
-
-def release_older_chain(state: LogState, kept: Keyframe, versions: int = 1) -> LogState:
-    """Releases all before `kept`, unless this many of the last versions, or a rollback, need it."""
-    if kept not in state.kept_keyframes[1:] or kept.version > state.oldest_needed(versions).version:
-        return state
-    return _changed(_from(state, kept))
-
-
-def _from(state: LogState, oldest: Keyframe) -> LogState:
-    """Only the oldest ever go: readers learn from the floor alone that their keyframe has."""
-    if state.head is None or oldest.version > state.version:
-        raise Corrupt("the log names a keyframe that is later than its head")
-    *ended, current = (
-        Chain(tuple(it for it in chain.keyframes if it.version >= oldest.version), chain.head)
-        for chain in state.chains
-        if chain.head.version >= oldest.version
-    )
-    return msgspec.structs.replace(state, ended=tuple(ended), keyframes=current.keyframes)
-
-
-def supersede_compaction(state: LogState) -> LogState:
-    """Lets a store delete a keyframe that it has finished, but that no second store has room for.
-
-    The next compaction is of a later version than the head. If the same one could be named again,
-    it might be recorded on the word of a store that has since deleted it.
-    """
-    if state.compacting is None:
-        return state
-    return _changed(state, compacting=None, given_up=state.version)
-
-
-def begin_restore(
-    state: LogState, token: int, seen_epoch: int, seen_fence: int, lease_s: float
-) -> LogState:
-    """The epoch is the new fence, so every later version's name tells how high epochs have been."""
-    if state.fence_holder == token:
-        return state
-    fence = max(state.epoch, seen_epoch, state.fence, seen_fence) + 1
-    return _changed(
-        state,
-        epoch=fence,
-        fence=fence,
-        fence_holder=token,
-        restoring=True,
-        lease_s=lease_s,
-        prepared=None,
-    )
-
-
-def last_seen(seen: Sequence[LogState]) -> LogState:
-    """By its head first: a log that has gone back makes up its revisions with new fences.
-
-    Such a log may also keep versions again that another state has released, and stores deleted.
-    And it may have lost a keep, and have had one other change of the keeps in its place.
-    """
-    last = max(
-        seen,
-        key=lambda it: (it.head.attempt if it.head else Attempt(0, 0, 0), it.epoch, it.revision),
-    )
-    floor = max(it.oldest_kept for it in seen if it.epoch == last.epoch)
-    revision = max(it.keeps_revision for it in seen if it.epoch == last.epoch)
-    rivals = [it for it in seen if (it.epoch, it.keeps_revision) == (last.epoch, revision)]
-    keeps = in_order(keep for it in rivals for keep in it.keeps)
-    last = msgspec.structs.replace(with_keeps(last, keeps), keeps_revision=revision)
-    released = [it for it in last.kept_keyframes if it.version <= floor]
-    return _from(last, released[-1]) if released else last
-
-
-def with_keeps(state: LogState, keeps: tuple[Chain, ...]) -> LogState:
-    """Any other keep goes, unless a rollback has pinned it."""
-    pinned = (it for it in state.lasting if it.floor == state.pinned and it not in keeps)
-    spared = tuple(it for it in pinned if state.rolling_back_to in (0, it.head.version))
-    return msgspec.structs.replace(state, keeps=keeps, spared=spared)
-
-
-def in_order(keeps: Iterable[Chain]) -> tuple[Chain, ...]:
-    by_version = {keep.head.version: keep for keep in keeps}
-    return tuple(by_version[version] for version in sorted(by_version))
-
-
-def best_to_restore(attempts: Iterable[Attempt], seen: Iterable[LogState]) -> list[Attempt]:
-    """Newest first, without the rivals for a number under which a store saw another committed.
-
-    A rival may have the higher fence, if its publisher took that in a log that had gone back.
-    """
-    heads = {state.head.attempt for state in seen if state.head}
-    taken = {head.version for head in heads}
-    return sorted((it for it in attempts if it in heads or it.version not in taken), reverse=True)
-
-
-def finish_restore(
-    state: LogState,
-    token: int,
-    entry: Entry,
-    keyframes: tuple[Keyframe, ...],
-    carried: LogState | None = None,
-) -> LogState:
-    """The origin, restores, older chains, gaps, keeps and any rollback are `carried`'s."""
-    if state.head == entry:
-        return state
-    if state.fence_holder != token:
-        raise Fenced("another restore has taken over: let it finish")
-    carried = carried or LogState(state.cluster)
-    return _changed(
-        state,
-        restoring=False,
-        restored=entry.version,
-        head=entry,
-        keyframes=keyframes,
-        compacting=None,
-        ended=carried.ended,
-        skipped=carried.skipped,
-        earlier_gaps=carried.earlier_gaps,
-        keeps=carried.keeps,
-        keeps_revision=state.keeps_revision + 1,
-        hold=carried.hold,
-        last_hold=carried.last_hold,
-        pinned=carried.pinned,
-        rolling_back_to=carried.rolling_back_to,
-        spared=carried.spared,
-        origin=carried.origin or entry.attempt,
-        restores=carried.restores[-_MOST_RESTORES:],
-    )
 
 
 def check_cluster(state: LogState, cluster: str) -> None:
@@ -583,12 +307,19 @@ def check_cluster(state: LogState, cluster: str) -> None:
 
 
 def check_follows(state: LogState, seen: LogState) -> None:
-    """Refuses a read that can't have come after `seen`, which was known when it was issued."""
+    """Refuses a read that can't have come after `seen`, which was known when it was issued.
+
+    It compares only numbers and the origin, which is all that a node without the log's links can
+    do. A store, whose data can't be fetched again, also demands the proof in `ancestry.py`.
+    """
     check_cluster(state, seen.cluster)
     if state.restoring:
         raise BadLog("the log is being restored: wait for `weightrelay restore` to finish")
-    if seen.head and state.is_rival_of(seen):
-        raise _another_log()
+    # A restore that finds no mark makes its own commit the origin, above all earlier numbers.
+    older, newer = sorted((state, seen), key=attrgetter("epoch"))
+    is_renewed = newer.epoch > older.epoch and newer.origin and newer.origin.version > older.version
+    if seen.head and state.is_another_log(seen) and not is_renewed:
+        raise another_log()
     forked = state.version == seen.version and state.head != seen.head
     # A publisher whose fence has come back can commit, and so make up the lost revisions.
     unfenced = (state.epoch, state.fence) < (seen.epoch, seen.fence)
@@ -617,22 +348,7 @@ def check_follows(state: LogState, seen: LogState) -> None:
         )
 
 
-def check_store_may_follow(state: LogState, seen: LogState) -> None:
-    """Stricter than for other nodes, whose data can be fetched again. Of a mark that was damaged,
-    `seen` has only the origin."""
-    check_follows(state, seen)
-    if seen.origin and not state.origin:
-        raise gone_backwards(state, seen.origin.version)
-    if state.was_restored_without(seen):
-        raise OtherLog(
-            f"the log has been restored without this store's version {seen.version}: start every"
-            f" store with its latest disk and {RESTORE_ADVICE} or, to give it up, empty this one"
-        )
-    if state.may_be_rival_of(seen):
-        raise _another_log()
-
-
-def _another_log() -> OtherLog:
+def another_log() -> OtherLog:
     return OtherLog(
         "the log has been begun anew since this node's data was written: see that every"
         " server has its right --data-root or, to give that data up, empty this node's folder"
@@ -660,5 +376,6 @@ def lost_commit(entry: Entry) -> BadLog:
     )
 
 
-def _changed(state: LogState, **fields: object) -> LogState:
+def changed(state: LogState, **fields: object) -> LogState:
+    """Returns the next revision of the state, with these fields replaced."""
     return msgspec.structs.replace(state, revision=state.revision + 1, **fields)

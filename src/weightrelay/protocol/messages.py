@@ -8,7 +8,7 @@ import msgspec
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Corrupt
-from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.log import Branch, Keyframe, LogState
 from weightrelay.protocol.manifest import Natural
 
 T = TypeVar("T")
@@ -61,6 +61,7 @@ class Mark(msgspec.Struct, frozen=True, array_like=True):
     caught_up: bool
     is_confirmed: bool = False  # It knows that two stores have saved the head of `seen`.
     boot_id: str = ""
+    set_aside: list[Branch] = []  # the log's, and its own branch while it refuses the log
 
 
 def encode(message: object) -> bytes:

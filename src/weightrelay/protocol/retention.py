@@ -9,6 +9,8 @@ from weightrelay.protocol.manifest import Manifest
 
 def is_garbage(attempt: Attempt, state: LogState, chain: Container[Attempt] | None) -> bool:
     """`chain` holds the attempts of all the kept versions, or is None if they aren't known."""
+    if state.is_set_aside(attempt):
+        return False
     if attempt.version > state.version:
         return attempt.fence < state.fence  # It can no longer commit.
     return state.has_released(attempt.version) or (chain is not None and attempt not in chain)
@@ -22,6 +24,7 @@ def is_superseded(attempt: Attempt, state: LogState) -> bool:
         is_named
         or not named
         or any(it.keyframes[0].entry.attempt == attempt for it in state.lasting)
+        or any(k.entry.attempt == attempt for it in state.set_aside for k in it.chain.keyframes)
     ):
         return False
     return attempt.version < named[-1].version or attempt.version <= state.given_up

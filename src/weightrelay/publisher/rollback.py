@@ -17,7 +17,8 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.catchup import Route
-from weightrelay.protocol.log import LogState, check_follows, check_not_held, lift_hold
+from weightrelay.protocol.committing import check_not_held, lift_hold
+from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.publisher.codings import Codings
 from weightrelay.publisher.packer import Packer

@@ -20,9 +20,9 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Fenced, Unavailable, Uncertain, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
-from weightrelay.protocol import log as changes
+from weightrelay.protocol import committing
 from weightrelay.protocol.freshness import earliest_commit_s
-from weightrelay.protocol.log import LogState
+from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Publication
@@ -150,7 +150,7 @@ class Session:
     async def _quorum_read(self) -> None:
         before, state = self._seen, await self.stores.quorum_read(self._timeout_s)
         # Keeps and releases can make up the revision of a commit that the log has lost.
-        changes.check_follows(state, before)
+        check_follows(state, before)
         self._seen = self._seen.or_later(state)
 
     async def _take_fence(self, timeout_s: float, after_rollback: int | None = None) -> None:
@@ -158,8 +158,8 @@ class Session:
 
         def take(state: LogState) -> LogState:
             # In a log that has gone back, a new fence would make published versions garbage.
-            changes.check_follows(state, self._seen)
-            return changes.take_fence(
+            check_follows(state, self._seen)
+            return committing.take_fence(
                 state,
                 self._next_token,
                 self._lease_s,
@@ -175,15 +175,15 @@ class Session:
     async def _check_fence(self) -> LogState:
         assert self._token is not None
         state = await retry(self._log.read, self._timeout_s)
-        changes.check_follows(state, self._seen)
-        changes.check_fence(state, self._token)
+        check_follows(state, self._seen)
+        committing.check_fence(state, self._token)
         self._seen = state
         return state
 
     async def _commit(self, manifest: Manifest, epoch: int) -> None:
         token, entry = self._token, manifest.entry
         assert token is not None
-        decide = changes.prepare if self._has_bucket else changes.commit
+        decide = committing.prepare if self._has_bucket else committing.commit
         holder = this_process(entry.version)
         if (step := step_in(manifest.labels)) is not None:
             holder = replace(holder, step=step)

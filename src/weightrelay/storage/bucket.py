@@ -2,6 +2,7 @@
 
     PREFIX/CLUSTER/attempts/ATTEMPT/{manifest,p0,k0,...}
     PREFIX/CLUSTER/seen/EPOCH-REVISION-VERSION[-prepared]    if the next version is
+    PREFIX/CLUSTER/links/SEGMENT/STORE
     PREFIX/CLUSTER/trials/NAME
 
 An object appears whole, by one PUT, and no listing is remembered. Every method blocks, and may be

@@ -135,7 +135,8 @@ class PieceCache:
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         if attempt not in self._manifests:
-            if self._state().has_released(attempt.version):
+            state = self._state()
+            if state.has_released(attempt.version) and not state.is_set_aside(attempt):
                 raise Missing(f"version {attempt.version} is no longer kept")
             load = partial(self._load, attempt, partial(self._open_manifest, attempt))
             try:

@@ -19,6 +19,7 @@ from weightrelay.errors import BadConfig, Missing, Unavailable
 from weightrelay.files.runs import runs_of
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.protocol.ancestry import find_branch
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
@@ -62,8 +63,7 @@ async def export(
     as_folder: bool = False,
     region: str | None = None,
 ) -> Manifest:
-    if as_folder and path.exists() and (not path.is_dir() or any(path.iterdir())):
-        raise BadConfig(f"{path} is in the way: name a new or empty folder")
+    _check_is_free(path, as_folder)
     timeout_s = cluster.settings.publish_timeout_s
     keys = Keyring.any_of(cluster, *(IN_REGION if region else AT_STORES))
     async with Client(cluster, keys) as client:
@@ -84,6 +84,30 @@ async def export(
                 if state.oldest_kept == before.oldest_kept:
                     raise
                 logger.warning("starting again, as versions before %d have gone", state.oldest_kept)
+
+
+async def export_branch(
+    cluster: Cluster, name: str, version: int | None, path: Path, *, as_folder: bool = False
+) -> Manifest:
+    """Writes a version that is set aside, by default the branch's last. It needs no log, and also
+    reads from a store that refuses the log."""
+    _check_is_free(path, as_folder)
+    async with Client(cluster, Keyring.any_of(cluster, *AT_STORES), needs_ready=False) as client:
+        stores = Stores(cluster, client)
+        branch = find_branch(await stores.branches(), name)
+        wanted = branch.last if version is None else version
+        if not branch.first <= wanted <= branch.last:
+            raise Missing(f"there is no version {wanted} among the {branch.describe()}")
+        state = LogState(cluster.cluster, head=branch.chain.head, keyframes=branch.chain.keyframes)
+        target, route = await find_kept(stores.supply, state, wanted)
+        timeout_s = cluster.settings.publish_timeout_s
+        await _write(stores.supply, target, route, path, as_folder, timeout_s)
+        return target
+
+
+def _check_is_free(path: Path, as_folder: bool) -> None:
+    if as_folder and path.exists() and (not path.is_dir() or any(path.iterdir())):
+        raise BadConfig(f"{path} is in the way: name a new or empty folder")
 
 
 async def _write(

@@ -14,6 +14,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import lru_cache, partial, reduce
 from itertools import combinations, starmap
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -31,13 +32,14 @@ from weightrelay.errors import (
     Unavailable,
     WeightRelayError,
 )
+from weightrelay.log.ancestors import Source
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.keeps import room_advice
-from weightrelay.protocol.log import LogState, check_cluster
+from weightrelay.protocol.log import Branch, Link, LogState, check_cluster
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Mark, Progress, Replicate
 from weightrelay.protocol.reports import HISTORY_VERSIONS, MIXED_MEMBERS, Publication
@@ -242,7 +244,7 @@ class Stores:
 
         async def ask(store: StoreNode) -> None:
             try:
-                mark = await self._ask_mark(store.address)
+                mark = await self.ask_mark(store.address)
             except WeightRelayError as error:
                 raise Unavailable(f"{store.name} has not answered ({error})") from None
             if mark.store != store.name:
@@ -258,7 +260,7 @@ class Stores:
 
         async def ask(store: StoreNode) -> None:
             with contextlib.suppress(WeightRelayError):
-                marks.append(await self._ask_mark(store.address))
+                marks.append(await self.ask_mark(store.address))
 
         await gather_or_cancel(
             *(ask(it) for it in self._client.cluster.stores if it.name not in but)
@@ -272,16 +274,35 @@ class Stores:
             if any(it.address == address and it.name == but for it in self._client.cluster.stores):
                 raise Unavailable("too few stores")
             try:
-                mark = await self._ask_mark(address)
+                mark = await self.ask_mark(address)
             except WeightRelayError as error:  # Not even BadLog says anything of this log.
                 raise Unavailable(str(error)) from None
-            if mark.store == but or not mark.caught_up or mark.seen.may_be_rival_of(own):
+            if mark.store == but or not mark.caught_up or mark.seen.is_another_log(own):
                 raise Unavailable(f"{address}: it can give no second opinion")
             return mark
 
         return await self._seconds.hedged(ask, hedge_s=_MARK_HEDGE_S)
 
-    async def _ask_mark(self, address: str) -> Mark:
+    async def branches(self) -> dict[Branch, list[str]]:
+        """Returns what is set aside, each with the names of the stores that say so."""
+        marks = sorted(await self.marks_in_reach(but=()), key=attrgetter("store"))
+        if not marks:
+            raise Unavailable("no store answers: start them")
+        found = dict.fromkeys(it for mark in marks for it in mark.set_aside)
+        return {it: [mark.store for mark in marks if it in mark.set_aside] for it in found}
+
+    def link_sources(self, *, but: Collection[str] = ()) -> list[Source]:
+        """Each store but those of these names. Those that have lately been silent come last."""
+
+        async def ask(address: str, segment: int) -> list[Link]:
+            path = f"/links/{segment}"
+            reply = await self._client.ask(address, "GET", path, timeout_s=_MARK_TIMEOUT_S)
+            return messages.decode(reply, list[Link])
+
+        others = (it.address for it in self._client.cluster.stores if it.name not in but)
+        return [partial(ask, it) for it in sorted(others, key=self._client.is_suspect)]
+
+    async def ask_mark(self, address: str) -> Mark:
         return self._open_mark(
             await self._client.ask(address, "GET", "/mark", timeout_s=_MARK_TIMEOUT_S)
         )

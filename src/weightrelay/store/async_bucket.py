@@ -26,7 +26,7 @@ _PROBE_PAUSE_S = 1.0  # So a fault that the probe doesn't meet is shown too, and
 
 class AsyncBucket:
     def __init__(self, cluster: Cluster, sign: Sign) -> None:
-        self._bucket = bucket = Bucket(cluster)
+        self.objects = bucket = Bucket(cluster)
         self.blobs, self.marks = BucketBlobStore(bucket), BucketHighWaterMarks(bucket, sign)
         self.pool = ThreadPoolExecutor(2 * BUCKET_WIDTH, "bucket")
         self.writing = _AdaptiveByteSemaphore(bucket.timeout_s)
@@ -35,7 +35,7 @@ class AsyncBucket:
         self._changes = Notifier()
 
     async def ask(self, work: Callable[..., T], *args: object) -> T:
-        """`work` uses `blobs` or `marks`."""
+        """`work` uses `objects`, `blobs` or `marks`."""
         try:
             return await in_thread(self.pool, work, *args)
         except (Unavailable, Forbidden) as error:
@@ -47,7 +47,7 @@ class AsyncBucket:
         """Only a probe does: a server that is starting, or full, answers reads but no upload."""
         await self._changes.until(lambda: self.trouble)
         await asyncio.sleep(_PROBE_PAUSE_S)
-        await self.ask(self._bucket.probe)
+        await self.ask(self.objects.probe)
         self.trouble = None
 
 

@@ -56,10 +56,14 @@ class Commits:
         return None
 
     async def _manifests_of(self, version: int) -> AsyncIterator[Manifest]:
-        """Of the attempts at this number that are held here, the latest first."""
+        """Of the attempts at this number that are held here, the latest first. Those that may be
+        another branch's commits are left out."""
+        rivals = [it for it in self._reader.seen.set_aside if it.first <= version]
         for durable in self._durables:
             blobs = durable.blobs
             for attempt in reversed(await in_thread(durable.pool, blobs.attempts)):
+                if any(it.may_need(attempt) for it in rivals):
+                    continue
                 if attempt.version == version and await in_thread(
                     durable.pool, blobs.holds, attempt
                 ):

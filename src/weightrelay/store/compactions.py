@@ -10,14 +10,13 @@ from weightrelay.errors import Corrupt, Missing, NoSpace, Unavailable
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.log import (
-    Keyframe,
-    LogState,
+from weightrelay.protocol.compacting import (
     begin_compaction,
     expire_ended_chains,
     record_keyframe,
     supersede_compaction,
 )
+from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes

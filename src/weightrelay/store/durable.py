@@ -21,6 +21,7 @@ from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import (
+    RESTORE_ADVICE,
     Chain,
     Keyframe,
     LogState,
@@ -130,6 +131,11 @@ class DurableBucket(DurableStore):
             "has_old_mark": self._has_old_mark(),
         }
 
+    @property
+    def is_of_this_log(self) -> bool:
+        """Until that is known, nothing but a restore's mark is written to the bucket."""
+        return self._is_own and not self._doubt
+
     def _has_old_mark(self) -> bool:
         """Once its key is retired, it tells `restore` nothing of the keeps, or of a hold."""
         seal = self._bucket.marks.seal
@@ -164,6 +170,12 @@ class DurableBucket(DurableStore):
         state = await self._read_past(mark, self._bucket.marks.highest_version)
         if owner and not await self._is_past_of(owner, state):
             raise self._refuse()
+        if mark.links and not await self._reader.descent.descends(state, mark):
+            self._doubt = (
+                f"the log does not descend from version {mark.version} of the bucket's mark, whose"
+                f" versions it would delete: {RESTORE_ADVICE}, or else delete that mark"
+            )
+            raise BadLog(self._doubt)
         self._is_own, self._refusal, self._doubt = True, None, None
         self._has_agreed = self._reader.has_caught_up
         # Until it has caught up, it can't tell that this log is not one that has gone back.

@@ -97,6 +97,7 @@ class HeadServer:
     async def get_mark(self, _: web.Request) -> web.Response:
         seen, caught_up = self._high_water.seen, self._reader.has_caught_up
         mark = Mark(self._name, seen, caught_up, self._reader.is_confirmed(seen))
+        mark = replace(mark, set_aside=self._reader.descent.set_aside)
         return web.Response(body=messages.encode(mark))
 
     async def get_notification(self, request: web.Request) -> web.Response:
@@ -112,7 +113,7 @@ class HeadServer:
             _NOTIFICATION_HOLD_S,
         ):
             return web.Response()
-        head = sign_head(high_water.seen, Batch([PUBLIC_NONCE]).root, self._sign)
+        head = sign_head(_for_regions(high_water.seen), Batch([PUBLIC_NONCE]).root, self._sign)
         head = replace(head, ages_s=self._reader.ages_s(1 + MAX_BEHIND))
         return web.Response(body=messages.encode(head))
 
@@ -129,4 +130,9 @@ class HeadServer:
     async def _vouch(self, root: bytes) -> SignedHead:
         state = await self._reader.vouch()
         is_confirmed = await self._reader.is_confirmed_soon(state)
-        return sign_head(state, root, self._sign, is_confirmed=is_confirmed)
+        return sign_head(_for_regions(state), root, self._sign, is_confirmed=is_confirmed)
+
+
+def _for_regions(state: LogState) -> LogState:
+    """Leaves out what only stores need, since every worker gets the state with each read."""
+    return replace(state, links=(), set_aside=())

@@ -52,6 +52,7 @@ from weightrelay.storage.history import (
 from weightrelay.storage.items import ItemServer
 from weightrelay.storage.stores import Stores
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
+from weightrelay.store.bucket_links import BucketLinks
 from weightrelay.store.commits import Commits
 from weightrelay.store.compactions import Compactions
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
@@ -93,6 +94,8 @@ class Store:
             AsyncBucket(cluster, self._keys.sign) if cluster.bucket else None
         )
         self._history = VersionHistory(folder, Publication)
+        links = BucketLinks(bucket, self._high_water.links, node.name) if bucket else None
+        self._bucket_links = links
         self._reader = reader = Reader(
             node.name,
             cluster.settings,
@@ -101,7 +104,7 @@ class Store:
             Stores(cluster, client),
             self._slow_members,
             has_bucket=bucket is not None,
-            account=self._history.account_of(self._high_water.seen.version),
+            links_in_bucket=[links.read] if links else [],
         )
         self._bucket_place = cluster.bucket.place if cluster.bucket else ""
         self._scheduler = Scheduler()
@@ -189,6 +192,7 @@ class Store:
             self._on_change("repair", disk, self._repair_disk),
             self._on_change("compact a keyframe", disk, self._compact),
             forever("keep etcd from filling", self._trim_etcd),
+            forever("keep the log's links", self._reader.descent.keep_links),
             forever("scrub", self._scrub),
             forever("save the history", self._history.save_changes),
             forever("copy the history", self._copy_histories),
@@ -207,7 +211,14 @@ class Store:
             forever("save the bucket's stamps", self._stamps.save_changes),
             forever("offer what is in the bucket", self._lender.review_the_offer),
             forever("use the bucket", bucket.end_trouble),
+            forever("copy the log's links to the bucket", self._upload_links),
         )
+
+    async def _upload_links(self) -> None:
+        assert self._bucket and self._bucket_links
+        await asyncio.sleep(_LOOK_AGAIN_S)
+        if self._bucket.is_of_this_log:
+            await self._bucket_links.upload(self._reader.descent.changed_segments)
 
     async def drain(self) -> None:
         """Sees a publish through. Readers go to another store when this one hangs up."""
@@ -299,6 +310,10 @@ class Store:
             "lacks_room_for_older": self._replicator.lacks_room_for_older,
             "keeps": [it.head.version for it in self._high_water.seen.lasting],
             "lacking_keeps": self._replicator.lacking_keeps(self._high_water.seen),
+            "set_aside": [
+                {"name": it.name, "first": it.first, "last": it.last}
+                for it in self._reader.descent.set_aside
+            ],
             "is_rotting": self._is_rotting(),
             "needs_a_second": self._reader.needs_a_second,
             "disk_bytes": self._cache.blobs.files.used_bytes,
@@ -340,7 +355,11 @@ class Store:
                 web.get(COMMITTED_PATH, self._commits.get_committed),
                 web.get(HISTORY_PATH, self._get_history),
             ],
+            (Role.TRAINER, Role.STORE, Role.OPERATOR): [
+                web.get("/mark", self._head_server.get_mark)
+            ],
             (Role.TRAINER, Role.STORE): [
+                web.get(r"/links/{segment:[0-9]{1,16}}", self._reader.descent.get_links),
                 web.post("/replicate", counted(self._replicate)),
                 web.post("/confirm", counted(self._head_server.post_confirm)),
                 web.get(r"/room/{size_bytes:[0-9]{1,19}}", self._get_room),
@@ -352,7 +371,6 @@ class Store:
             ],
             (Role.STORE,): [
                 self._for_stores.route("/subscribe/store"),
-                web.get("/mark", self._head_server.get_mark),
                 *(self._bucket.uploads.routes() if self._bucket else []),
             ],
             (Role.TRAINER,): [

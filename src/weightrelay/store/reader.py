@@ -8,26 +8,28 @@ members can be resumed from a snapshot without any sign of it in their answers.
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
 from weightrelay.config import Settings
-from weightrelay.errors import BadLog, OtherLog, Unavailable, WeightRelayError
+from weightrelay.errors import BadLog, Unavailable, WeightRelayError
+from weightrelay.log.ancestors import Source
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.slow_members import PROMPT_S, SlowMembers
+from weightrelay.protocol.committing import commit_prepared
 from weightrelay.protocol.freshness import read_period_s
-from weightrelay.protocol.log import LogState, check_follows, commit_prepared
+from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.messages import Mark
-from weightrelay.protocol.reports import LONE_STORE, OPEN_VERSIONS, Publication
+from weightrelay.protocol.reports import LONE_STORE, OPEN_VERSIONS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import SingleFlight
 from weightrelay.storage.stores import Stores
-from weightrelay.store.forks import ForkCheck
+from weightrelay.store.descent import Descent
 
 _READY_S = 5.0
 _SLOW_LOG_S = 2.0  # with no prompt read, though one is begun every second
@@ -46,10 +48,9 @@ class Reader:
         stores: Stores,
         slow_members: SlowMembers,
         has_bucket: bool = False,
-        account: Publication | None = None,
+        links_in_bucket: Sequence[Source] = (),
     ) -> None:
-        """`account` is the history's, of the version that the mark names."""
-        self._forks = ForkCheck(log, high_water.seen, account)
+        self.descent = Descent(name, log, high_water, stores, links_in_bucket)
         self._name = name
         self._log = log
         self._high_water = high_water
@@ -72,6 +73,10 @@ class Reader:
         # That is about when each was committed, as a publisher then has the stores read the log.
         self._first_read_at_s = Recent[int, float](OPEN_VERSIONS)
         self.first_version = 0
+
+    @property
+    def seen(self) -> LogState:
+        return self._high_water.seen
 
     async def read(self) -> LogState:
         """On return it is on this store's disk."""
@@ -163,9 +168,7 @@ class Reader:
     async def _compare(self) -> None:
         for mark in await self._stores.marks_in_reach(but=self._compared):
             if self._high_water.caught_up:
-                with suppress(OtherLog):
-                    await self._forks.check_mark(mark.seen)
-                    self._high_water.adopt(mark.seen)
+                await self.descent.adopt(mark.seen)
             self._compared.add(mark.store)
             self._has_heard_one_that_counts |= mark.caught_up
         if self._has_bucket and not self._has_compared:
@@ -223,17 +226,18 @@ class Reader:
         try:
             await self._high_water.until_bucket_mark_is_known()
             accept, asked_at_s = self._high_water.expect(), now_s()
+            before = self._high_water.seen
             state = await self._log.read()
             if now_s() - asked_at_s < PROMPT_S:
                 self._prompt_at_s = now_s()
-            await self._forks.check(state)
             try:
+                await self.descent.check(state, before)
                 accept(state)
             except BadLog:
                 if state.restoring:
                     raise
                 self._log.doubt()  # It may have been one member's word alone.
-                await self._forks.check(state := await self._log.read())
+                await self.descent.check(state := await self._log.read(), before)
                 accept(state)
         except WeightRelayError as error:
             self._trouble = str(error)

@@ -12,14 +12,9 @@ from weightrelay.errors import Corrupt, Forbidden, Missing, NoSpace, Unavailable
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Route, Step
+from weightrelay.protocol.compacting import release_older_chain, version_to_compact
 from weightrelay.protocol.keeps import keeps_bytes, mean_delta_bytes
-from weightrelay.protocol.log import (
-    Chain,
-    Keyframe,
-    LogState,
-    release_older_chain,
-    version_to_compact,
-)
+from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Progress, Replicate
 from weightrelay.protocol.retention import older_chain_bytes
@@ -350,7 +345,7 @@ class Replicator:
             return False
 
         def is_older(attempt: Attempt) -> bool:
-            return attempt.version < kept.version
+            return attempt.version < kept.version and not state.is_set_aside(attempt)
 
         def holds_older_pieces() -> bool:
             attempts = filter(is_older, self._blobs.attempts())
@@ -410,8 +405,13 @@ class Replicator:
         """Deletes this disk's copy of versions before `kept`, which the log still keeps."""
         disk = self._durables[0]
         disk.oldest_version = max(disk.oldest_version, kept.version)
+
+        def goes(attempt: Attempt) -> bool:
+            is_set_aside = self._reader.seen.is_set_aside(attempt)  # No other store may have it.
+            return attempt.version < kept.version and is_doomed(attempt) and not is_set_aside
+
         try:
-            await self._cache.remove(lambda it: it.version < kept.version and is_doomed(it))
+            await self._cache.remove(goes)
         finally:
             self._drop_count += 1
 

@@ -4,14 +4,15 @@ A commit is *confirmed* once two stores have given that word. One of any two sto
 log that has lost it, so its number can't go to other weights. `publish` returns, and workers
 activate a version, only then. `publish` also waits for the bucket's mark, but workers don't, or the
 bucket's outage would be theirs. The bucket has a mark from just before the commit all the same: see
-`prepare` in `protocol/log.py`.
+`prepare` in `protocol/committing.py`.
 """
 
 from functools import partial
 
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.protocol.log import LogState, check_follows, commit_prepared, lost_commit
+from weightrelay.protocol.committing import commit_prepared
+from weightrelay.protocol.log import LogState, check_follows, lost_commit
 from weightrelay.protocol.manifest import Entry
 from weightrelay.runtime.tasks import SingleFlight
 from weightrelay.store.durable import DurableStore

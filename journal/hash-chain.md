@@ -1,0 +1,69 @@
+# The log is a chain of hashes
+
+## The problem
+
+A store deletes whatever the log shows to be garbage. So before it follows a log, it must know that the log goes on from the one that it knew.
+It guessed that from numbers: the origin, the commits that two states both named, the highest number that each of the last 8 restores had heard of,
+and etcd's history of commits if the publisher's account of the head had reached the disk. Four predicates and one class combined these.
+
+Each guess had been added for one bug, and an independent test had broken each in turn
+([a wrong root](bugs/x-real-log-erased.md), [a restored copy](bugs/x-restored-from-an-old-copy.md), [a copy that was published on](bugs/x-published-on-an-old-copy.md)).
+The last page listed five ways in which a store still deleted published or kept versions, and its fix made [a sound store stay out](bugs/x-a-lagging-store-refuses-a-restore.md).
+A review ran the rules, and saw them accept a rival branch and call the real versions 3 and 4 garbage.
+
+## The choice
+
+Every change gets a link with the hash of the link before, and a restore's link names the stores' last state as its parent (`protocol/ancestry.py`).
+A store follows a log only if one of that log's links has the store's head and keeps. Otherwise it stays out, and deletes nothing.
+Only an operator's `restore` or `branches --rejoin` lets it in, by a change that also records its versions in the log as set aside.
+
+## The options
+
+Only the chosen ones were built. The others were ruled out by the cases that the table gives.
+
+| Question | Option | Why or why not |
+|---|---|---|
+| What is chained | The manifests, which already name their bases | A keyframe names no base, retention deletes manifests, and a keep has none. |
+| | **Every change of the record** | The link is added in `Log.change`, so no kind of change can forget it. |
+| What must be an ancestor | The mark's own link | If etcd lost a fence or a compaction that only one store had read, that store would need an operator, though it has nothing to lose. |
+| | **A link with the mark's head and keeps** | Attempts have random names, so the same head means the same commits before it. A mark of an older format has a head and keeps too, which is most of the migration. |
+| A store on another branch | It follows by itself if its head was never confirmed | It can't know that. From its disk, an unconfirmed commit looks just like the one real version after an old copy. This was the old rule's hole. |
+| | **It stays out until an operator acts** | A restore also names the commits that it builds on, so the usual case needs nobody: a silent store was alone in seeing the last commit. |
+| Where set-aside versions are recorded | In a file on the store that has them | That file can rot, and the other stores would delete the same versions from a shared bucket. This was the first design. |
+| | **In the log** | One line in `is_garbage` covers disks and the bucket, a restore carries the record over, and a release is an ordinary change. The price is that all three stores keep the keyframe that the branch is built from. |
+| How a store gets the links | From etcd's own revisions | Compaction removes them, and a restore follows their loss. |
+| | By a read of etcd for each change | That adds a round trip to every commit. |
+| | **The state carries its last 8. Then come the store's files, 10,000 keys in etcd, the other stores and the bucket.** | A store reads the log just before and just after each commit, so 8 are enough there. The keys cover changes that no store could save. Every store copies all older links in the background. |
+| When links are synced | With each mark | That is a second fsync in each commit. |
+| | **In the background, or once they drop out of the mark's 8** | The mark and the files together always have them all. |
+| A damaged mark | The newest link in the files | It may be 8 changes old. |
+| | **A second copy of the mark, not synced** | It fails only if a power cut takes the copy and the synced mark rots too. Then the origin alone is left, as before. |
+
+## What it costs
+
+Measured on one core of the development machine, with one keyframe in the state.
+
+| | Before | After |
+|---|---|---|
+| A store's mark | 166 bytes | 662 bytes |
+| The record in etcd | 452 bytes | 1,255 bytes, and a key for each link |
+| The state that a worker gets | | 2 bytes more, as the links are left out |
+| Making a link | | 8 µs |
+| The proof during a commit | | 29 µs, with no request |
+| The proof after 100,000 missed changes, from files | | 0.8 s |
+| A link on a store's disk | | 60 bytes |
+
+At a version every 90 s, that is about 25 MB of links a year on each store.
+
+## Tests
+
+- `tests/store/test_branches.py` plays seeded histories of old copies, restores, lagging and emptied stores and lost histories, against a model that knows each state's true past.
+  Its first version put servers back at random, and 40 seeds had no rejoin at all, because nearly every old copy is refused by its numbers alone. It needed a step that publishes past the real head on purpose.
+- `tests/store/test_forks.py` has the two cases that were expected to fail, and the damaged mark and the lost keep from the list of five.
+- `tests/simulation/test_branches.py` and `tests/cluster/test_set_aside.py` run the real stores and commands.
+
+## What is left
+
+- A store that alone saw the commit of a keyframe, and was silent during a restore that passed over that keyframe, stays out until `branches --rejoin`. It used to delete that commit.
+- A store that was down from before a restore until after the upgrade to this format can't prove its head, and also needs `--rejoin`.
+- Workers and relays hold no links, and still judge a log by its numbers and origin. They delete nothing that can't be fetched again.

@@ -1,0 +1,133 @@
+"""Keeps a store on its own branch of the log, and keeps the log's links for good.
+
+`protocol/ancestry.py` has the rule. A store fetches the links that it missed from etcd, which has
+the last 10,000, or else from another store or the bucket. In the background it also copies every
+older link that it lacks, so that the links survive the replacement of one store after another.
+"""
+
+import asyncio
+import math
+from collections.abc import Sequence
+from contextlib import aclosing, suppress
+
+from aiohttp import web
+
+from weightrelay.errors import Missing, OtherLog, Unavailable
+from weightrelay.log.ancestors import Ancestors, Source
+from weightrelay.log.etcd import Log
+from weightrelay.log.high_water_mark import HighWaterMark
+from weightrelay.protocol import messages
+from weightrelay.protocol.ancestry import branches_of, other_branch, segment_of
+from weightrelay.protocol.log import (
+    Branch,
+    Link,
+    LogState,
+    another_log,
+    check_follows,
+    gone_backwards,
+)
+from weightrelay.protocol.manifest import Entry
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.stores import Stores
+
+_KEEP_EVERY_S = 5.0
+_CHECK_ALL_EVERY_S = 3600.0  # That finds the files of links that have rotted.
+
+
+class Descent:
+    def __init__(
+        self,
+        name: str,
+        log: Log,
+        high_water: HighWaterMark,
+        stores: Stores,
+        in_bucket: Sequence[Source] = (),
+    ) -> None:
+        self._log, self._high_water, self._files = log, high_water, high_water.links
+        self._ancestors = Ancestors(
+            lambda: [log.links, *stores.link_sources(but=[name]), *in_bucket],
+            self._has_old_commit,
+            self._files,
+        )
+        # This store's own versions, for as long as it refuses the log as another branch.
+        self._refused_for: tuple[LogState, tuple[Branch, ...]] | None = None
+        self._complete_from: Link | None = None  # It has this link, and all before it.
+        self._checked_all_at_s = -math.inf
+        self.changed_segments: set[int] = set()  # The bucket's copy of these may be out of date.
+
+    @property
+    def set_aside(self) -> list[Branch]:
+        """What the log has set aside, and this store's own branch while it refuses the log."""
+        seen, refused = self._high_water.seen, self._refused_for
+        own = refused[1] if refused and refused[0] is seen else ()
+        return list(dict.fromkeys([*seen.set_aside, *own]))
+
+    async def check(self, state: LogState, before: LogState) -> None:
+        """Raises unless a read of the log descends from the mark as it was `before` that read, and
+        from the mark as it is now. The caller must move the mark before it awaits anything else."""
+        mark = before
+        try:
+            await self._check(state, mark)
+            while state.is_after(seen := self._high_water.seen) and seen is not mark:
+                await self._check(state, mark := seen)
+        except OtherLog:
+            if self._refused_for is None or self._refused_for[0] is not mark:
+                shared = await self._ancestors.shared_version(state, mark)
+                self._refused_for = mark, branches_of(mark, shared, state)
+            raise
+        self._refused_for = None
+
+    async def adopt(self, other: LogState) -> None:
+        """Moves the mark on to another store's, if that is further along the same branch."""
+        while other.is_after(mark := self._high_water.seen):
+            if not await self._ancestors.descends(other, mark):
+                return
+            if self._high_water.seen is mark:
+                self._high_water.adopt(other)
+                return
+
+    async def descends(self, state: LogState, mark: LogState) -> bool:
+        return await self._ancestors.descends(state, mark)
+
+    async def _check(self, state: LogState, mark: LogState) -> None:
+        check_follows(state, mark)
+        if mark.origin and not state.origin:
+            raise gone_backwards(state, mark.origin.version)
+        if not await self._ancestors.descends(state, mark):
+            raise another_log() if state.is_another_log(mark) else other_branch(mark)
+
+    async def _has_old_commit(self, state: LogState, entry: Entry) -> bool:
+        """Looks in etcd's history, which tells of a state only if it has that state's head too. A
+        restore leaves the history as it was, so before the last one it may be another branch's."""
+        return (
+            state.restored <= entry.version <= state.version
+            and await self._log.committed(entry.version) == entry
+            and await self._log.committed(state.version) == state.head
+        )
+
+    async def keep_links(self) -> None:
+        """Fetches and saves whichever links of the mark's ancestry this store still lacks."""
+        await asyncio.sleep(_KEEP_EVERY_S)
+        if now_s() - self._checked_all_at_s > _CHECK_ALL_EVERY_S:
+            self._complete_from, self._checked_all_at_s = None, now_s()
+        seen, segments = self._high_water.seen, set[int]()
+        if not seen.links or seen.links[-1] == self._complete_from:
+            return
+        with suppress(Unavailable):  # The next pass tries again.
+            try:
+                async with aclosing(self._ancestors.links(seen)) as links:
+                    async for link in links:
+                        if link == self._complete_from:
+                            break
+                        segments.add(segment_of(link))
+            except Missing as error:
+                logger.warning("%s, so a store from before them would stay out", error)
+            self._complete_from = seen.links[-1]
+            self.changed_segments |= segments
+        await in_thread(None, self._files.save)
+
+    async def get_links(self, request: web.Request) -> web.Response:
+        links = await in_thread(None, self._files.read, int(request.match_info["segment"]))
+        return web.Response(body=messages.encode(links))
