@@ -31,7 +31,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm.engine import VllmEngine
-from weightrelay.integrations.vllm.self_check import may_see, mismatch, probe
+from weightrelay.integrations.vllm.self_check import Findings, may_see, mismatch, probe
 from weightrelay.worker.engine import Json, Load, Setup
 from weightrelay.worker.passing import Call
 
@@ -679,12 +679,12 @@ def assert_the_self_check_sees_an_image_encoder(driver: Driver, version: Path) -
     def answer_of(folder: Path) -> Any:
         token, engine = driver.load(folder).token, driver.engine
         assert isinstance(engine, VllmEngine) and engine._server
-        return driver.run(probe(engine._server, token, may_see(None)))
+        return Findings(driver.run(probe(engine._server, token, may_see(None))))
 
     name = "model.vision_model.post_layernorm.weight"
     stale = models.edited(version, version.with_name("stale"), lambda it: it[name].div_(2))
     fresh, sound, wrong = map(answer_of, (version, version, stale))
-    assert not mismatch(sound, fresh) and not mismatch(wrong[:2], fresh)
+    assert not mismatch(sound, fresh) and not mismatch(Findings(wrong.answer[:2]), fresh)
     assert mismatch(wrong, fresh)
 
 
@@ -743,6 +743,9 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         **dict.fromkeys(["ministral3", "llama4_text"], True),  # They scale later queries.
         **dict.fromkeys(["cohere2", "qwen2_moe"], True),  # Their windows are the trainer's.
         "samples differ": True,  # between two servers that were started alike
+        "draft": True,  # Neither the dummy start nor a load replaces its weights.
+        "slightly stale": ["model.norm.decayed.decay", "model.norm.mean"],
+        "rot in buffers": ["convolution", "rotary table 0"],
         "rot": [
             "down_proj.base_layer's packed weight",
             "down_proj.lora_b_stacked.0 (of this load)",

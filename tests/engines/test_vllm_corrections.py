@@ -2,7 +2,6 @@
 
 import asyncio
 import importlib
-import itertools
 import json
 import random
 from types import SimpleNamespace
@@ -24,7 +23,6 @@ from vllm.v1.outputs import LogprobsTensors
 
 from weightrelay.integrations.vllm.byte_fallback import keep_invalid_bytes
 from weightrelay.integrations.vllm.chat_logprobs import ChatLogprobs, take_over_logprobs
-from weightrelay.integrations.vllm.checksums import checksum
 from weightrelay.integrations.vllm.door import Door
 from weightrelay.integrations.vllm.generations import Generations
 from weightrelay.integrations.vllm.grammars import unmask_logprobs
@@ -135,14 +133,6 @@ def test_the_replies_of_a_cut_are_made_in_turns_of_their_own() -> None:
         assert len(await replies) == len(made) == 10
 
     asyncio.run(run())
-
-
-@pytest.mark.parametrize("shape", [(6,), (2, 3), (2, 2, 2)])
-def test_no_two_flips_cancel_in_a_checksum(shape: tuple[int, ...]) -> None:
-    sound = torch.ones(shape, dtype=torch.bfloat16)
-    for pair in itertools.combinations(range(sound.numel()), 2):
-        (rotten := sound.clone()).view(-1)[list(pair)] *= -1
-        assert checksum(rotten) != checksum(sound)
 
 
 def test_every_engine_of_a_data_parallel_server_gives_its_checksums() -> None:

@@ -200,6 +200,7 @@ def test_a_version_that_the_model_would_not_be_is_refused_by_name(tmp_path: Path
         "more rows": "only a part of model.layers.1.self_attn.k_proj.weight",
         "a copy with more rows": "only a part of rows",
         "narrowed and rounded": "wide would be rounded to torch.bfloat16",
+        "changed by FP8": "quantize its weights a second time",
         "a value head": "fails at v_head.weight",
         "another layer": "fails at model.layers.2.input_layernorm.weight",
         "no small buffer": "model.layers.1.mlp.gate.e_score_correction_bias is missing",

@@ -42,6 +42,15 @@ class _Own(Qwen2ForCausalLM):  # type: ignore[misc]
         return loaded
 
 
+class _Requantizing(Qwen2ForCausalLM):  # type: ignore[misc]
+    """It scales a tensor and rounds it to FP8, as vLLM does for some kernels on a GPU."""
+
+    def load_weights(self, weights: Any) -> Any:
+        loaded = super().load_weights(weights)
+        self.for_kernel = (self.model.norm.weight * 4).to(torch.float8_e4m3fn)
+        return loaded
+
+
 class Stale(Qwen2ForCausalLM):  # type: ignore[misc]
     """It keeps a number that it has derived from its first weights, which no reload renews."""
 
@@ -119,6 +128,11 @@ def _findings(root: Path) -> dict[str, str]:
     give("another layer", table | {"model.layers.2.input_layernorm.weight": torch.ones(256)})
     give("whole again", table | {f"{ATTENTION}.rotary_emb.inv_freq": torch.rand(32)})
     assert answer(engine) == right
+
+    ModelRegistry.register_model("Requantizing", _Requantizing)
+    engine, folder, _ = begin(plain, hf_overrides={"architectures": ["Requantizing"]})
+    for case, value in {"kept by FP8": 1.5, "changed by FP8": 1.55, "kept again": 1.25}.items():
+        give(case, {"model.norm.weight": torch.full([256], value, dtype=torch.bfloat16)})
 
     # SHAPE has fewer heads of keys than of queries, which GPT-NeoX can't have.
     engine, folder, _ = begin(models.save(models.tiny_model(1, "gpt_neox"), root / "neox"))

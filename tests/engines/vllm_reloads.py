@@ -13,6 +13,7 @@ from typing import Any
 
 import pytest
 import torch
+from safetensors.torch import load_file
 from vllm import LLM, ModelRegistry, SamplingParams
 from vllm.model_executor.models.qwen2 import Qwen2ForCausalLM
 
@@ -131,7 +132,64 @@ def _rot_that_is_seen(engine: Any) -> list[str]:
     answer(engine)
     engine.apply_model(damage)
     [after] = engine.collective_rpc("weightrelay_checksums")
-    return sorted(it.partition("0.mlp.")[2] for it in before if before[it] != after[it])
+    # With AMX, the packed weight is also listed as a tensor of the layer's `cpu_linear`.
+    changed = (it for it in before if before[it] != after[it] and ".cpu_linear." not in it)
+    return sorted(it.partition("0.mlp.")[2] for it in changed)
+
+
+def _differences(reloaded: Any, fresh: Any) -> list[str]:
+    """Compares their answers, and their tensors as the self-check does."""
+
+    def examine(engine: Any) -> tuple[object, dict[str, int]]:
+        [before], said = engine.collective_rpc("weightrelay_tensors"), answer(engine)
+        [after] = engine.collective_rpc("weightrelay_tensors")
+        return said, {name: it for name, it in after.items() if before.get(name, it) == it}
+
+    (one, own), (other, right) = examine(reloaded), examine(fresh)
+    return ["answer"] * (one != other) + [it for it in right if own.get(it, right[it]) != right[it]]
+
+
+def _slight_staleness(plain: Path) -> list[str]:
+    """Copies that no answer depends on stand for a small error, or one in a sound encoder."""
+
+    def derive(model: Any) -> None:
+        norm = model.model.norm
+        decay = norm.weight.data.float().exp()
+        norm.mean, norm.decayed = float(decay.mean()), lambda given: given * decay
+
+    reloaded, fresh = start_on_dummies(plain), start(plain, worker_extension_cls=RANK)
+    for engine in reloaded, fresh:
+        engine.apply_model(derive)
+    assert not load(reloaded, plain)
+    return sorted(_differences(reloaded, fresh))
+
+
+def _rot_beside_the_parameters(engine: Any, folder: Path) -> list[str]:
+    def damage(model: Any) -> None:
+        layer = model.model.layers[0]
+        layer.mamba.mamba.conv_weights.data[0, 0] *= -1
+        layer.self_attn.rotary_emb.cos_sin_cache[1, 0] *= -1
+
+    [before] = engine.collective_rpc("weightrelay_checksums")
+    answer(engine)
+    assert engine.collective_rpc("weightrelay_checksums") == [before]
+    engine.apply_model(damage)
+    [after] = engine.collective_rpc("weightrelay_checksums")
+    with pytest.raises(MemoryError, match="rotary table"):
+        load(engine, folder)
+    engine.apply_model(damage)  # This undoes it, since the engines here share their tables.
+    # Only on some processors is the convolution's copy apart from its parameter.
+    changed = (it for it in before if before[it] != after[it])
+    return sorted("convolution" if "conv" in it else it for it in changed)
+
+
+def _draft_keeps_its_weights(plain: Path, draft: Path) -> bool:
+    own = load_file(draft / "model.safetensors")["model.norm.weight"]
+    asked = {"method": "draft_model", "model": str(draft), "num_speculative_tokens": 2}
+    engine = start_on_dummies(plain, speculative_config=asked)
+    assert not load(engine, plain)
+    [held] = engine.collective_rpc(lambda it: it.model_runner.drafter.model.model.norm.weight)
+    return bool(held.equal(own))
 
 
 def _findings(root: Path) -> dict[str, object]:
@@ -143,11 +201,14 @@ def _findings(root: Path) -> dict[str, object]:
         )
         engine = start_on_dummies(first)
         fault = load(engine, first) or load(engine, second)
-        found[kind] = fault or answer(engine) == answer(start(second))
+        fresh = start(second, worker_extension_cls=RANK)
+        found[kind] = fault or _differences(engine, fresh) or True
+        if kind == "falcon_h1":
+            found["rot in buffers"] = _rot_beside_the_parameters(engine, second)
 
     first, second = (in_integers(seed, root) for seed in (1, 2))
     fault = load(engine := start_on_dummies(first), first) or load(engine, second)
-    found["int8"] = fault or answer(engine) == answer(start(second))
+    found["int8"] = fault or _differences(engine, start(second, worker_extension_cls=RANK)) or True
     known = reference(second)
     found["int8 by transformers"] = known.unknown or known.departure(_logprobs(engine, TOKENS))
     found |= {kind: _is_exact(root, kind, **config) for kind, config in _CORRECTED.items()}
@@ -168,6 +229,8 @@ def _findings(root: Path) -> dict[str, object]:
     found["one given"] = load(engine, gained) or answer(engine) == answer(start(gained, **own))
     found["and not again"] = load(engine, plain) or answer(engine) == stock
 
+    found["slightly stale"] = _slight_staleness(plain)
+    found["draft"] = _draft_keeps_its_weights(plain, root / "plain-2")
     found["samples differ"] = _first_sample(plain) != _first_sample(plain)
     engine = start_on_dummies(plain, enable_lora=True)
     found["rot"] = load(engine, plain) or _rot_that_is_seen(engine)

@@ -5,7 +5,7 @@ import itertools
 import subprocess
 import sys
 from pathlib import Path
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
@@ -14,8 +14,8 @@ from weightrelay.integrations import reference, scrub
 from weightrelay.integrations.sglang.departures import check_computes_as_configured
 from weightrelay.integrations.sglang.requests import check_gives_own_logprobs
 from weightrelay.integrations.sglang.settings import Settings
-from weightrelay.integrations.vllm import gate, stepping, wire
-from weightrelay.integrations.vllm.self_check import mismatch
+from weightrelay.integrations.vllm import gate, self_check, stepping, wire
+from weightrelay.integrations.vllm.self_check import Findings, mismatch
 
 
 def test_a_comparison_that_timed_out_is_made_again_after_a_restart(tmp_path: Path) -> None:
@@ -94,9 +94,43 @@ def test_sglang_takes_a_long_context_under_longrope() -> None:
     check_computes_as_configured({"rope_parameters": rope}, 64)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K26: it allows for a GPU's noise")
 def test_a_reload_that_is_only_slightly_wrong_is_refused() -> None:
-    assert mismatch([[-1.02], [-1.02]], [[-1.0], [-1.0]])
+    """Its logprobs are within a GPU's noise, so only its tensors tell it from a sound one."""
+    fresh = Findings([[-1.0], [-1.0]], {"weight on rank 0": 1, "layer.copy on rank 1": 2})
+    sound = Findings([[-1.02], [-1.02]], fresh.checksums | {"its own on rank 0": 3})
+    wrong = Findings(sound.answer, sound.checksums | {"layer.copy on rank 1": 4})
+    assert mismatch(sound, fresh) is None
+    assert "layer.copy on rank 1" in str(mismatch(wrong, fresh, ["layer"]))
+    assert mismatch(wrong, fresh, ["*.copy"]) is None
+
+
+def test_what_a_request_writes_is_not_compared_and_what_it_derives_is() -> None:
+    said = [{"weight": 1, "scratch": 2}, {"weight": 1, "scratch": 3, "derived": 4}]
+    server = Mock(call=AsyncMock(side_effect=said))
+    with patch.object(self_check, "probe", AsyncMock(return_value=[[], []])):
+        found = asyncio.run(self_check.examine(server, "token", False))
+    assert found.checksums == {"weight": 1, "derived": 4}
+
+
+def test_memory_beside_the_parameters_is_scrubbed_once_it_has_outlasted_a_step() -> None:
+    async def finds_rot(steps: range, changed_at: int) -> bool:
+        passes, watch = itertools.count(), scrub.Scrub()
+
+        async def read() -> scrub.Checksums:
+            if (at := next(passes)) in steps:
+                watch.note_answer()
+            return {f"copy{scrub.MAY_BE_SCRATCH}": at >= changed_at}
+
+        watch.begin(read)
+        for _ in range(20):
+            await asyncio.sleep(0)
+        await watch.end()
+        return watch.found_rot
+
+    with patch.multiple(scrub, _LEAST_REST_S=0, _REST_PER_PASS=0):
+        assert asyncio.run(finds_rot(range(20), changed_at=5))
+        assert not asyncio.run(finds_rot(range(20), changed_at=1))  # Each step writes it.
+        assert not asyncio.run(finds_rot(range(5, 20), changed_at=5))  # The engine was idle.
 
 
 RANK = f"""

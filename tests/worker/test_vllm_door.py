@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from tests.faults.lasting_server import FakeVllm
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.integrations.vllm import attached, door, gate, wire
+from weightrelay.integrations.vllm import attached, door, gate, self_check, wire
 from weightrelay.integrations.vllm.attached import AttachedVllm
 from weightrelay.integrations.vllm.self_check import Answer
 from weightrelay.integrations.vllm.wire import AS_STARTED
@@ -199,7 +199,7 @@ class _Started(FakeVllm):
 
     def __init__(self, lab: Lab, weights: str, untested: str, is_stale: bool, **told: Any) -> None:
         super().__init__(lab.folder, KEY, None)
-        self._said = {"weights": weights, "untested": untested, "unmoved": []}
+        self._said = {"weights": weights, "untested": untested, "unmoved": [], "tensors": {}}
         self._logprob = -2.0 if is_stale and weights == "dummy" else -1.0
         start: Any = self.door._start
         told = {"setup_hash": "setup", "began_on_dummies": weights == "dummy"} | told
@@ -223,6 +223,7 @@ async def start_on(
     lab.vllm = _Started(lab, weights, untested, is_stale, **told)
     with (
         patch.object(attached, "probe", lab.vllm.probe),
+        patch.object(self_check, "probe", lab.vllm.probe),
         patch.object(AttachedVllm, "_compare_with_transformers"),  # It is no model of theirs.
     ):
         await lab.load(lab.worker(checks=True))

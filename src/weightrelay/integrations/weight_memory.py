@@ -55,7 +55,7 @@ class Listing:
                 if isinstance(part, _LEAVES) or any(it in str(name) for it in self.skipped):
                     continue
                 if isinstance(part, torch.Tensor):
-                    found.update(_with_memory(f"{prefix}{name}", part))
+                    found.update(with_memory({f"{prefix}{name}": part}))
                 elif id(part) not in seen and depth < _MOST_DEPTH:
                     seen[id(part)] = part
                     visit(f"{prefix}{name}.", self._parts_of(part), depth + 1)
@@ -72,10 +72,14 @@ class Listing:
             return {"func": holder.func, "args": holder.args, "keywords": holder.keywords}
         if isinstance(holder, types.MethodType):
             return {"self": holder.__self__}
-        if isinstance(holder, types.FunctionType):
+        is_function = isinstance(holder, types.FunctionType)
+        origin = str((holder if is_function else type(holder)).__module__)
+        # Any package's function may hold weights, but torch's own hold only compiled graphs.
+        if origin.startswith(("torch.", *self.shunned)):
+            return {}
+        if is_function:
             return {"defaults": holder.__defaults__, **dict(_closure_of(holder))}
-        origin = type(holder).__module__
-        if not origin.startswith(self.packages) or origin.startswith(self.shunned):
+        if not origin.startswith(self.packages):
             return {}
         slots = {name: getattr(holder, name, None) for name in getattr(holder, "__slots__", ())}
         return slots | getattr(holder, "__dict__", {})
@@ -91,13 +95,19 @@ def _closure_of(function: Any) -> Iterator[tuple[str, Any]]:
             yield name, cell.cell_contents
 
 
-def _with_memory(path: str, tensor: Any) -> Iterator[tuple[str, Any]]:
-    """A subclass for quantized weights has no memory itself, and names the tensors that do."""
-    if hasattr(tensor, "__tensor_flatten__"):
-        for name in tensor.__tensor_flatten__()[0]:
-            yield from _with_memory(f"{path}.{name}", getattr(tensor, name))
-    elif tensor.layout == torch.strided and not tensor.is_meta and tensor.numel():
-        yield path, tensor
+def with_memory(tensors: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    """Yields those that have memory. A subclass for quantized weights has none itself, so its inner
+    tensors take its place."""
+    for path, tensor in tensors.items():
+        if hasattr(tensor, "__tensor_flatten__"):
+            names = tensor.__tensor_flatten__()[0]
+            yield from with_memory({f"{path}.{name}": getattr(tensor, name) for name in names})
+        elif _is_dense(tensor) and tensor.numel() and tensor.untyped_storage().nbytes():
+            yield path, tensor
+
+
+def _is_dense(value: Any) -> bool:
+    return bool(torch.is_tensor(value) and value.layout == torch.strided and not value.is_meta)
 
 
 def storages_of(tensors: Mapping[str, Any]) -> dict[str, Any]:
@@ -107,7 +117,7 @@ def storages_of(tensors: Mapping[str, Any]) -> dict[str, Any]:
     which can differ between two processes that hold the same weights.
     """
     firsts: dict[object, tuple[str, Any]] = {}
-    for name, tensor in tensors.items():
+    for name, tensor in with_memory(tensors):
         firsts.setdefault(address_of(tensor), (name, tensor))
     return {
         name: torch.empty(0, dtype=torch.uint8, device=it.device).set_(it.untyped_storage())
@@ -131,7 +141,8 @@ def sums_of(tensor: Any) -> Any:
     It reads the memory twice, and copies it only for a tensor that has gaps or is not aligned.
     """
     by_stride = sorted(range(tensor.dim()), key=tensor.stride, reverse=True)
-    data = tensor.data.permute(by_stride).contiguous()
+    bits = tensor.data.view(torch.uint8) if tensor.itemsize == 1 else tensor.data  # as for FP4
+    data = bits.permute(by_stride).contiguous()
     data = data.as_strided([data.numel()], [1]).view(torch.uint8)
     if data.storage_offset() % WORD_BYTES:
         data = data.clone()

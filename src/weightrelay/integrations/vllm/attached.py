@@ -24,9 +24,10 @@ from weightrelay.integrations.vllm.connection import ANSWER_S, Connection
 from weightrelay.integrations.vllm.engine import Vllm
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.self_check import (
-    Answer,
+    Findings,
     aside,
     decoy_for,
+    examine,
     may_see,
     mismatch,
     probe,
@@ -58,6 +59,7 @@ class AttachedOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     api_key_file: str | None = None
     step_timeout_s: Seconds = Options().step_timeout_s
     self_check: bool = True
+    scratch_tensors: list[str] = []
     trusted_settings: list[str] = []
 
 
@@ -184,7 +186,7 @@ class AttachedVllm(Vllm[Connection]):
             return await self._compare_with(fresh, load)
         return why and f"at its last start with --load-format dummy, {why}"
 
-    async def _compare_with(self, fresh: Answer, load: Load) -> str | None:
+    async def _compare_with(self, fresh: Findings, load: Load) -> str | None:
         """It goes by the weights in the server's own folder, since the version that those were has
         usually been replaced by now."""
         server, own = self._connection, aside(load, OWN_FOLDER)
@@ -200,17 +202,18 @@ class AttachedVllm(Vllm[Connection]):
                 f"vLLM's reload leaves {some_of(unmoved)} as it started, which may be a copy of its"
                 " first weights. To find out, start it on the same folder with --load-format dummy"
             )
-        return mismatch(await probe(server, own.token, may_see(fresh)), fresh)
+        reloaded = await examine(server, own.token, may_see(fresh))
+        return mismatch(reloaded, fresh, self._options.scratch_tensors)
 
-    async def _fresh_answer(self, load: Load) -> Answer:
+    async def _fresh_answer(self, load: Load) -> Findings:
         """It is kept for a worker that stops in the check, and for a later start on dummies."""
         path = self._folder / "fresh" / f"{self._told.setup_hash}-{self._told.folder_hash}"
-        answer: Answer | None = None
-        with contextlib.suppress(OSError, ValueError):
-            answer = json.loads(await in_thread(None, path.read_bytes))
+        answer: Findings | None = None
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            answer = msgspec.json.decode(await in_thread(None, path.read_bytes), type=Findings)
         if self._told.weights == "own":
             await self._fill(self._connection, started := aside(load, AS_STARTED))
-            answer = await probe(self._connection, started.token, may_see(answer))
+            answer = await examine(self._connection, started.token, may_see(answer))
             await _keep(path, answer)
         if answer is None:
             raise BadConfig(
@@ -221,7 +224,7 @@ class AttachedVllm(Vllm[Connection]):
 
 
 async def _keep(path: Path, found: object) -> None:
-    data = json.dumps(found).encode()
+    data = json.dumps(msgspec.to_builtins(found)).encode()
     with contextlib.suppress(OSError):  # A full disk must not keep it from serving.
         path.parent.mkdir(parents=True, exist_ok=True)
         await in_thread(None, partial(replace_file, path, data, durable=False))

@@ -143,4 +143,4 @@ def _setup_hash(arguments: Any, config: bytes) -> str:
         if isinstance(value, str | int | float | list | dict) and name not in _INCIDENTAL + _FOLDER
     )
     packages = sorted(f"{it.name} {it.version}" for it in metadata.distributions())
-    return hash_chunk(json.dumps([given, packages]).encode() + config).hex()
+    return hash_chunk(json.dumps([PROTOCOL, given, packages]).encode() + config).hex()

@@ -45,6 +45,7 @@ from weightrelay.integrations.vllm.wire import (
     REFERENCE,
     STEP_TIMEOUT_HEADER,
     TAKEN,
+    TENSORS,
     UNMOVED,
     UNTESTED,
     WORKER_HEADER,
@@ -167,8 +168,10 @@ class Door:
         return await reference_in(sys.executable, {}, msgspec.json.decode(body, type=Question))
 
     async def _checksums(self, engine: Any, _: bytes) -> dict[str, int]:
-        ranks = enumerate(await _ask_every_rank(engine, "weightrelay_checksums"))
-        return {f"{name} on rank {rank}": it for rank, own in ranks for name, it in own.items()}
+        return _by_rank(await _ask_every_rank(engine, "weightrelay_checksums"))
+
+    async def _tensors(self, engine: Any, _: bytes) -> dict[str, int]:
+        return _by_rank(await _ask_every_rank(engine, "weightrelay_tensors"))
 
     async def _unmoved(self, engine: Any, _: bytes) -> list[str]:
         return sorted(set().union(*await engine.collective_rpc("weightrelay_unmoved")))
@@ -189,6 +192,7 @@ _CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
     FIT: Door._fit,
     REFERENCE: Door._reference,
     CHECKSUMS: Door._checksums,
+    TENSORS: Door._tensors,
     UNMOVED: Door._unmoved,
     UNTESTED: Door._untested,
     CHECKED: Door._note_checked,
@@ -201,6 +205,11 @@ async def _ask_every_rank(engine: Any, method: str) -> list[Any]:
     if (ask_all := getattr(client, "call_utility_all_async", None)) is None:  # in older releases
         return list(await engine.collective_rpc(method))
     return [it for own in await ask_all("collective_rpc", method, None, (), None) for it in own]
+
+
+def _by_rank(answers: list[dict[str, int]]) -> dict[str, int]:
+    ranks = enumerate(answers)
+    return {f"{name} on rank {rank}": it for rank, own in ranks for name, it in own.items()}
 
 
 def _correct(state: Any) -> None:

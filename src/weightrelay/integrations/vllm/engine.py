@@ -42,10 +42,11 @@ from weightrelay.integrations.vllm.pipeline import (
 from weightrelay.integrations.vllm.self_check import (
     PROBED_TOKENS,
     USUAL_PROMPT,
-    Answer,
+    Findings,
     SelfCheck,
     aside,
     decoy_for,
+    examine,
     may_see,
     probe,
 )
@@ -146,6 +147,7 @@ class Vllm(ABC, Generic[S]):
         async with contextlib.aclosing(self._exchange(request).generate()) as answers:
             async for answer in answers:
                 self._scrub.check()
+                self._scrub.note_answer()
                 yield answer | {"model": self._setup.model}
 
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
@@ -413,14 +415,14 @@ class VllmEngine(Vllm[Server]):
         await probe(server, decoy.token, may_see(fresh))
         await self._fill(server, load)
         try:
-            reloaded = await probe(server, load.token, may_see(fresh))
+            reloaded = await examine(server, load.token, may_see(fresh))
             fresh = fresh or await self._ask_fresh(model, load)
             self._self_check.judge(load, reloaded, fresh)
         except BaseException:
             server.kill()
             raise
 
-    async def _ask_fresh(self, model: Model, load: Load) -> Answer:
+    async def _ask_fresh(self, model: Model, load: Load) -> Findings:
         logger.info("to check vLLM's reload, a server first starts on version %d", load.version)
         await self.close()
         server = Server(self._setup, *self._needs_of(model), load.path)
@@ -429,7 +431,7 @@ class VllmEngine(Vllm[Server]):
             await self._others.watching(server, load, server.started())
             await server.describe()
             await self._fill(server, load)
-            return await probe(server, load.token, shows_image=True)
+            return await examine(server, load.token, shows_image=True)
         finally:
             await server.close()
 

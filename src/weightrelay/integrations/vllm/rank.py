@@ -46,7 +46,7 @@ from weightrelay.integrations.vllm.adapter_rank import (
     with_adapter,
     without_lora,
 )
-from weightrelay.integrations.vllm.checksums import checksums_of
+from weightrelay.integrations.vllm.checksums import Scrubbed, of_every_tensor
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.corrections import correct_models
 from weightrelay.integrations.vllm.defaults import Defaults, load_draft
@@ -91,6 +91,7 @@ class Rank:
 
     weightrelay_reloader: "_Reloader | None" = None
     weightrelay_start: Unmoved | None = None  # if that was on real weights
+    weightrelay_scrubbed: Scrubbed | None = None  # from its first load on
     weightrelay_progress_fd: int | None = None  # once it has begun
     weightrelay_is_broken = False
 
@@ -115,7 +116,11 @@ class Rank:
         return unknown_variables()
 
     def weightrelay_checksums(self: Any) -> dict[str, int]:
-        return checksums_of(self.get_model())
+        scrubbed = self.weightrelay_scrubbed or Scrubbed()
+        return scrubbed.checksums(self.get_model())
+
+    def weightrelay_tensors(self: Any) -> dict[str, int]:
+        return of_every_tensor(self.get_model(), self.model_runner.kv_caches)
 
     def weightrelay_unmoved(self: Any) -> list[str]:
         with without_lora(model := self.get_model()):
@@ -196,6 +201,7 @@ class Rank:
                 self.weightrelay_start = Unmoved(model)
             if self.weightrelay_reloader is None:
                 self.weightrelay_reloader = _Reloader(model, self.model_config)
+                self.weightrelay_scrubbed = Scrubbed()
             reloader: _Reloader = self.weightrelay_reloader
             with _on_all_ranks_or_none():
                 if own_path == OWN_FOLDER:
@@ -210,7 +216,8 @@ class Rank:
                 if added:
                     tensors = with_adapter(tensors, added, described(self.model_config))
             folder = None if own_path == OWN_FOLDER else Path(own_path).parent
-            return reloader.load(tensors, folder, path.endswith(HALVED), share)
+            with self.weightrelay_scrubbed.loading(model):
+                return reloader.load(tensors, folder, path.endswith(HALVED), share)
 
 
 def _reseed(parallel: Any) -> None:

@@ -20,7 +20,8 @@ FAULT = (
     " the matrices that vLLM joins, or publish a scale per channel"
 )
 _aten = torch.ops.aten
-# Dequantizing and scaling in FP32 each round the last bit, which changes no weight of 8 bits.
+# Dequantizing and scaling round the input's last bit, so a difference of that bit is no change.
+# In FP32 they may do so several times.
 _LEAST_TOLERANCE = 2.0**-20
 
 

@@ -3,6 +3,9 @@
 vLLM's reload must make again whatever a start derives from the weights, and for some layers it
 silently doesn't. No list can cover every model, kernel and kind of parallelism. So each
 configuration is tried once on this host, and a file remembers that it passed.
+
+The two servers are compared by a checksum of every tensor, which shows a difference of any size.
+They are also compared by their logprobs, which show state that only a kernel can read.
 """
 
 import base64
@@ -10,8 +13,11 @@ import json
 import secrets
 from collections.abc import Sequence
 from dataclasses import replace
+from fnmatch import fnmatchcase
 from pathlib import Path
 from statistics import fmean
+
+import msgspec
 
 from weightrelay.errors import BadConfig, Rejected, Unavailable
 from weightrelay.integrations.fit import ask_python
@@ -20,8 +26,9 @@ from weightrelay.integrations.streams import posting
 from weightrelay.integrations.vllm.connection import Connection
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.server import Options
-from weightrelay.integrations.vllm.wire import HALVED, IS_PROBE, TOKEN_HEADER
+from weightrelay.integrations.vllm.wire import HALVED, IS_PROBE, PROTOCOL, TENSORS, TOKEN_HEADER
 from weightrelay.runtime.logging import logger
+from weightrelay.weights.difference import some_of
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json, Load
 
@@ -39,6 +46,13 @@ _IMAGE_URL = f"data:image/x-portable-pixmap;base64,{base64.b64encode(_IMAGE).dec
 
 # The logprobs of the prompt's tokens, of later ones, and perhaps of some that follow an image.
 Answer = Sequence[list[float]]
+
+
+class Findings(msgspec.Struct, frozen=True):
+    """What the self-check has seen of one server."""
+
+    answer: Answer
+    checksums: dict[str, int] = {}  # by tensor and rank, without those that a request writes
 
 
 class SelfCheck:
@@ -69,27 +83,39 @@ class SelfCheck:
             self._software = await ask_python(options.python, command, None, options.environment)
         arguments = model.server_options(options).arguments
         setup = json.dumps([model.config, model.dtype, arguments, options.environment, self._hosts])
-        return self._folder / hash_chunk(self._software + setup.encode()).hex()
+        return self._folder / hash_chunk(self._software + f"{PROTOCOL} {setup}".encode()).hex()
 
-    def judge(self, load: Load, reloaded: Answer, fresh: Answer) -> None:
-        if why := mismatch(reloaded, fresh):
+    def judge(self, load: Load, reloaded: Findings, fresh: Findings) -> None:
+        if why := mismatch(reloaded, fresh, self._options.scratch_tensors):
             self._failure = (self._mark, load.hash), why
             raise BadConfig(why)
         self._folder.mkdir(exist_ok=True)
         self._mark.touch()
 
 
-def mismatch(reloaded: Answer, fresh: Answer) -> str | None:
+def mismatch(reloaded: Findings, fresh: Findings, scratch: Sequence[str] = ()) -> str | None:
+    """Says how the reloaded server differs, if it does. It ignores the `scratch` patterns."""
     gaps = [
         fmean(abs(one - other) for one, other in zip(*parts, strict=True))
-        for parts in zip(reloaded, fresh, strict=False)
+        for parts in zip(reloaded.answer, fresh.answer, strict=False)
     ]
-    if all(gap <= _TOLERANCE for gap in gaps):
+    differing = [
+        name
+        for name, it in fresh.checksums.items()
+        if reloaded.checksums.get(name, it) != it
+        if not any(fnmatchcase(name, f"{pattern} on rank *") for pattern in scratch)
+    ]
+    advice = "Try other arguments, such as --enforce-eager, or another engine"
+    if not all(gap <= _TOLERANCE for gap in gaps):
+        how = f"its logprobs are off by {max(gaps):.2f} from those of"
+    elif differing:
+        how = f"it has other values in {some_of(differing)} than"
+        advice += ". If those tensors are only scratch space, name them in scratch_tensors"
+    else:
         return None
     return (
-        "vLLM's reload is wrong for this model with these arguments: its logprobs are off"
-        f" by {max(gaps):.2f} from those of a server that was started on the same weights."
-        " Try other arguments, such as --enforce-eager, or another engine"
+        f"vLLM's reload is wrong for this model with these arguments: {how} a server that was"
+        f" started on the same weights. {advice}"
     )
 
 
@@ -104,9 +130,23 @@ def decoy_for(load: Load) -> Load:
     return aside(load, f"{load.path}{HALVED}")
 
 
-def may_see(fresh: Answer | None) -> bool:
+def may_see(fresh: Findings | None) -> bool:
     """An image that has failed is not shown again, since it may have killed the server."""
-    return fresh is None or len(fresh) > 2
+    return fresh is None or len(fresh.answer) > 2
+
+
+async def examine(server: Connection, token: str, shows_image: bool) -> Findings:
+    """Probes the server, and takes its checksums. A tensor that the probe changes is scratch space,
+    and is left out. One that the probe creates may be derived from the weights, and counts."""
+    before = await server.call(TENSORS)
+    answer = await probe(server, token, shows_image)
+    try:
+        after = await server.call(TENSORS)
+    except Unavailable:
+        if not (shows_image and server.told.takes_images and len(answer) == 2):
+            raise
+        after = before  # The image has killed it. The other server's probe still tells scratch.
+    return Findings(answer, {name: it for name, it in after.items() if before.get(name, it) == it})
 
 
 async def probe(server: Connection, token: str, shows_image: bool = False) -> Answer:

@@ -72,6 +72,8 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     step_timeout_s: Seconds = 60.0
     # Compare a reloaded server with a fresh one, once for each configuration. It costs one start.
     self_check: bool = True
+    # Patterns of tensors that the self-check would refuse, though they hold no weights.
+    scratch_tensors: list[str] = []
     # Arguments and variables that the operator knows to be safe, though weightrelay doesn't.
     trusted_settings: list[str] = []
     # Only a replica's own hosts reach each other's ports. A pipeline needs this promise.
