@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
+from prometheus_client import REGISTRY
 
 import weightrelay
 from tests.cluster.kit import QUICK, versions_on_disk
@@ -35,6 +36,38 @@ def after_three_steps(launch: Launch) -> weightrelay.Publisher:
         for step in 1, 2, 3:
             publisher.publish(weights_of(step), step=step)
     return weightrelay.Publisher(config)
+
+
+@pytest.mark.parametrize("keyframe", [False, True])
+def test_a_call_that_repeats_its_weights_reports_all_that_it_did(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch, keyframe: bool
+) -> None:
+    finish, commits = Session.finish, list[weightrelay.Version]()
+
+    async def note(session: Session, state: Any, manifest: Any, changed: Any) -> None:
+        await finish(session, state, manifest, changed)
+        commits.append(weightrelay.Version.of(manifest, changed))
+
+    def counted() -> list[Any]:
+        name = "weightrelay_published_bytes_total"
+        return [REGISTRY.get_sample_value(name, {"kind": it}) for it in ("delta", "keyframe")]
+
+    with after_three_steps(launch) as publisher:
+        monkeypatch.setattr(Session, "finish", note)
+        before = counted()
+        version = publisher.publish(weights_of(1), step=1, keyframe=keyframe)
+        assert publisher.submit(weights_of(1), step=1, if_changed=True).result() == version
+    first, *repeats = commits
+    assert (version.number, version.repeats, version.keyframe) == (REPEATED, MAX_BEHIND, keyframe)
+    assert version.changed == first.changed != 0
+    assert version.size_bytes == sum(it.size_bytes for it in commits)
+    by_kind = [sum(it.size_bytes for it in commits if it.keyframe == kind) for kind in (0, 1)]
+    assert [now - then for now, then in zip(counted(), before, strict=True)] == by_kind
+    assert version.repeats_bytes == sum(it.size_bytes for it in repeats)
+    assert (
+        keyframe
+        or REGISTRY.get_sample_value("weightrelay_published_changed_ratio") == first.changed
+    )
 
 
 def test_a_step_may_be_any_whole_number_and_nothing_else(launch: Launch) -> None:

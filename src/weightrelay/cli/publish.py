@@ -81,7 +81,9 @@ def run(
                 quantize=forms,
             )
     kind = "keyframe" if version.keyframe else "delta"
+    first = version.number - version.repeats
+    repeated = f", first as version {first} and then repeated" if version.repeats else ""
     print(
         f"published version {version.number} {version.hash}:"
-        f" a {kind} of {version.size_bytes:,} bytes for {version.raw_bytes:,}"
+        f" a {kind} of {version.size_bytes:,} bytes for {version.raw_bytes:,}{repeated}"
     )

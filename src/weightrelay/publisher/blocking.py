@@ -29,7 +29,7 @@ from weightrelay.publisher.keeping import Keeper
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.lineage import lineage_of
 from weightrelay.publisher.loop import PublisherLoop
-from weightrelay.publisher.metrics import measured
+from weightrelay.publisher.metrics import Meter
 from weightrelay.publisher.previous import Files, Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
@@ -137,7 +137,7 @@ class Publisher:
         """After a rollback it raises Fenced, unless `after_rollback` is the number that the
         rollback printed. Say that only once the trainer has loaded a good checkpoint."""
         self._cluster, self._config = load_cluster(config), Path(config).resolve()
-        self._allows_own_code = engines_compute_the_same
+        self._allows_own_code, self._meter = engines_compute_the_same, Meter()
         self._resources = contextlib.AsyncExitStack()
         self._one_at_a_time, self._keeping = asyncio.Lock(), asyncio.Lock()
         self._calls = itertools.count(1, 3)  # Each has three parts, and is counted in one step.
@@ -491,7 +491,7 @@ class Publisher:
             await self._keys.renew_now()  # So no key that was replaced before the call signs it.
             return await self._group.call(number, work, stuck_s)
 
-        return self._job(partial(measured, call))
+        return self._job(partial(self._meter.measured, call))
 
     def _job(self, work: Callable[[], Awaitable[T]]) -> _Job[T]:
         async def alone() -> T:

@@ -136,7 +136,8 @@ class Leader:
             while version.number < self._resuming.safe_from:  # It is coded from the ranks' bases.
                 self._session.restart_clock()
                 state = await self._session.begin()
-                version = await self._attempt(state, tensors, options, keyframe=False)
+                repeat = await self._attempt(state, tensors, options, keyframe=False)
+                self._version = version = version.followed_by(repeat)
         except Fenced as error:
             raise FencedMidway(f"version {version.number} is published, but then {error}") from None
         except WeightRelayError as error:

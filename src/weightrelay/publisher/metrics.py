@@ -20,18 +20,28 @@ TIMES = Histogram("weightrelay_publish_seconds", "Calls that succeeded.", bucket
 BYTES = Counter("weightrelay_published_bytes", "Pieces and manifests committed.", ["kind"])
 DELTA_BYTES, KEYFRAME_BYTES = BYTES.labels("delta"), BYTES.labels("keyframe")
 VERSION = Gauge("weightrelay_published_version", "The last that this process committed.")
-CHANGED = Gauge("weightrelay_published_changed_ratio", "Of the weights, in the last delta.")
+CHANGED = Gauge("weightrelay_published_changed_ratio", "Of the weights, by the last call.")
 
 
-async def measured(publish: Callable[[], Awaitable[V]]) -> V:
-    began_s = now_s()
-    with FAILURES.count_exceptions():
-        version = await publish()
-    if version is None:  # It only resumed.
+class Meter:
+    """Counts one publisher's calls."""
+
+    def __init__(self) -> None:
+        self._counted = 0  # the number of the last version
+
+    async def measured(self, publish: Callable[[], Awaitable[V]]) -> V:
+        began_s = now_s()
+        with FAILURES.count_exceptions():
+            version = await publish()
+        if version is None:  # It only resumed.
+            return version
+        TIMES.observe(now_s() - began_s)
+        if version.number == self._counted:  # With `if_changed`, the call committed nothing.
+            return version
+        self._counted, first_bytes = version.number, version.size_bytes - version.repeats_bytes
+        (KEYFRAME_BYTES if version.keyframe else DELTA_BYTES).inc(first_bytes)
+        DELTA_BYTES.inc(version.repeats_bytes)
+        VERSION.set(version.number)
+        if version.changed is not None:
+            CHANGED.set(version.changed)
         return version
-    TIMES.observe(now_s() - began_s)
-    (KEYFRAME_BYTES if version.keyframe else DELTA_BYTES).inc(version.size_bytes)
-    VERSION.set(version.number)
-    if version.changed is not None:
-        CHANGED.set(version.changed)
-    return version

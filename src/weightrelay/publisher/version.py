@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import takewhile
 from typing import Self
 
@@ -11,6 +11,12 @@ from weightrelay.protocol.manifest import Manifest
 
 @dataclass(frozen=True, slots=True)
 class Version:
+    """The outcome of one call of `publish`.
+
+    After a resume, a call commits its weights several times. `number` is then that of the last
+    repeat, `size_bytes` covers all of them, and `keyframe` and `changed` describe the first.
+    """
+
     number: int
     hash: str
     size_bytes: int  # of its pieces and manifest. At most that crosses each link.
@@ -21,6 +27,8 @@ class Version:
     step: int | None = None
     run: int = 0
     is_quantized: bool = False  # Some of its weights have 8 bits or fewer.
+    repeats: int = 0  # of these weights, after the call's first version
+    repeats_bytes: int = 0  # the part of `size_bytes` that they took
 
     @classmethod
     def of(cls, manifest: Manifest, changed: float) -> Self:
@@ -36,6 +44,17 @@ class Version:
             step=step_in(manifest.labels),
             run=manifest.attempt.fence,
             is_quantized=any(not it.is_file and it.dtype.name != "BOOL" for it in narrow),
+        )
+
+    def followed_by(self, repeat: "Version") -> Self:
+        """Return the outcome of a call that has gone on to commit the same weights again."""
+        return replace(
+            self,
+            number=repeat.number,
+            run=repeat.run,
+            size_bytes=self.size_bytes + repeat.size_bytes,
+            repeats=self.repeats + 1,
+            repeats_bytes=self.repeats_bytes + repeat.size_bytes,
         )
 
 
