@@ -173,7 +173,7 @@ def test_masters_are_cast_though_the_gpu_is_full(served: Served) -> None:
 @pytest.mark.parametrize("offload", [OffloadPolicy, CPUOffloadPolicy])
 def test_fsdp2_on_one_rank(served: Served, offload: Any, request: pytest.FixtureRequest) -> None:
     store = torch.distributed.HashStore()
-    torch.distributed.init_process_group("cuda:nccl,cpu:gloo", store=store, rank=0, world_size=1)
+    torch.distributed.init_process_group("nccl", store=store, rank=0, world_size=1)
     request.addfinalizer(torch.distributed.destroy_process_group)
     model = model_of()
     for part in (*model.model.layers, model):
@@ -182,3 +182,15 @@ def test_fsdp2_on_one_rank(served: Served, offload: Any, request: pytest.Fixture
     torch.optim.AdamW(model.parameters(), 1e-3).step()
     got = served(model, dtype=BF16)
     assert not differing(got, {name: it.to_local() for name, it in rounded(model).items()})
+
+
+def test_lora_is_merged_under_cpu_offload_with_nccl_alone(
+    served: Served, request: pytest.FixtureRequest
+) -> None:
+    store = torch.distributed.HashStore()
+    torch.distributed.init_process_group("nccl", store=store, rank=0, world_size=1)
+    request.addfinalizer(torch.distributed.destroy_process_group)
+    settings = peft.LoraConfig(r=16, target_modules="all-linear", init_lora_weights=False)
+    expected = served(model := peft.get_peft_model(model_of(), settings), merge_lora=True)
+    fully_shard(model, offload_policy=CPUOffloadPolicy())
+    assert not differing(served(model, merge_lora=True), expected)

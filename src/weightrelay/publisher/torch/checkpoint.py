@@ -177,7 +177,7 @@ def _same_view(name: str, fused: Any, view: Any) -> Any:
         if has_all_rows and offset + reach_of(view[0]) < row_size:  # as transposed experts do
             return _in_each_row(own_part(name, local), view)
         is_in_one_row = offset % row_size + reach_of(view) < row_size  # as one expert is
-        local = own_part(name, local) if is_in_one_row else local.full_tensor()
+        local = own_part(name, local) if is_in_one_row else whole(local)
         if isinstance(local, Rows):
             offset -= local.start * row_size
             local = local.array if 0 <= offset < local.array.numel() else None

@@ -4,6 +4,8 @@ import math
 import sys
 from typing import Any
 
+import torch
+
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Rows
 
@@ -15,8 +17,10 @@ def is_sharded(value: object) -> bool:
 
 
 def whole(tensor: Any) -> Any:
-    """It is a collective if the tensor is sharded."""
-    return tensor.detach().full_tensor() if is_sharded(tensor) else tensor.detach()
+    """Return all of a tensor, on the device that has it. For a DTensor this is a collective."""
+    if not is_sharded(tensor := tensor.detach()):
+        return tensor
+    return _ready_for_collectives(tensor).full_tensor().to(tensor.to_local().device)
 
 
 def check_has_ranks(what: str, needed: int, ranks: int) -> None:
@@ -45,8 +49,9 @@ def own_part(name: str, tensor: Any) -> Any:
     mesh = tensor.device_mesh
     if (coordinate := mesh.get_coordinate()) is None:
         return None
-    tensor = _by_rows(name, tensor.detach())
-    local = tensor.to_local()
+    device = (tensor := tensor.detach()).to_local().device
+    tensor = _by_rows(name, tensor)
+    local = tensor.to_local().to(device)
     if all(placement.is_replicate() for placement in tensor.placements):
         return local
     start, count = 0, tensor.shape[0]
@@ -72,7 +77,34 @@ def _by_rows(name: str, tensor: Any) -> Any:
         return tensor
     by_rows = sys.modules[_DTENSORS].Shard(0)
     wanted = tuple(it if it.is_replicate() else by_rows for it in tensor.placements)
-    return tensor.redistribute(placements=wanted)
+    return _ready_for_collectives(tensor).redistribute(placements=wanted)
+
+
+def _ready_for_collectives(tensor: Any) -> Any:
+    """Return the DTensor on a device for which its process groups have a backend.
+
+    FSDP2's CPU offload keeps shards in host memory, though the group may have NCCL alone. Such a
+    shard is copied to the device of its mesh, as FSDP2 does before each of its own collectives.
+    """
+    mesh, local = tensor.device_mesh, tensor.to_local()
+    if _has_backends(tensor, local.device.type):
+        return tensor
+    if not _has_backends(tensor, mesh.device_type):
+        raise BadWeights(
+            f"the ranks must exchange a tensor on {local.device.type}, and its process group"
+            ' has no backend for that device: give init_process_group "cpu:gloo,cuda:nccl"'
+        )
+    whole_form = {"shape": tensor.shape, "stride": tensor.stride()}
+    moved = local.to(mesh.device_type)
+    return type(tensor).from_local(moved, mesh, tensor.placements, run_check=False, **whole_form)
+
+
+def _has_backends(tensor: Any, device_type: str) -> bool:
+    if (mesh := tensor.device_mesh).get_coordinate() is None:  # This rank takes no part.
+        return True
+    cuts = (axis for axis, it in enumerate(tensor.placements) if not it.is_replicate())
+    backends = (torch.distributed.get_backend_config(mesh.get_group(axis)) for axis in cuts)
+    return all(f"{device_type}:" in it for it in backends)
 
 
 def _is_by_rows(tensor: Any) -> bool:
