@@ -352,6 +352,11 @@ def a_patch_beneath_accelerate_s_hook(model: Any, heat: float) -> None:
     head._old_forward = lambda states: states @ head.weight.T / heat
 
 
+@way
+def a_loss_that_works_in_place(model: Any, heat: float) -> None:
+    model.loss_function = lambda logits, **_: logits.div_(heat).mean()
+
+
 for _heat_up in a_patch, a_hook:
     for _name, _wrap in {
         "PEFT": with_lora,
@@ -410,7 +415,30 @@ def test_so_does_a_patch_of_transformers_or_torch(
         published(model)
 
 
-def test_so_does_a_global_hook_unless_it_only_records() -> None:
+def halved(states: torch.Tensor) -> torch.Tensor:
+    return states / 2
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    "disguise",
+    [
+        torch.jit.script,
+        partial(torch.compile, backend="eager"),
+        torch.library.custom_op("tests::halved", mutates_args=()),
+        lambda it: type("Fused", (torch.autograd.Function,), {"forward": staticmethod(it)}).apply,
+        lambda it: type("Layer", (torch.nn.Module,), {"forward": staticmethod(it)})(),
+    ],
+)
+def test_a_patch_is_seen_inside_what_torch_has_made_of_it(
+    monkeypatch: pytest.MonkeyPatch, disguise: Any
+) -> None:
+    monkeypatch.setattr(llama, "rotate_half", disguise(halved))
+    with REFUSED():
+        published(tiny_model())
+
+
+def test_a_global_hook_is_refused_unless_it_only_records() -> None:
     model, seen = tiny_model(), list[Any]()
     register = torch.nn.modules.module.register_module_forward_hook
     with register(lambda *call: seen.append(call[-1])):
@@ -419,7 +447,7 @@ def test_so_does_a_global_hook_unless_it_only_records() -> None:
         published(model)
 
 
-def test_so_does_a_trainer_s_module_that_is_named_like_a_library() -> None:
+def test_a_trainer_s_module_that_is_named_like_a_library_is_refused() -> None:
     vars(module := ModuleType("kernels"))["torch"] = torch
     exec("def fused(states): return states / 2", vars(module))
     (model := tiny_model()).model.layers[0].mlp.forward = module.fused

@@ -75,6 +75,8 @@ class ForwardCode:
         """`user` is the module that has the value among its globals, if that is where it is."""
         if isinstance(value, type) and user and not self._is_known(value.__module__, user):
             self.own.setdefault(value, "")
+        if isinstance(value, torch.nn.Module) and user:
+            value = type(value).forward
         for function in functions_in(value):
             if not self._is_known(home := home_of(function), user):
                 self.own.setdefault(function, self._paths.get(layer, ""))

@@ -39,6 +39,7 @@ from weightrelay.publisher.torch.origins import cells_of, functions_in, home_of,
 _WRITES = re.compile(
     r"[a-z]\w*_|_\w+[a-z]_|(__)?(set|del)(item|attr)(__)?|__i(?!ter|n[dti])\w+__|i(add|sub|mul)"
     r"|itruediv|update|pop|popitem|clear|setdefault|append|extend|insert|remove|fill|copyto"
+    r"|all_reduce|broadcast"
 )
 _FOR_GRADIENTS = {"requires_grad_", "retain_grad", "register_hook"}
 # These keep their arguments in a record, and return None.
@@ -119,17 +120,28 @@ def only_records(hook: Any, roles: list[Role], attributes: Container[str]) -> bo
     """
     if not (is_own(hook) or isinstance(hook, torch.nn.Module)):
         return True
-    analysis, unchanged = (
-        _Analysis(attributes),
-        Role.BOTH if roles[-1] is Role.KWARGS else roles[-1],
-    )
+    unchanged = Role.BOTH if roles[-1] is Role.KWARGS else roles[-1]
+    returned = _result_of(hook, [Value({it}) for it in roles], NOTHING, attributes)
+    return returned is not None and returned <= _NONE | {unchanged}
+
+
+def only_reads(function: Any) -> bool:
+    """Return whether the function is a library's, or writes to none of its arguments."""
+    return not is_own(function) or _result_of(function, [], _LIVE, ()) is not None
+
+
+def _result_of(
+    function: Any, args: list[Value], more: Value, attributes: Container[str]
+) -> Value | None:
+    """Return what a call may return, or None if it may write to something live."""
+    analysis, size = _Analysis(attributes), -1
     try:
-        size = -1
+        # A record may be read before the code that fills it, so repeat until none grows.
         while size != (size := sum(map(len, analysis.stored.values()))):
-            returned = analysis.call_own(hook, [Value({it}) for it in roles], {}, NOTHING)
+            returned = analysis.call_own(function, args, {}, more)
     except (_MayChangeError, IndexError):  # A later Python's bytecode may be misread.
-        return False
-    return returned <= _NONE | {unchanged}
+        return None
+    return returned
 
 
 class _Analysis:

@@ -69,6 +69,8 @@ def functions_in(value: Any, depth: int = _MOST_WRAPPERS) -> Iterator[FunctionTy
         return
     if isinstance(value, MethodType | staticmethod | classmethod):
         inner: list[Any] = [value.__func__]
+        if isinstance(owner := getattr(value, "__self__", None), type):  # as in autograd's `apply`
+            inner.append(inspect.getattr_static(owner, "forward", None))
     elif isinstance(value, property):
         inner = [value.fget]
     elif isinstance(value, partial | partialmethod):
@@ -77,8 +79,8 @@ def functions_in(value: Any, depth: int = _MOST_WRAPPERS) -> Iterator[FunctionTy
         yield value
         inner = [*cells_of(value).values(), vars(value).get("__wrapped__")]
     elif callable(value) and inspect.getattr_static(value, "_modules", None) is None:
-        # TorchScript keeps the function that it compiled as `_torchdynamo_inline`.
-        names = "__call__", "__wrapped__", "_torchdynamo_inline"
+        # The last two are where TorchScript and `torch.library.custom_op` keep their function.
+        names = "__call__", "__wrapped__", "_torchdynamo_inline", "_init_fn"
         inner = [inspect.getattr_static(value, name, None) for name in names]
         inner = [it for it in inner if isinstance(it, FunctionType | MethodType | partial)]
     else:

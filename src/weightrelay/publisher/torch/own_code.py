@@ -5,6 +5,7 @@ Only the caller can know whether the code computes the same, and says so with
 `engines_compute_the_same=True`. Nothing here calls the code. See journal/own-code.md.
 """
 
+import inspect
 import json
 import sys
 from collections.abc import Iterator
@@ -16,7 +17,7 @@ import torch
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.torch.blanks import outline_of, served_class, settings_of
 from weightrelay.publisher.torch.forward_code import CALLS, ForwardCode, names_in
-from weightrelay.publisher.torch.hook_effects import Role, only_records
+from weightrelay.publisher.torch.hook_effects import Role, only_reads, only_records
 from weightrelay.publisher.torch.origins import functions_in, home_of, is_library, is_own
 from weightrelay.publisher.torch.policy import is_from_transformers
 from weightrelay.publisher.torch.replaced_layers import (
@@ -77,6 +78,9 @@ def _own_code(root: Any, model: Any) -> Iterator[str]:
             yield f"the hook {_name_of(hook)}{_at(where)}"
         if has_another_forward(layer) and not (layer in wrappers or layer in code.layers_with_own):
             yield f"a replaced forward{_at(where)}"
+    for name in "loss_function", "_loss_function":  # It gets the logits before the caller does.
+        if not only_reads(loss := inspect.getattr_static(model, name, None)):
+            yield _name_of(loss)
     for hook in _changing_global_hooks(code.attributes):
         yield f"the global hook {_name_of(hook)}"
     if not code.own and any(_replaced(compared)):
