@@ -36,6 +36,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [resume](resume.md): a trainer starts from its checkpoint
 - [trainers](trainers.md): taking weights as trainers have them
 - [task-pages](task-pages.md): publishers that name each other, and rollouts for a trainer
+- [lower-bounds](lower-bounds.md): what failed at the oldest releases that the package allowed
 - [own-code](own-code.md): why a trainer's own code in a model needs its word, in place of a trial that ran it
 - [policy](policy.md): which module is the policy, new steps from ranks, and a resumed trainer's rollouts
 - [logprob-check](logprob-check.md): comparing the trainer's logprobs with the workers'

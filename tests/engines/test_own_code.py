@@ -419,6 +419,9 @@ def halved(states: torch.Tensor) -> torch.Tensor:
     return states / 2
 
 
+FUSED: Any = type("Fused", (torch.autograd.Function,), {"forward": staticmethod(halved)})
+
+
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize(
     "disguise",
@@ -426,7 +429,7 @@ def halved(states: torch.Tensor) -> torch.Tensor:
         torch.jit.script,
         partial(torch.compile, backend="eager"),
         torch.library.custom_op("tests::halved", mutates_args=()),
-        lambda it: type("Fused", (torch.autograd.Function,), {"forward": staticmethod(it)}).apply,
+        lambda it: FUSED.apply,
         lambda it: type("Layer", (torch.nn.Module,), {"forward": staticmethod(it)})(),
     ],
 )

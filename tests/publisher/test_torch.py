@@ -246,12 +246,13 @@ def test_a_copy_that_a_device_has_yet_to_make_is_waited_for(
         "current_accelerator": lambda: torch.device("cpu"),
         "device_count": lambda: 4,
         "current_device_index": lambda: 0,
-        "max_memory_reserved": lambda index: index == 2,
         "synchronize": synchronize,
         "current_stream": lambda: None,
     }
     for name, function in fake.items():
         monkeypatch.setattr(torch.accelerator, name, function)
+    monkeypatch.delattr(torch.accelerator, "max_memory_reserved", raising=False)  # as before 2.9
+    monkeypatch.setattr(torch.cpu, "max_memory_reserved", lambda it: it == 2, raising=False)
     weights = {"w": host.numpy() if as_numpy else host}
     assert published(weights) == bits_of({"w": torch.ones(8)})
     assert waited_for == {0, 2}

@@ -32,6 +32,7 @@ _LOOK_FOR_DESCRIPTORS_S = 0.05
 _LOOKS_BEFORE_A_WARNING, _LOOKS_FOR_A_WARNING = 10, 200
 # What a reader that has stopped can leave waiting in the kernel, however large the send buffer.
 _UNSENT_BYTES = 2 << 20
+_TCP_NOTSENT_LOWAT = 25  # Linux's number for it. conda-forge's Python lacks the name.
 
 
 def make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
@@ -149,7 +150,7 @@ async def _when_readable(it: socket.socket, read: Callable[[], T]) -> T:
 
 def _tune_for_http(connection: socket.socket) -> None:
     """A server can't tell whether the caller is across the link."""
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+    connection.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
     use_bbr(connection)
 
 

@@ -18,6 +18,7 @@ from typing import NamedTuple
 
 # Linux's values, which Python lacks.
 _F_SETOWN_EX, _F_OWNER_TID = 15, 0
+_MFD_CLOEXEC = 1
 _NETWORK_FILE_SYSTEMS = {0x6969, 0xFF534D42, 0xFE534D42}  # NFS, CIFS and SMB2
 # Lustre, GPFS, Ceph and BeeGFS
 _CLUSTER_FILE_SYSTEMS = {0x0BD00BD0, 0x47504653, 0x00C36400, 0x19830326}
@@ -151,3 +152,11 @@ def _file_system(fd: int) -> int:
     fields = (ctypes.c_long * 32)()
     ctypes.CDLL(None).fstatfs(fd, fields)
     return int(fields[0]) & 0xFFFFFFFF
+
+
+def memory_file(name: str) -> int:
+    """Return the descriptor of a new file in memory. conda-forge's Python has no `memfd_create`."""
+    fd: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if fd < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return fd

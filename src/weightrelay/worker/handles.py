@@ -15,6 +15,7 @@ import shutil
 from pathlib import Path
 from typing import NamedTuple
 
+from weightrelay.runtime.host import memory_file
 from weightrelay.worker.mapping import map_over, replacing_pages
 from weightrelay.worker.views import check_room
 
@@ -83,7 +84,7 @@ class _Handles:
         with contextlib.ExitStack() as stack:
             copies = {}
             for name, fd in {name: fd for fd, name in self._descriptors.items()}.items():
-                stack.callback(os.close, copy := os.memfd_create("weightrelay-copy"))
+                stack.callback(os.close, copy := memory_file("weightrelay-copy"))
                 shutil.copyfile(_DESCRIPTORS / str(fd), _DESCRIPTORS / str(copy))
                 copies[name] = copy
             for it in self._mappings:

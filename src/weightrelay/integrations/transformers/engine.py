@@ -36,7 +36,7 @@ class TransformersEngine:
 
     def __init__(self, setup: Setup) -> None:
         if not all(map(importlib.util.find_spec, ("torch", "transformers"))):
-            raise BadConfig("this engine needs more: pip install torch 'transformers>=5'")
+            raise BadConfig("this engine needs more: pip install torch 'transformers>=5.11'")
         # Read when torch is imported. Threads that spin starve each other on cores that are shared,
         # as these are with decoding and hashing.
         os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")

@@ -14,6 +14,8 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 
+from weightrelay.runtime.host import memory_file
+
 _LOOK_S = 0.2
 # Of vLLM's Worker. Outside them a rank moves too, as it polls for work.
 _STEPS = frozenset(["execute_model", "sample_tokens"])
@@ -21,7 +23,7 @@ _STEPS = frozenset(["execute_model", "sample_tokens"])
 
 def start() -> int:
     """In a rank, on the thread that steps. Returns the file's descriptor."""
-    os.utime(fd := os.memfd_create("weightrelay-progress"), (0, 0))
+    os.utime(fd := memory_file("weightrelay-progress"), (0, 0))
     given = fd, threading.get_ident()
     threading.Thread(target=_watch, args=given, name="weightrelay-progress", daemon=True).start()
     return fd

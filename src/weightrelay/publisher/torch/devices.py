@@ -116,13 +116,22 @@ def wait_for_devices(tensors: Iterable[Any]) -> None:
         return
     used = {it.device.index or 0 for it in tensors if it.device.type == accelerator.type}
     used.add(torch.accelerator.current_device_index())
+    # `torch.accelerator` has this function only from torch 2.9. A backend without it can't tell.
+    reserved = getattr(torch.get_device_module(accelerator), "max_memory_reserved", lambda _: True)
     for index in range(torch.accelerator.device_count()):
-        if index in used or torch.accelerator.max_memory_reserved(index):
+        if index in used or reserved(index):
             torch.accelerator.synchronize(index)
 
 
+def _accelerator() -> Any:
+    try:
+        return torch.accelerator.current_accelerator()
+    except RuntimeError:  # torch 2.6 raises where later releases return None.
+        return None
+
+
 def _accelerator_in_use() -> Any:
-    device = torch.accelerator.current_accelerator()
+    device = _accelerator()
     module = torch.get_device_module(device) if device else None
     return device if module and getattr(module, "is_initialized", lambda: True)() else None
 
@@ -137,7 +146,7 @@ def outside_autograd() -> Iterator[None]:
 
 def as_on_this_thread(work: Callable[[], T]) -> Callable[[], T]:
     """Each thread has its own current device and stream, which collectives go by."""
-    device = torch.accelerator.current_accelerator()
+    device = _accelerator()
     module = torch.get_device_module(device) if device else None
     is_in_use = module is not None and getattr(module, "is_initialized", lambda: False)()
     stream = torch.accelerator.current_stream() if is_in_use else None
