@@ -143,7 +143,8 @@ def test_files_that_are_kept_claim_fp8_only_while_the_weights_are(
     local = launch(settings=QUICK)
     with Publisher(local.config_path) as publisher:
         publisher.publish(model(1), files={"config.json": b'{"a": 1}'})
-        for how, keys in [("fp8_block", {"a", "quantization_config"}), (None, {"a"})]:
+        of_fp8 = {"a", "quantization_config", "transformers_weights"}  # It has short blocks.
+        for how, keys in [("fp8_block", of_fp8), (None, {"a"})]:
             publisher.publish(model(1), quantize=how, new_layout=True, keep_files=True)
             folder = tmp_path / str(how)
             cli("export", "--folder", "-o", folder, "--config", local.config_path)

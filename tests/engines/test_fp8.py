@@ -12,11 +12,13 @@ import numpy as np
 import pytest
 import torch
 import transformers
-from safetensors.torch import load_file, save_file
+from safetensors.torch import load_file
+from transformers.core_model_loading import revert_weight_conversion
 from vllm.model_executor.layers.quantization.utils.fp8_utils import requant_weight_ue8m0_inplace
 from vllm.utils.deep_gemm import per_block_cast_to_fp8
 
 import weightrelay
+from tests.cluster.kit import QUICK, cli
 from tests.conftest import Launch
 from tests.engines import models, plain_fp8, test_sglang
 from tests.engines import vllm_kit as kit
@@ -26,6 +28,7 @@ from tests.publisher.reading import Bits, bits_of, published
 from tests.publisher.test_fp8 import DOWN, FORMS, matrix, ramps_of_every_bf16
 from weightrelay.config import EngineSettings
 from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.integrations.fit import blank_model
 from weightrelay.publisher.files import read_files
 from weightrelay.publisher.fp8.scheme import with_quantization
 
@@ -102,18 +105,42 @@ def test_only_powers_of_two_come_through_an_engine_s_requantising(
     assert unchanged == ["fp8_block_ue8m0"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K24: it reads 192 rows as twice 96")
-def test_transformers_alone_reads_an_export_rightly(tmp_path: Path) -> None:
-    folder = models.save(model := models.tiny_model(1, "llama", **RAGGED), tmp_path)
-    tensors = tensors_from(published(model, quantize="fp8_block"))
-    save_file(tensors, folder / "model.safetensors", {"format": "pt"})
-    with TensorFiles(folder) as weights:
-        files = with_quantization(read_files(folder), weights.layout)
-    (folder / "config.json").write_bytes(files["config.json"])
+def assert_transformers_reads(folder: Path) -> None:
+    """It must hold what the version's own tensors dequantise to, in blocks of 128."""
+    tensors = load_file(folder / "model.safetensors")
+    for name in [it for it in tensors if f"{it}_scale_inv" in tensors]:
+        tensors[name] = plain_fp8.dequantized(tensors[name], tensors.pop(f"{name}_scale_inv"))
     read = transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
-    for name, weight in read.state_dict().items():
-        if (scales := tensors.get(f"{name}_scale_inv")) is not None:
-            assert weight.equal(plain_fp8.dequantized(tensors[name], scales)), name
+    held = revert_weight_conversion(blank_model(read.config.to_dict()), read.state_dict())
+    for name, tensor in tensors.items():
+        assert held[name].equal(tensor.float()), name
+
+
+def test_transformers_alone_reads_an_export_rightly(launch: Launch, tmp_path: Path) -> None:
+    """So it does a pin's folder, and the export of an export that was published again."""
+    local = launch(settings=QUICK)
+
+    def export(name: str) -> Path:
+        folder = tmp_path / name
+        assert (
+            cli("export", "--folder", "-o", folder, "--config", local.config_path).returncode == 0
+        )
+        return folder
+
+    with weightrelay.Publisher(local.config_path) as publisher:
+        for kind, config, how in [
+            ("qwen3_moe", EXPERTS | RAGGED, dict.fromkeys(ANY_WIDTH, "fp8_block_ue8m0")),
+            ("llama", RAGGED, {"*": "fp8_block"}),
+        ]:
+            plain = models.save(model := models.tiny_model(1, kind, **config), tmp_path / kind)
+            version = publisher.publish(model, files=plain, quantize=how, new_layout=True)
+            assert_transformers_reads(exported := export(f"{kind}-fp8"))
+        local.wait_for_version(version.number)
+        with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+            assert_transformers_reads(weights.folder)
+        with TensorFiles(exported) as files:
+            assert publisher.publish(files, files=exported).hash == version.hash
+        assert_transformers_reads(export("again"))
 
 
 @pytest.fixture

@@ -21,6 +21,7 @@ from weightrelay import BadWeights, Rows
 from weightrelay.codec import blocks
 from weightrelay.codec.tables import Places
 from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.publisher.files import contents_of, without_quantization
 from weightrelay.publisher.fp8.borders import Borders
 from weightrelay.publisher.fp8.quantized import Quantized
 from weightrelay.publisher.fp8.scheme import Quantize, scheme_of, with_quantization
@@ -186,6 +187,23 @@ def test_the_configuration_lists_every_matrix_that_is_kept() -> None:
     assert with_quantization(files, layout) == files  # or each version would have new files
     with pytest.raises(BadWeights, match="not a JSON object"):
         with_quantization({"config.json": b"[]"}, layout)
+
+
+@pytest.mark.parametrize(
+    ("rows", "is_misread"), [(192, True), (960, True), (256, False), (100, False), (576, False)]
+)
+def test_transformers_is_sent_to_other_scales_only_if_it_would_silently_misread(
+    rows: int, is_misread: bool
+) -> None:
+    """It fails by itself on 576 rows, which don't divide by their 5 scales."""
+    files = with_quantization({"config.json": b"{}"}, layout_from({DOWN: (rows, 128)}))
+    config = json.loads(files["config.json"])
+    assert ("transformers_weights" in config) == is_misread
+    assert config["quantization_config"].get("dequantize", False) == is_misread
+    assert contents_of(files) == files
+    assert json.loads(without_quantization(files)["config.json"]) == {}
+    later = with_quantization(files, layout_from({DOWN: (128, 128)}))
+    assert "transformers_weights" not in json.loads(later["config.json"])
 
 
 def test_the_configuration_says_ue8m0_only_while_the_scales_are_powers_of_two() -> None:

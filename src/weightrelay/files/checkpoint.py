@@ -16,6 +16,7 @@ from typing import Any
 import msgspec
 
 from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.weights import short_blocks
 from weightrelay.weights.adapter import ADAPTER_FILE, CONFIG_FILE
 from weightrelay.weights.difference import some_of
 from weightrelay.weights.layout import WEIGHTS_FILE
@@ -122,7 +123,7 @@ def _named_by_config(folder: Path) -> str | None:
         return None
     if name and not (isinstance(name, str) and _is_inside(name)):
         raise Corrupt(f"{folder / 'config.json'} names weights outside its folder: correct it")
-    return name
+    return None if name == short_blocks.INDEX_FILE else name  # That is only transformers' view.
 
 
 def _only_model(folder: Path) -> Checkpoint:

@@ -16,6 +16,7 @@ from weightrelay.files.tensorfile import InputFile
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.publisher.tensors import Read, Tensors
+from weightrelay.weights import short_blocks
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import FILE_PREFIX, TEMPLATES_FOLDER, Column, Layout, Tensor
 
@@ -67,18 +68,18 @@ def contents_of(files: SmallFiles | None) -> dict[str, bytes] | None:
     if files is None:
         return None
     if not isinstance(files, Mapping):
-        return _without_setting(read_files(files, _read_finished), _WEIGHTS_NAME) or None
+        return _without_weights_name(read_files(files, _read_finished)) or None
     for name, data in files.items():
         if not (isinstance(name, str) and isinstance(data, bytes)):
             raise BadWeights(f"give each file as bytes under a string, unlike {name!r}")
     _check({name: len(data) for name, data in files.items()})
-    return _without_setting(dict(files), _WEIGHTS_NAME)
+    return _without_weights_name(dict(files))
 
 
 def without_quantization(files: dict[str, bytes]) -> dict[str, bytes]:
     """The files of a quantised release, as they would be for its dequantised weights."""
     files = {name: data for name, data in files.items() if name not in QUANTIZATION_FILES}
-    return _without_setting(files, "quantization_config")
+    return _without_setting(_without_setting(files, "quantization_config"), _WEIGHTS_NAME)
 
 
 class WithFiles(Tensors):
@@ -100,6 +101,12 @@ class WithFiles(Tensors):
     def release(self) -> None:
         self._weights.release()
         super().release()
+
+
+def _without_weights_name(files: dict[str, bytes]) -> dict[str, bytes]:
+    """Keep only the name that every folder of a version can have, as in an FP8 export."""
+    is_ours = short_blocks.is_asked_for(files.get("config.json", b""))
+    return files if is_ours else _without_setting(files, _WEIGHTS_NAME)
 
 
 def _without_setting(files: dict[str, bytes], key: str) -> dict[str, bytes]:

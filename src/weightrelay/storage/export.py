@@ -3,6 +3,7 @@
 It reads from the stores, or in a region from its relays.
 """
 
+import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -33,6 +34,7 @@ from weightrelay.storage.chain import Supply, find_kept
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.region import RegionRelays
 from weightrelay.storage.stores import Stores
+from weightrelay.weights import short_blocks
 from weightrelay.weights.adapter import (
     ADAPTER_FILE,
     CONFIG_FILE,
@@ -44,7 +46,7 @@ from weightrelay.weights.adapter import (
 )
 from weightrelay.weights.folder import place_for
 from weightrelay.weights.header import encode_header
-from weightrelay.weights.layout import FILE_PREFIX, WEIGHTS_FILE, Layout
+from weightrelay.weights.layout import FILE_PREFIX, WEIGHTS_FILE, Layout, Tensor
 
 AT_STORES, IN_REGION = (Role.OPERATOR, Role.TRAINER, Role.STORE), (Role.WORKER, Role.RELAY)
 _THREADS = core_count()
@@ -134,6 +136,27 @@ async def _write(
             stage.done_bytes += target.layout.span_bytes(span)
 
         await map_bounded(target.spans, make, width=_THREADS)
+        if as_folder and "config.json" in layout.files:
+            await in_thread(pool, _add_files_for_transformers, layout, places, path)
+
+
+def _add_files_for_transformers(layout: Layout, places: dict[str, _Place], folder: Path) -> None:
+    """Write what transformers needs to read short blocks of FP8, if config.json asks for that."""
+
+    def read(tensor: Tensor) -> bytes:
+        fd, start_bytes = places[tensor.name]
+        return os.pread(fd, tensor.size_bytes, start_bytes)
+
+    if short_blocks.is_asked_for(read(layout.files["config.json"])):
+        for name, data in short_blocks.files_for_transformers(base_of(layout), read).items():
+            with output_file(place_for(folder, name)) as fd:
+                write_at(fd, data, 0)
+    elif short_blocks.would_be_misread(layout):
+        logger.warning(
+            "transformers 5.19 misreads this version where it dequantises, as on a CPU, because its"
+            " matrices don't divide into whole blocks. Publish its BF16 weights again with"
+            " --quantize for an export that transformers reads rightly"
+        )
 
 
 def _open_outputs(

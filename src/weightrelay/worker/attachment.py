@@ -31,6 +31,7 @@ import numpy.typing as npt
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig, Corrupt, NoSpace, PinRevoked, Stale
 from weightrelay.release import PROTOCOL, mismatch
+from weightrelay.weights import short_blocks
 from weightrelay.weights.adapter import CONFIG_TENSOR, Adapter
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.folder import files_in, write_files
@@ -111,10 +112,13 @@ class Weights:
         """That file again, with the small files, as Hugging Face has it. Ask while it is pinned.
 
         Loaders look for a LoRA adapter in files of its own. So with one, this is a temporary folder
-        that has a copy of the adapter, and it lasts as long as this object.
+        that has a copy of the adapter, and it lasts as long as this object. The same holds for the
+        files that transformers needs for short blocks of FP8.
         """
         self._check_is_pinned()
-        if CONFIG_TENSOR not in self.tensors:
+        is_fp8 = any(name.endswith("_scale_inv") for name in self.tensors)
+        needs_scales = is_fp8 and short_blocks.is_asked_for(self.files.get("config.json", b""))
+        if CONFIG_TENSOR not in self.tensors and not needs_scales:
             return self.path.parent
         folder = Path(tempfile.mkdtemp(prefix="weightrelay-"))
         weakref.finalize(self, shutil.rmtree, folder, ignore_errors=True)
@@ -125,6 +129,11 @@ class Weights:
         header = decode_header(bytes(whole[: header_size_bytes(whole)]))
         if adapter := Adapter.of(header.layout, whole[len(header.encoded) :]):
             adapter.write(folder)
+        if needs_scales:
+            extra = short_blocks.files_for_transformers(
+                header.layout, lambda it: whole[header.starts_bytes[it.name] :][: it.size_bytes]
+            )
+            write_files(folder, extra)
         return folder
 
     @cached_property

@@ -16,6 +16,7 @@ from weightrelay.errors import BadWeights
 from weightrelay.publisher.casting import is_quantised
 from weightrelay.publisher.files import QUANTIZATION_FILES
 from weightrelay.publisher.fp8.respellings import check_are_told_apart, with_respellings
+from weightrelay.weights import short_blocks
 from weightrelay.weights.adapter import is_adapter
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
@@ -144,6 +145,11 @@ def with_quantization(
     }
     if form == FP8_BLOCK_UE8M0:
         config["quantization_config"]["scale_fmt"] = "ue8m0"
+    config.pop("transformers_weights", None)
+    if short_blocks.would_be_misread(layout):
+        # The repeated scales are for dequantising, and transformers' FP8 kernels can't take them.
+        config["quantization_config"]["dequantize"] = True
+        config["transformers_weights"] = short_blocks.INDEX_FILE
     return files | {"config.json": json.dumps(config, indent=2).encode()}
 
 
