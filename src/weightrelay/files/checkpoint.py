@@ -69,7 +69,7 @@ def read_config(folder: Path) -> dict[str, Any]:
         if not path.is_file():
             raise ValueError("it is not a regular file")
         return msgspec.convert(json.loads(path.read_text("utf-8")), dict[str, Any])
-    except (OSError, ValueError, RecursionError) as error:
+    except (OSError, ValueError, msgspec.ValidationError, RecursionError) as error:
         raise Corrupt(f"can't read {path} as JSON ({error}): save or copy it again") from None
 
 
@@ -198,10 +198,10 @@ def _indexed(path: Path, folder: Path | None = None) -> Checkpoint:
     try:
         if not path.is_file():
             raise BadConfig(f"{path} is not a regular file: check the path")
-        index = msgspec.json.decode(path.read_text("utf-8-sig"), type=Index)
+        index = msgspec.convert(json.loads(path.read_text("utf-8-sig")), Index)
     except OSError as error:
         raise BadConfig(f"can't read {path}: {error.strerror}; check the path") from None
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+    except (ValueError, msgspec.ValidationError, RecursionError) as error:
         raise Corrupt(f"{path} is malformed ({error}): save the model again") from None
     if not (names := set(index.weight_map.values())):
         raise Corrupt(f"{path} names no shard: save the model again")

@@ -126,8 +126,8 @@ def shortfall_of(config: Config, layout: Layout) -> Shortfall | None:
             own = max((lists[it] for it in lists if side in it), key=_size_bytes, default={})
             shortfalls += _in_stack(own, _settings_of(config, side or "decoder"), config)
         shortfalls += _in_ends(layout, config)
-    except msgspec.ValidationError:
-        return Shortfall("config.json doesn't give its sizes in the usual way", False)
+    except msgspec.ValidationError as error:
+        return Shortfall(f"config.json doesn't give its sizes in the usual way ({error})", False)
     return max(shortfalls, key=lambda it: it.is_certain, default=None)
 
 
