@@ -18,7 +18,7 @@ We ran SGLang 0.5.23's own loader on a CPU that posed as Blackwell, with stand-i
 | W4A16 and GPTQ (dense, experts) | all four die | all four exact |
 | AWQ (dense) | dies | exact |
 
-"Exact" means that every tensor equals a freshly started model's, at the address that it had before the load. Our earlier tests had missed all this, since their FP8 stand-in switched the repacking off.
+"Exact" means that every tensor equals a freshly started model's, at the address that it had before the load. A small DeepSeek-V3 in FP8 blocks was exact too, posing as Hopper and as Blackwell, in a run that no test repeats. Our earlier tests had missed all this, since their FP8 stand-in switched the repacking off.
 
 ## Options
 

@@ -126,11 +126,18 @@ def test_a_setting_that_is_known_to_be_wrong_cannot_be_trusted() -> None:
         Settings(SOUND | {"dcp_replicate_q_proj": True}).check(is_quantized=False)
 
 
+def test_a_quantized_cache_may_not_get_its_scales_from_dummy_weights() -> None:
+    server = started_with(load_format="dummy", kv_cache_dtype="fp8_e4m3")
+    server.check(is_quantized=False)
+    with pytest.raises(BadConfig, match="without --load-format dummy"):
+        server.check(is_quantized=True)
+
+
 def test_the_ordinary_settings_of_a_gpu_deployment_are_accepted() -> None:
     names = """
         tp_size ep_size dp_size attn_dp_size enable_dp_attention enable_dp_lm_head deepep_mode
         mem_fraction_static chunked_prefill_size max_running_requests cuda_graph_max_bs_decode
-        disable_cuda_graph enable_torch_compile attention_backend kv_cache_dtype page_size
+        disable_cuda_graph enable_torch_compile attention_backend page_size
         enable_metrics log_level trust_remote_code reasoning_parser enable_memory_saver
         enable_two_batch_overlap enable_hierarchical_cache enable_return_routed_experts
         speculative_draft_model_path speculative_num_steps enable_fp32_lm_head watchdog_timeout
@@ -138,8 +145,9 @@ def test_the_ordinary_settings_of_a_gpu_deployment_are_accepted() -> None:
         SGLANG_DEEPEP_NUM_MAX_DISPATCH_TOKENS_PER_RANK SGLANG_SET_CPU_AFFINITY SGLANG_USE_AITER
     """
     values = {"quantization": "fp8", "moe_a2a_backend": "deepep", "load_format": "dummy"}
+    values |= {"kv_cache_dtype": "bfloat16"}
     values |= {"speculative_algorithm": "EAGLE3", "moe_runner_backend": "flashinfer_trtllm"}
-    started_with(**dict.fromkeys(names.split(), "2"), **values).check(is_quantized=True)
+    started_with(**dict.fromkeys(names.split(), "2") | values).check(is_quantized=True)
 
 
 def test_a_server_that_decodes_a_reply_in_steps_is_refused() -> None:

@@ -43,7 +43,7 @@ from weightrelay.integrations.sglang.requests import check_gives_own_logprobs, c
 from weightrelay.integrations.sglang.resuming import RESUMED
 from weightrelay.integrations.sglang.scratch import scratch_in, write_part
 from weightrelay.integrations.sglang.server import Server
-from weightrelay.integrations.sglang.settings import SANITIZE, WOULD_ROUND, Settings
+from weightrelay.integrations.sglang.settings import PLAIN_CACHES, SANITIZE, WOULD_ROUND, Settings
 from weightrelay.integrations.small_files import Comparer
 from weightrelay.integrations.streams import aborting, stall_s
 from weightrelay.runtime.tasks import cancel
@@ -337,7 +337,7 @@ class SglangEngine:
         if not self._comparisons.is_due(setup, load):
             return
         tokens, scores = await self._score(base)
-        if plan.settings.get("kv_cache_dtype") in ("auto", "bf16", "bfloat16"):
+        if plan.settings.get("kv_cache_dtype") in PLAIN_CACHES:
             asked = Question(plan.fitness.folder.config, str(load.path), tokens)
             reference = await reference_in(self._options.python, {}, asked)
         else:

@@ -16,6 +16,7 @@ PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 8
 CHANGED_KEY = "weightrelay_changed"  # It also names the settings that aren't at their defaults.
 WOULD_ROUND = "SGLang would round the weights"  # in its refusal of a load
 SANITIZE = "SGLANG_SANITIZE_NAN_LOGITS"
+PLAIN_CACHES = ("auto", "bf16", "bfloat16")  # the values of --kv-cache-dtype that round nothing
 MEDIA_CACHE = "SGLANG_VLM_CACHE_SIZE_MB"
 _EXPOSE = "SGLANG_EXPOSE_OWN_ENV_VARS"
 _ORIGINAL_LOGPROBS = "SGLANG_RETURN_ORIGINAL_LOGPROB"
@@ -84,6 +85,11 @@ class Settings:
     def check(self, is_quantized: bool, trusted: Collection[str] = ()) -> None:
         unwanted = [name for name, it in _UNWANTED.items() if self.get(name) not in (None, "", it)]
         unwanted += ["quantization"] if self.get("quantization") and not is_quantized else []
+        # Dummy weights give the cache random scales, which a version seldom replaces.
+        has_scales = is_quantized and self.get("kv_cache_dtype") not in (None, *PLAIN_CACHES)
+        unwanted += (
+            ["load_format dummy"] if has_scales and self.get("load_format") == "dummy" else []
+        )
         without = [f"--{name.replace('_', '-')}" for name in unwanted]
         without += [_INTERLEAVE] if self.is_on(_INTERLEAVE) else []
         changes = {"with": list(self._missing()), "without": without}
