@@ -112,7 +112,8 @@ def test_a_pipeline_is_compared_with_transformers(launch: Launch, tmp_path: Path
     model = models.tiny_model(1, rms_norm_eps=0.01, tie_word_embeddings=True, **wide)
     other = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Otherwise"})
     options = kit.options(*ARGUMENTS, "--dtype=float32", "--model-class-overrides", other)
-    engine = EngineSettings("vllm", MODEL, options=options | {"self_check": True})
+    options |= {"self_check": True, "trusted_settings": ["--model-class-overrides"]}
+    engine = EngineSettings("vllm", MODEL, options=options)
     local = launch(engine=engine, hosts_per_replica=2)
     with weightrelay.Publisher(local.config_path) as publisher:
         publisher.publish(model.float(), files=models.save(model, tmp_path / "model"))
