@@ -98,6 +98,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [stages](stages.md): one vLLM server across hosts
 - [small-case](small-case.md): whether the first design for large models slowed small ones
 - [vllm-settings](vllm-settings.md): accepting settings from a list, and noticing a second quantisation
+- [vllm-host-limits](vllm-host-limits.md): a long TMPDIR, and a comparison that could kill its container
 - [vllm](vllm.md), and the other [engines](engines.md): loading them so that a tag can't be wrong
 - [across-versions](across-versions.md): pausing a rollout for a swap, and letting short requests into a drain
 - [replies](replies.md): why the gateway stopped rebuilding replies, and how long a cut waits

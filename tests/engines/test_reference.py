@@ -1,5 +1,9 @@
 """What transformers computes for the self-check, a layer or a host at a time."""
 
+import json
+import os
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -83,3 +87,34 @@ def test_other_quantized_weights_are_left_to_the_logprob_check(tmp_path: Path) -
     assert not reference(
         models.save(models.tiny_model(1), tmp_path), {"quantization_config": scheme}
     ).exact
+
+
+_IN_A_SMALL_CONTAINER = """
+from weightrelay.integrations import reference_model
+from weightrelay.runtime.host import MemoryLimit
+
+reference_model.memory_limits = lambda: [MemoryLimit(64 << 30, (64 << 30) - (200 << 20))]
+reference_model.main()
+"""
+
+
+@pytest.mark.parametrize(("width", "fits"), [(512, True), (1 << 16, False)])
+def test_a_layer_that_its_container_has_no_room_for_ends_only_the_comparison(
+    tmp_path: Path, width: int, fits: bool
+) -> None:
+    """The container has 200 MiB left, and the wider layer needs 192 MiB in FP32. The file has
+    more than that in both cases, but is only mapped."""
+    model = models.tiny_model(1, num_hidden_layers=1, intermediate_size=width)
+    spare = {"spare": torch.zeros(110 << 20, dtype=torch.bfloat16)}
+    saved = models.save(model, tmp_path / "saved")
+    folder = models.edited(saved, tmp_path / "model", lambda it: it.update(spare))
+    config = json.loads((folder / "config.json").read_text())
+    asked = {"config": config, "path": str(folder / "model.safetensors"), "tokens": TOKENS}
+    done = subprocess.run(
+        [sys.executable, "-c", _IN_A_SMALL_CONTAINER],
+        input=json.dumps(asked),
+        env=os.environ | {"OMP_NUM_THREADS": "1"},
+        capture_output=True,
+        text=True,
+    )
+    assert '"exact":[-' in done.stdout if fits else "allocate memory" in done.stderr, done.stderr

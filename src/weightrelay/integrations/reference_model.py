@@ -1,14 +1,17 @@
 """Computes a `reference`, with transformers on the CPU. It runs in a process of its own.
 
 The model is laid over the version's file. What needs a copy is made for one layer at a time: FP32
-weights, stacked experts, and dequantized ones.
+weights, stacked experts, and dequantized ones. Even that may be more than a container has, so the
+process limits its own memory.
 """
 
 import base64
 import json
+import resource
 import sys
 from collections import Counter, defaultdict
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -22,8 +25,11 @@ from transformers.modeling_utils import LoadStateDictConfig
 from weightrelay.integrations.fit import blank_model
 from weightrelay.integrations.reference import Question, Reference
 from weightrelay.integrations.reference_formats import Unknown, format_of
+from weightrelay.runtime.host import memory_limits
 from weightrelay.weights.adapter import PREFIX, is_adapter
 from weightrelay.weights.layout import layer_of
+
+_SHARE_OF_ROOM = 0.75  # The engine and the worker may grow meanwhile.
 
 
 class _StageEnded(Exception):
@@ -31,8 +37,38 @@ class _StageEnded(Exception):
 
 
 def reference_of(asked: Question) -> Reference:
+    return _computed(asked, load_file(asked.path))
+
+
+def main() -> None:
+    asked = msgspec.convert(json.load(sys.stdin), Question)
+    mapped = load_file(asked.path)  # The limit would count this mapping, which takes no memory.
+    _limit_memory()
+    print("\n" + msgspec.json.encode(_computed(asked, mapped)).decode(), flush=True)
+
+
+def _limit_memory() -> None:
+    """Makes an allocation fail in this process before its container or its host runs out.
+
+    Kubernetes and systemd answer a lack of memory by killing every process of the container or the
+    unit. That includes the engine, and each restart would try the comparison again.
+    """
+    rooms = [it.limit_bytes - it.used_bytes for it in memory_limits()]
+    room_bytes = min([*rooms, _bytes_in("/proc/meminfo", "MemAvailable")])
+    own_bytes = _bytes_in("/proc/self/status", "VmData")
+    limit_bytes = own_bytes + int(_SHARE_OF_ROOM * max(room_bytes, 0))
+    soft, hard = resource.getrlimit(resource.RLIMIT_DATA)
+    if soft == resource.RLIM_INFINITY or limit_bytes < soft:
+        resource.setrlimit(resource.RLIMIT_DATA, (limit_bytes, hard))
+
+
+def _bytes_in(path: str, field: str) -> int:
+    return 1024 * int(Path(path).read_text().partition(f"{field}:")[2].split()[0])
+
+
+def _computed(asked: Question, mapped: dict[str, Any]) -> Reference:
     try:
-        model = _Model(asked)
+        model = _Model(asked, mapped)
         given = load(base64.b64decode(asked.states)) if asked.states else {}
         found = {it: model.run(it == "exact", given.get(it)) for it in ("rounded", "exact")}
     except Unknown as error:
@@ -43,11 +79,11 @@ def reference_of(asked: Question) -> Reference:
 
 
 class _Model:
-    def __init__(self, asked: Question) -> None:
+    def __init__(self, asked: Question, mapped: dict[str, Any]) -> None:
         self._asked, config = asked, dict(asked.config)
         scheme = config.pop("quantization_config", None) or config.get("compression_config") or {}
         self._format = format_of(scheme)
-        tensors = {name: it for name, it in load_file(asked.path).items() if not is_adapter(name)}
+        tensors = {name: it for name, it in mapped.items() if not is_adapter(name)}
         self._model = model = _without_weights(config, _dtype_of(tensors))
         self._numbers = {
             it: layer_of(f"{path}.weight")
@@ -188,5 +224,4 @@ def _add_lora(a: Any, b: Any, layer: Any, given: tuple[Any, ...], output: Any) -
 
 
 if __name__ == "__main__":
-    answer = reference_of(msgspec.convert(json.load(sys.stdin), Question))
-    print("\n" + msgspec.json.encode(answer).decode(), flush=True)
+    main()

@@ -31,6 +31,7 @@ from weightrelay.integrations.sglang import (
     stops,
 )
 from weightrelay.integrations.sglang.settings import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY
+from weightrelay.integrations.temporary_folder import shorten_tmpdir
 from weightrelay.runtime.limits import raise_limits
 
 
@@ -79,6 +80,7 @@ def _install() -> None:
 
 
 def main() -> None:
+    shorten_tmpdir()
     raise_limits()  # SGLang keeps the soft limit on open files if the hard one is below 65,535.
     given.note_variables()
     runpy.run_module("sglang.launch_server", run_name="__main__")

@@ -7,6 +7,7 @@ refuses a version that would need that, and says how to start the server.
 import asyncio
 import contextlib
 import json
+import os
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -19,6 +20,7 @@ from weightrelay.errors import BadConfig, BadWeights, Unavailable
 from weightrelay.integrations.fit import Fit, shapes_in
 from weightrelay.integrations.reference import Question, Reference
 from weightrelay.integrations.streams import KEEP_ALIVE_S, key_in
+from weightrelay.integrations.temporary_folder import MOST_SOCKET_BYTES
 from weightrelay.integrations.vllm.adapter import EXPERTS_FLAG, model_for
 from weightrelay.integrations.vllm.connection import ANSWER_S, Connection
 from weightrelay.integrations.vllm.engine import Vllm
@@ -236,6 +238,11 @@ def _connect(setup: Setup, options: AttachedOptions) -> Connection:
     connector: aiohttp.BaseConnector
     if url.startswith(_SOCKET):
         path, url = url.removeprefix(_SOCKET), "http://vllm"
+        if len(os.fsencode(path)) > MOST_SOCKET_BYTES:
+            raise BadConfig(
+                f"a socket's path may have only {MOST_SOCKET_BYTES} bytes: give vLLM's --uds, and"
+                " url in [engine.options], a shorter one"
+            )
         connector = aiohttp.UnixConnector(path, limit=0, keepalive_timeout=KEEP_ALIVE_S)
     elif urlsplit(url).scheme in ("http", "https") and urlsplit(url).path in ("", "/"):
         connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEP_ALIVE_S)

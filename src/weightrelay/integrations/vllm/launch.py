@@ -13,6 +13,8 @@ import signal
 from multiprocessing import resource_tracker
 from typing import Any
 
+from weightrelay.integrations.temporary_folder import shorten_tmpdir
+
 
 def main() -> None:
     # It stays outside the group, to remove the shared memory that a killed server leaves behind.
@@ -24,6 +26,7 @@ def main() -> None:
         os.read(0, 1)
         os.killpg(0, signal.SIGKILL)
 
+    shorten_tmpdir()
     _import_quickly("weightrelay.integrations.vllm.api").main()  # Slow, so only once it is guarded.
 
 
