@@ -32,7 +32,7 @@ from weightrelay.config import Settings
 from weightrelay.errors import Stale, Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.attachment import Attachment
 

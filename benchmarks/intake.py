@@ -16,10 +16,10 @@ import uvloop
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.units import parse_size
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.runtime.tasks import map_bounded
+from weightrelay.runtime.units import parse_size
 from weightrelay.runtime.writing import write_file
 from weightrelay.storage.stores import Stores
 

@@ -24,7 +24,7 @@ from weightrelay.codec.chunk import encode_chunk
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.synth import Synth
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 from weightrelay.weights.hashing import hash_chunk, hash_weights
 from weightrelay.weights.layout import Chunk
 

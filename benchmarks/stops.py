@@ -24,8 +24,8 @@ import weightrelay
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
-from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.machine.probe import Probe
 from weightrelay.worker.standin import generate
 
 SIZE_BYTES, LINK_BITS_PER_S = 20_000_000, 2e6  # A delta takes a second to cross.

@@ -13,9 +13,9 @@ import weightrelay
 from benchmarks.process import process_cpu_s
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
-from weightrelay.local.units import parse_size
+from weightrelay.machine.probe import Probe
+from weightrelay.runtime.units import parse_size
 
 WORKER = "us-worker-1"
 ROLES = ("store", "relay", "worker")

@@ -46,3 +46,14 @@ Some old words stay, because scripts outside the project read or pass them:
 - the key `staging` of `status --json` and of a worker's `/status`;
 - the names in `results/*.json`, such as the scenario `folds`, the fault `kill_feeder` and the count `asked_past_cutoff`;
 - the Python argument in `Settings(cutoff_s=...)`. In `cluster.toml` the key is `lease_s`, and the old key is refused.
+
+## Later moves
+
+| Older pages say | It is now |
+|---|---|
+| `integrations/callback`, `trl`, `verl`, `logprobs/` | in `trainers/` |
+| `integrations/transformers/`, and the worker's side of `integrations/vllm/` and `integrations/sglang/` | in `engines/` |
+| `publisher/restore`, `rollback`, `branches`; `publisher/keeping` | in `operations/`; `storage/keeping` |
+| `local/etcd`, `probe`, `processes`, `janitor`, `signals`; `local/units` | in `machine/`; `runtime/units` |
+
+What runs inside an engine stayed in `integrations/`. Users type four of those paths on their engines' command lines, so moving them would have needed a forwarding module for each.

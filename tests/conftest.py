@@ -15,7 +15,7 @@ from tests import unexpected
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Network
-from weightrelay.local.processes import Processes
+from weightrelay.machine.processes import Processes
 
 # Tests share their cores with whole clusters, so how long an example takes says nothing.
 hypothesis_settings.register_profile(

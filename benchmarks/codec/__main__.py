@@ -23,7 +23,7 @@ from benchmarks.codec.scaling import measure_scaling
 from benchmarks.codec.targets import judge
 from weightrelay.codec.isa import use_isa
 from weightrelay.errors import BadConfig
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 
 _SHARES = [0.005, 0.015, 0.03, 0.1, 0.3, 0.8]
 _USUAL_SHARE = 0.03

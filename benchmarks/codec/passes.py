@@ -27,7 +27,7 @@ from weightrelay.codec import tables
 from weightrelay.codec.isa import Isa, use_isa
 from weightrelay.codec.placement import MAX_SPAN_BYTES
 from weightrelay.codec.tables import SHORT_CHECK_BYTES, Places
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
 

@@ -27,7 +27,7 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces, can_make_namespaces, has_netem
 from weightrelay.local.network import Network, ShapedProxy
 from weightrelay.local.synth_model import Precision
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 
 T = TypeVar("T")
 

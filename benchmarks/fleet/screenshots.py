@@ -18,7 +18,7 @@ from typer import Option
 from benchmarks import command
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 
 ADDRESS = "localhost:7403"
 

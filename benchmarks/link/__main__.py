@@ -9,7 +9,7 @@ import typer
 from benchmarks.link import sharing
 from benchmarks.link.intake import intake
 from benchmarks.link.rig import Figures
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 
 
 def main(

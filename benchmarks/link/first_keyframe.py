@@ -15,7 +15,7 @@ from benchmarks.link.rig import make_synth
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import FRAME_BYTES, Namespaces
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 
 PAYLOAD_BYTES = 1448  # of each frame
 

@@ -16,8 +16,8 @@ import typer
 
 import weightrelay
 from benchmarks.logprobs import models, pairs
-from weightrelay.integrations.logprobs.gap import measure
 from weightrelay.segments import Rollout, Segment
+from weightrelay.trainers.logprobs.gap import measure
 
 Rows = list[Any]  # for each rollout, as `measure` takes them
 

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import torch
 
 from benchmarks.logprobs import models, sampling
-from weightrelay.integrations.logprobs.gap import QUANTIZED_TOLERANCE
+from weightrelay.trainers.logprobs.gap import QUANTIZED_TOLERANCE
 
 
 class Setup(NamedTuple):

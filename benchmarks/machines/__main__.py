@@ -18,7 +18,7 @@ from benchmarks.machines.watcher import Watcher
 from weightrelay.config import load_cluster
 from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 
 Config = Annotated[Path, Option(help="cluster.toml")]
 Name = Annotated[str, Option(help="The node on this machine.")]

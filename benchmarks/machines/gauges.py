@@ -15,7 +15,7 @@ from benchmarks.machines.records import Counted, append
 from benchmarks.process import memory_status, process_cpu_s
 from weightrelay.config import Cluster, Node, split_address
 from weightrelay.errors import Unavailable
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.net.keyring import Keyring, Role
 
 _HEADER_BYTES = 52  # IPv4, and TCP with timestamps

@@ -30,7 +30,7 @@ from benchmarks.machines.records import (
 )
 from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.worker.attachment import Attachment
 
 ROLLOUT_EVERY_S = 0.05  # and so the resolution of the times

@@ -20,9 +20,9 @@ from weightrelay.errors import (
 
 if TYPE_CHECKING:
     from weightrelay.client.trust import worker_tls
-    from weightrelay.integrations.logprobs.check import LogprobCheck
     from weightrelay.publisher import Publisher, Ranks, Rows, Version
     from weightrelay.rollouts.workers import Workers
+    from weightrelay.trainers.logprobs.check import LogprobCheck
     from weightrelay.worker.attachment import Weights, attach
 
 __all__ = [
@@ -51,7 +51,7 @@ __all__ = [
 
 # Imported on first use, so that a reader doesn't load the publisher, nor a command either of them.
 _HOMES = {
-    "LogprobCheck": "integrations.logprobs.check",
+    "LogprobCheck": "trainers.logprobs.check",
     "Publisher": "publisher",
     "Ranks": "publisher",
     "Rows": "publisher",

@@ -19,7 +19,7 @@ import tomli_w
 from weightrelay.config import load_cluster
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Host
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.net.keyring import Keyring, Role
 
 COMMAND = [sys.executable, "-m", "weightrelay"]

@@ -11,7 +11,7 @@ from weightrelay.cli import diff, export, patch, publish, synth
 from weightrelay.config import Settings
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.publisher.restore import restore
+from weightrelay.operations.restore import restore
 from weightrelay.runtime import progress
 
 

@@ -22,8 +22,8 @@ from tests.waiting import wait_until
 from weightrelay.codec.piece import Item
 from weightrelay.config import PORTS, Cluster, Settings, split_address
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.machine.probe import Probe
 from weightrelay.net.client import Client
 from weightrelay.net.compatibility import HEADERS
 from weightrelay.net.keyring import Keyring, Role

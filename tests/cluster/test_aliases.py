@@ -13,13 +13,13 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings, split_address
 from weightrelay.errors import Unavailable
-from weightrelay.local import etcd
 from weightrelay.log.etcd import Log
+from weightrelay.machine import etcd
 from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.operations.restore import restore
 from weightrelay.protocol.messages import Replicate
-from weightrelay.publisher.restore import restore
 from weightrelay.runtime.retries import retry
 from weightrelay.storage.chain import named_manifest
 from weightrelay.storage.stores import Stores

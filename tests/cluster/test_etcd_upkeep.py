@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from tests.cluster.kit import assert_one_clear_line, cli, metric
 from tests.conftest import Launch
 from tests.waiting import wait_until
-from weightrelay.local import etcd
 from weightrelay.log.etcd import Log
+from weightrelay.machine import etcd
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.log import LogState

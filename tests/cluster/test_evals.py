@@ -31,7 +31,7 @@ from tests.ports import reserved_port
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings, WorkerNode, split_address
 from weightrelay.errors import BadConfig
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.worker.unlisted import fix_at_version
 
 PAGE = (Path(__file__).parents[2] / "docs/evals.md").read_text()

@@ -20,7 +20,7 @@ from tests.waiting import wait_until
 from weightrelay import segments
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.weights.adapter import CONFIG_TENSOR
 
 # The client warns of the completions route, which every engine has and RL depends on.

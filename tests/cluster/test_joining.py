@@ -23,7 +23,7 @@ from weightrelay.codec import packing
 from weightrelay.config import Cluster, RegionNode, StoreNode, WorkerNode
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.net.keyring import Role
 from weightrelay.protocol.reports import MAX_REPORT_BYTES

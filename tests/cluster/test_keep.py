@@ -9,7 +9,7 @@ from unittest.mock import patch
 from tests.cluster.kit import QUICK, Train, assert_one_clear_line, cli, versions_on_disk
 from tests.conftest import Launch
 from tests.waiting import wait_until
-from weightrelay.publisher.keeping import Keeper
+from weightrelay.storage.keeping import Keeper
 
 
 def test_a_version_that_the_trainer_keeps_stays_until_it_is_let_go(

@@ -15,7 +15,7 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.monitor.settling import Awaited
 from weightrelay.net.authority import Authority
-from weightrelay.publisher.restore import restore
+from weightrelay.operations.restore import restore
 from weightrelay.storage.export import export
 
 STORES, RELAYS = ("store-1", "store-2", "store-3"), ("us-relay-1", "us-relay-2")

@@ -10,7 +10,7 @@ from tests.cluster.kit import QUICK, Train
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.errors import Forbidden, Missing, Unavailable
-from weightrelay.publisher.restore import restore
+from weightrelay.operations.restore import restore
 from weightrelay.store.replicator import Replicator
 
 STORES = ("store-1", "store-2", "store-3")

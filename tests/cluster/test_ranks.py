@@ -18,7 +18,7 @@ from tests.ports import reserved_port
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.monitor.collector import history
 from weightrelay.net.keyring import Keyring, Role
 

@@ -33,7 +33,7 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings, WorkerNode
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.worker.standin import generate
 
 FIRST, SECOND, THIRD = HOSTS = ["us-worker-1", "us-worker-2", "us-worker-3"]

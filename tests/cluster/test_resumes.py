@@ -18,9 +18,9 @@ from tests.cluster.test_trainers import on_two_ranks
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.errors import Missing
+from weightrelay.operations.rollback import roll_back
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher import resuming
-from weightrelay.publisher.rollback import roll_back
 from weightrelay.publisher.session import Session
 
 REPEATED = 3 + MAX_BEHIND + 1  # the first version under which no worker serves version 3

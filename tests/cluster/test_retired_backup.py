@@ -10,7 +10,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import Corrupt
 from weightrelay.net.authority import Authority
 from weightrelay.net.keyring import RETIRED_TRAINER_KEYS
-from weightrelay.publisher.restore import restore
+from weightrelay.operations.restore import restore
 
 
 def test_it_names_the_key_and_gives_up_nothing(launch: Launch, train: Train) -> None:

@@ -9,7 +9,7 @@ from tests.cluster.kit import QUICK, Train
 from tests.conftest import Launch
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.publisher.restore import restore
+from weightrelay.operations.restore import restore
 from weightrelay.storage.chain import NotKept
 from weightrelay.storage.stores import Stores
 

@@ -28,7 +28,7 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings, split_address
 from weightrelay.local.network import ShapedProxy
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 
 WORKER = "us-worker-1"
 ADMITTED = 'weightrelay_rollouts_total{outcome="admitted"}'

@@ -20,9 +20,9 @@ from tests.cluster.kit import cli, set_machines
 from tests.deploy.box import DEPLOY
 from tests.deploy.documents import snippets
 from weightrelay.config import Cluster, load_cluster, split_address
-from weightrelay.local.etcd import find_etcd
 from weightrelay.local.network import loopback_ip
-from weightrelay.local.processes import Processes
+from weightrelay.machine.etcd import find_etcd
+from weightrelay.machine.processes import Processes
 
 # The environment of the release that an upgrade starts from. By default it is this one.
 OLD_RELEASE = os.environ.get("UPGRADE_FROM", sys.prefix)

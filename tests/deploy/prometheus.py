@@ -13,7 +13,7 @@ from tests.deploy.programs import program
 from tests.ports import reserved_port
 from tests.waiting import wait_until
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 
 SAMPLES = Path(__file__).parents[2] / "deploy/prometheus"
 

@@ -25,9 +25,9 @@ from weightrelay.errors import BadLog, Fenced, Forbidden, Missing, NoSpace, Unav
 from weightrelay.local import s3
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.client import Client
+from weightrelay.operations.restore import restore
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.publisher.restore import restore
 from weightrelay.publisher.session import Session
 from weightrelay.storage.blobs import key_of
 from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks, try_bucket
@@ -405,7 +405,7 @@ def test_a_restore_asks_before_it_gives_up_a_version_that_a_signed_mark_shows_pr
     assert "gives up every version after 2" in " ".join(refused.stderr.split()), refused.stdout
     # What one that is cut short leaves is no consent for the next.
     with (
-        patch("weightrelay.publisher.restore.finish_restore", side_effect=Fenced("cut short")),
+        patch("weightrelay.operations.restore.finish_restore", side_effect=Fenced("cut short")),
         pytest.raises(Fenced),
     ):
         asyncio.run(restore(lab.local.cluster, accept_loss=True))

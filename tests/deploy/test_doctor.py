@@ -18,8 +18,8 @@ from tests.deploy.programs import program
 from weightrelay.config import Cluster, StoreNode
 from weightrelay.doctor.etcd import judge_release
 from weightrelay.errors import Declined
-from weightrelay.local.etcd import find_etcd
 from weightrelay.local.network import ShapedProxy
+from weightrelay.machine.etcd import find_etcd
 from weightrelay.net.filler import measure_bits_per_s
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.runtime.tasks import gather_or_cancel

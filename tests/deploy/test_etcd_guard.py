@@ -15,8 +15,8 @@ from tests.deploy.box import DEPLOY
 from tests.deploy.machines import Site, open_site
 from tests.waiting import wait_until
 from weightrelay.errors import Unavailable
-from weightrelay.local.etcd import encode
-from weightrelay.local.probe import Probe
+from weightrelay.machine.etcd import encode
+from weightrelay.machine.probe import Probe
 from weightrelay.net.keyring import tls_context
 
 _MEMBER = 'mkdir -p "$0/member/wal"; touch "$0/member/wal/0.wal"; echo started; exec cat'

@@ -21,7 +21,7 @@ from tests.waiting import wait_until
 from weightrelay.config import Settings
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Host, Placement
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 
 MANIFESTS = sorted(DEPLOY.glob("kubernetes/*/*.yaml"))
 OBJECTS = [each for path in MANIFESTS for each in yaml.safe_load_all(path.read_text())]

@@ -12,7 +12,7 @@ from tests.cluster.kit import Trainer
 from tests.deploy.programs import program
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.monitor import fleet
 
 MARKUP = "<img src=x onerror=alert(1)>"

@@ -21,7 +21,7 @@ from tests.waiting import wait_until
 from weightrelay.cli import VERBS
 from weightrelay.config import Settings, load_cluster
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 
 PAGES = ("README.md", "docs/first-steps.md")
 PROSE = "".join((ROOT / page).read_text() for page in PAGES)

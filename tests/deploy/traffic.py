@@ -14,7 +14,7 @@ from tests.deploy.machines import Site
 from tests.deploy.trainer import weights_at
 from tests.security.lab import repeating, rollout_credentials
 from tests.waiting import wait_until
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.worker.standin import generate
 
 _TOKENS = 4

@@ -31,7 +31,7 @@ from tests.deploy.test_kubernetes import (
 from tests.engines.vllm_kit import ENVIRONMENT
 from tests.waiting import wait_until
 from weightrelay.integrations.vllm.wire import CPU_WORKER
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 
 _PROMPT = [504, 3575, 282, 4649, 314]
 _ON_A_CPU = (

@@ -150,7 +150,7 @@ def _changed_variables() -> list[str]:
 def _patterns_that_match_no_setting() -> list[str]:
     from sglang.srt import server_args
 
-    from weightrelay.integrations.sglang.known_settings import PATTERNS
+    from weightrelay.engines.sglang.known_settings import PATTERNS
 
     names = set(server_args.ServerArgs.__struct_fields__)
     for path in Path(server_args.__file__).parents[1].rglob("*.py"):

@@ -36,10 +36,10 @@ from tests.publisher.reading import Bits, bits_of, published
 from tests.publisher.test_fp8 import bits
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
-from weightrelay.integrations.callback import PublishCallback
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher.torch.policy import find_policy
+from weightrelay.trainers.callback import PublishCallback
 from weightrelay.weights.adapter import CONFIG_TENSOR, is_adapter
 
 

@@ -10,9 +10,9 @@ import pytest
 from safetensors.torch import load_file
 
 from tests.engines import models
+from weightrelay.engines.vllm.fitness import Model
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.fit import Fit, fit_in, fit_of, shapes_in
-from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.foreign import foreign_in, unheeded_in
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor

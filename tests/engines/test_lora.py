@@ -38,11 +38,11 @@ from tests.engines.test_transformers import model_in, subject_of
 from tests.engines.training import with_parameters_in
 from tests.publisher.reading import bits_of, published
 from weightrelay.config import EngineSettings
+from weightrelay.engines.factors import in_dtype
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.files.deltafile import hash_files
-from weightrelay.integrations.callback import PublishCallback
-from weightrelay.integrations.factors import in_dtype
 from weightrelay.storage.export import export
+from weightrelay.trainers.callback import PublishCallback
 from weightrelay.weights.adapter import CONFIG_TENSOR, PREFIX, Adapter, is_adapter
 
 Start = Callable[..., Driver]

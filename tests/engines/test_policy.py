@@ -21,10 +21,10 @@ from tests.engines import models
 from tests.engines.training import seeing_experts, tiny_experts, tiny_model, with_lora
 from tests.publisher.reading import Bits, bits_of, published
 from weightrelay.errors import BadWeights
-from weightrelay.integrations.callback import _files_of
 from weightrelay.publisher.files import read_files
 from weightrelay.publisher.torch import checkpoint
 from weightrelay.publisher.torch.settings import corrector_for
+from weightrelay.trainers.callback import _files_of
 
 Json = dict[str, Any]
 REFUSED = partial(pytest.raises, BadWeights, match="engines_compute_the_same=True")

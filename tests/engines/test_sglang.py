@@ -45,9 +45,10 @@ from tests.engines.sglang_server import API_KEY, Server
 from tests.waiting import wait_until
 from weightrelay import segments
 from weightrelay.config import EngineSettings, Settings
+from weightrelay.engines.sglang.engine import SglangEngine
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
-from weightrelay.integrations.sglang import SglangEngine, draws
-from weightrelay.integrations.sglang.settings import CHANGED_KEY
+from weightrelay.integrations.sglang import draws
+from weightrelay.integrations.sglang.wire import CHANGED_KEY
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.adapter import CONFIG_TENSOR, padded
 from weightrelay.worker.engine import PROGRESS, CheckingEngine, Json, Load, Setup

@@ -40,11 +40,11 @@ from tests.engines.models import (
 )
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings
+from weightrelay.engines.transformers.choices import Reply, Token, Vocabulary
+from weightrelay.engines.transformers.engine import TransformersEngine
+from weightrelay.engines.transformers.options import Completion
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations import scrub
-from weightrelay.integrations.transformers.choices import Reply, Token, Vocabulary
-from weightrelay.integrations.transformers.engine import TransformersEngine
-from weightrelay.integrations.transformers.options import Completion
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
 PROMPT = [5 + 7 * at % 90 for at in range(40)]

@@ -17,12 +17,12 @@ import weightrelay
 from tests.engines import models, training
 from tests.engines.test_pages import distance
 from weightrelay.config import EngineSettings, Settings
-from weightrelay.integrations.callback import PublishCallback
-from weightrelay.integrations.trl import WorkerRollouts
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.publisher.files import read_files
 from weightrelay.publisher.session import Session
 from weightrelay.segments import Rollout, Segment
+from weightrelay.trainers.callback import PublishCallback
+from weightrelay.trainers.trl import WorkerRollouts
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*rollout_func")
 

@@ -28,10 +28,10 @@ from tests.engines import vllm_kit as kit
 from tests.engines.adapters import PROMPT, error_across, logprobs_of
 from tests.engines.contract import HI, MODEL, Contract, Driver, Subject, choices, ids, text_of
 from tests.waiting import wait_until
+from weightrelay.engines.vllm import engine as vllm_engine
+from weightrelay.engines.vllm.engine import VllmEngine
+from weightrelay.engines.vllm.self_check import Findings, may_see, mismatch, probe
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
-from weightrelay.integrations.vllm import engine as vllm_engine
-from weightrelay.integrations.vllm.engine import VllmEngine
-from weightrelay.integrations.vllm.self_check import Findings, may_see, mismatch, probe
 from weightrelay.worker.engine import Json, Load, Setup
 from weightrelay.worker.passing import Call
 

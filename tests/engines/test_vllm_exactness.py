@@ -18,11 +18,11 @@ import torch
 from tests.engines import models
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL, Driver, Subject, choices, ids, logprobs_of
+from weightrelay.engines.vllm.attached import AttachedVllm
+from weightrelay.engines.vllm.engine import VllmEngine
+from weightrelay.engines.vllm.server import Options, model_arguments
 from weightrelay.errors import BadConfig, BadWeights, Rejected
-from weightrelay.integrations.vllm.attached import AttachedVllm
 from weightrelay.integrations.vllm.description import _unusable
-from weightrelay.integrations.vllm.engine import VllmEngine
-from weightrelay.integrations.vllm.server import Options, model_arguments
 from weightrelay.integrations.vllm.settings import longest_refused, unsound_setting
 from weightrelay.integrations.vllm.wire import CPU_WORKER, RANK
 from weightrelay.publisher.files import read_files

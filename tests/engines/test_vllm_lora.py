@@ -28,13 +28,13 @@ from tests.engines.adapters import (
 )
 from tests.engines.contract import MODEL, Driver, Subject
 from tests.engines.rot import assert_rot_is_found
+from weightrelay.engines.vllm.adapter import model_for, write
+from weightrelay.engines.vllm.attached import AttachedVllm
+from weightrelay.engines.vllm.engine import VllmEngine
+from weightrelay.engines.vllm.fitness import Model
+from weightrelay.engines.vllm.self_check import SelfCheck
+from weightrelay.engines.vllm.server import Options
 from weightrelay.errors import BadConfig, BadWeights
-from weightrelay.integrations.vllm.adapter import model_for, write
-from weightrelay.integrations.vllm.attached import AttachedVllm
-from weightrelay.integrations.vllm.engine import VllmEngine
-from weightrelay.integrations.vllm.fitness import Model
-from weightrelay.integrations.vllm.self_check import SelfCheck
-from weightrelay.integrations.vllm.server import Options
 from weightrelay.weights.adapter import ADAPTER_FILE, PREFIX, Adapter
 from weightrelay.worker.engine import Setup
 
@@ -213,9 +213,7 @@ def test_factors_follow_the_rows_that_vllm_reorders(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """A GPU serves Llama 4 apart. So can a CPU, if it is told to and no layer has experts."""
-    monkeypatch.setattr(
-        "weightrelay.integrations.vllm.engine.ask_vllm", AsyncMock(return_value=None)
-    )
+    monkeypatch.setattr("weightrelay.engines.vllm.engine.ask_vllm", AsyncMock(return_value=None))
     sizes = {"num_local_experts": 2, "interleave_moe_layer_step": 9, "intermediate_size_mlp": 64}
     model = with_lora(base_model("llama4_text", **sizes), size=0.1)
     monkeypatch.setattr(SelfCheck, "is_due", AsyncMock(return_value=False))  # It costs a start.
@@ -229,7 +227,7 @@ def test_factors_that_vllm_computes_otherwise_are_found_with_no_list(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """As if nobody knew of Llama 4's rows. A first adapter, whose B is zero, shows nothing."""
-    package = "weightrelay.integrations.vllm"
+    package = "weightrelay.engines.vllm"
     monkeypatch.setattr(f"{package}.engine.ask_vllm", AsyncMock(return_value=None))
     monkeypatch.setattr(f"{package}.adapter._in_vllms_order", lambda adapter, _: adapter)
     monkeypatch.setattr(SelfCheck, "is_due", AsyncMock(return_value=False))

@@ -16,9 +16,9 @@ from vllm.utils.deep_gemm import per_block_cast_to_fp8
 
 from tests.engines import models
 from tests.engines.references import in_integers
+from weightrelay.engines.vllm.server import has_free_block_scales
 from weightrelay.integrations.vllm import known_settings
 from weightrelay.integrations.vllm.requantizing import Requantizing
-from weightrelay.integrations.vllm.server import has_free_block_scales
 from weightrelay.integrations.vllm.settings import (
     unknown_arguments,
     unknown_variables,

@@ -16,8 +16,8 @@ import transformers
 from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
 import weightrelay
-from weightrelay.integrations.callback import PublishCallback
 from weightrelay.publisher.follower import Follower
+from weightrelay.trainers.callback import PublishCallback
 
 WORDS = ["<pad>", "<eos>", *(f"w{n}" for n in range(99))]
 _SIZES = {"hidden_size": 64, "intermediate_size": 96, "num_hidden_layers": 2}

@@ -18,9 +18,9 @@ from torch.distributed.tensor import Shard, distribute_tensor
 
 import weightrelay
 from tests.engines.training import make_trainer, tiny_experts, tiny_model, with_lora
-from weightrelay.integrations.callback import PublishCallback
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.meeting import ANSWER_S
+from weightrelay.trainers.callback import PublishCallback
 
 TIMEOUT_S = 5.0  # the cluster's `publish_timeout_s`
 _TOO_LONG_S = TIMEOUT_S + ANSWER_S + 2

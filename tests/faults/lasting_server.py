@@ -19,12 +19,12 @@ from unittest.mock import patch
 
 from aiohttp import web
 
+from weightrelay.engines.vllm.attached import AttachedVllm
+from weightrelay.engines.vllm.fitness import Model
 from weightrelay.errors import Rejected
 from weightrelay.integrations.asgi import Message, Receive, Send, body_of, reply
 from weightrelay.integrations.vllm import gate, wire
-from weightrelay.integrations.vllm.attached import AttachedVllm
 from weightrelay.integrations.vllm.door import Door
-from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.wire import PROTOCOL, Description
 from weightrelay.weights.header import LENGTH_BYTES
 from weightrelay.weights.layout import Layout

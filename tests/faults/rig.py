@@ -30,8 +30,8 @@ from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Loopback
-from weightrelay.local.processes import Processes
 from weightrelay.local.topology import BUCKET, plan_hosts
+from weightrelay.machine.processes import Processes
 
 # A crowd is one region, with 14 workers. Each cluster has a process of
 # its own, which is told by this variable.

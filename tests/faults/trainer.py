@@ -33,7 +33,7 @@ from tests.faults.history import (
 from tests.publisher.fp8_reference import quantized
 from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 
 BURST = 8
 CHECKPOINT_EVERY = 4

@@ -12,10 +12,10 @@ from tests.waiting import wait_until
 from weightrelay import Publisher
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.local import etcd
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.local.topology import plan_hosts
+from weightrelay.machine import etcd
 
 DRAWS = random.Random(1)
 QUICK = Settings(cutoff_s=3.0)

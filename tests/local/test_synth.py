@@ -26,7 +26,7 @@ from benchmarks.update_statistics import (
 from weightrelay.errors import BadConfig
 from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision, model_layout
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 
 MB = 10**6
 BF16 = Precision.BF16  # as the real run was

@@ -14,7 +14,7 @@ import pytest
 from tests.waiting import wait_until
 from weightrelay import Publisher
 from weightrelay.config import load_cluster, split_address
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 
 
 def command(folder: Path) -> list[str]:

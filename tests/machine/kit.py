@@ -17,10 +17,10 @@ import weightrelay
 from tests.cluster.kit import cli, flatten
 from tests.waiting import wait_until
 from weightrelay.errors import Unavailable
-from weightrelay.local import etcd
 from weightrelay.local.network import loopback_ip
-from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.machine import etcd
+from weightrelay.machine.probe import Probe
 from weightrelay.net.keyring import tls_context
 
 

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from tests.machine.kit import Site
-from weightrelay.local.etcd import Member, encode
+from weightrelay.machine.etcd import Member, encode
 from weightrelay.machine.membership import Membership
 from weightrelay.machine.peers import Peer, Running, Waiting, unheard, why_not_next
 from weightrelay.machine.turn import Look, Turn

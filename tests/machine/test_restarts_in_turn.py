@@ -13,8 +13,8 @@ from tests.cluster.kit import cli
 from tests.machine.kit import Site, publish
 from tests.waiting import wait_until
 from weightrelay.config import load_cluster
-from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.machine.probe import Probe
 from weightrelay.net.authority import Authority
 from weightrelay.net.keyring import tls_context
 

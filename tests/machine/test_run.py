@@ -10,8 +10,8 @@ import weightrelay
 from tests.cluster.kit import cli
 from tests.machine.kit import Site, assert_served, publish
 from tests.waiting import wait_until
-from weightrelay.local.etcd import etcd_on_path
 from weightrelay.local.synth import Synth
+from weightrelay.machine.etcd import etcd_on_path
 
 
 def state_of(folder: Path) -> dict[Path, int]:

@@ -105,7 +105,8 @@ class Absent:
         assert name not in ("torch", "transformers", "peft", "verl", "vllm"), name
 
 sys.meta_path.insert(0, Absent())
-optional = "weightrelay.integrations.", "weightrelay.publisher.torch.", "weightrelay.__main__"
+packages = "engines.", "integrations.", "trainers.", "publisher.torch.", "__main__"
+optional = tuple(f"weightrelay.{name}" for name in packages)
 for module in pkgutil.walk_packages(weightrelay.__path__, "weightrelay."):
     if not module.name.startswith(optional):
         importlib.import_module(module.name)

@@ -5,10 +5,10 @@ from typing import Any
 import numpy as np
 import pytest
 
-from weightrelay.integrations.logprobs.gap import Gap, measure
-from weightrelay.integrations.logprobs.samples import UNKNOWN, choose
-from weightrelay.integrations.logprobs.verdict import Verdict, judge
 from weightrelay.segments import Rollout, Segment
+from weightrelay.trainers.logprobs.gap import Gap, measure
+from weightrelay.trainers.logprobs.samples import UNKNOWN, choose
+from weightrelay.trainers.logprobs.verdict import Verdict, judge
 
 FLEET = list("abcdef")
 

@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.publisher.used_numbers import Use
+from weightrelay.operations.used_numbers import Use
 
 OWN, OTHER = Attempt(1, 1, 1), Attempt(1, 1, 2)
 

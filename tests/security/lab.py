@@ -15,10 +15,10 @@ from msgspec.structs import replace
 from tests.cluster.kit import cli, set_machines
 from tests.waiting import wait_until
 from weightrelay.config import Node, Settings, load_cluster, split_address
-from weightrelay.local import etcd
 from weightrelay.local.network import loopback_ip
-from weightrelay.local.probe import Probe
-from weightrelay.local.processes import Processes
+from weightrelay.machine import etcd
+from weightrelay.machine.probe import Probe
+from weightrelay.machine.processes import Processes
 from weightrelay.net.keyring import Role, tls_context
 
 

@@ -25,7 +25,7 @@ from weightrelay.config import (
 )
 from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.compatibility import HEADERS

@@ -11,8 +11,8 @@ from tests.cluster.kit import openai_options
 from tests.cluster.test_gateway import ENDLESS, WORKER, running
 from tests.machine.kit import open_site
 from weightrelay.config import EngineSettings, load_cluster
+from weightrelay.engines.vllm.pipeline import LaterStage
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.vllm.pipeline import LaterStage
 from weightrelay.net.authority import Authority
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.weights.parts import Part

@@ -23,8 +23,8 @@ from weightrelay import Publisher
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Settings, load_cluster
 from weightrelay.errors import Corrupt
-from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.machine.probe import Probe
 from weightrelay.net.keyring import Keyring, Role, tls_context
 from weightrelay.net.opening import Greeting
 from weightrelay.protocol import messages

@@ -21,7 +21,7 @@ from weightrelay.config import (
     load_cluster,
 )
 from weightrelay.local.network import loopback_ip
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.net.authority import Authority
 from weightrelay.net.keyring import Keyring, Role
 

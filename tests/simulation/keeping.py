@@ -15,10 +15,10 @@ from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol.log import Chain
-from weightrelay.publisher.keeping import Keeper
 from weightrelay.runtime.retries import retry
 from weightrelay.storage.chain import find_kept
 from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.storage.keeping import Keeper
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.region import RegionRelays
 from weightrelay.storage.stores import Stores

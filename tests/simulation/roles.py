@@ -52,6 +52,7 @@ from weightrelay.errors import Corrupt, Fenced, Stale, Uncertain, WeightRelayErr
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring
+from weightrelay.operations.restore import restore
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import (
     Announcement,
@@ -69,7 +70,6 @@ from weightrelay.protocol.signed_head import HeadAnswer, HeadQuery
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
-from weightrelay.publisher.restore import restore
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.publisher.version import Version
 from weightrelay.relay.node import Relay
@@ -214,9 +214,9 @@ class RealFleet(Fleet):
             "os.unlink": self._disks.forgetting(os.unlink),
             "os.rename": self._disks.forgetting(os.rename),
             "weightrelay.store.node.boot_id": lambda: self.boot_id(self.world.current.name),
-            "weightrelay.publisher.rollback.Keyring": lambda _, role: self._keys(role),
-            "weightrelay.publisher.branches.Keyring": lambda _, role: self._keys(role),
-            "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
+            "weightrelay.operations.rollback.Keyring": lambda _, role: self._keys(role),
+            "weightrelay.operations.branches.Keyring": lambda _, role: self._keys(role),
+            "weightrelay.operations.restore.Keyring": lambda _, role: self._keys(role),
             "weightrelay.storage.disk.DiskBlobStore.remove": watched_remove,
             "weightrelay.storage.damage.Damage.discard": watched_discard,
             "weightrelay.store.replicator.Replicator.replicate": watched_replicate,

@@ -18,8 +18,8 @@ from tests.simulation.test_restore import (
     _train_until,
 )
 from tests.simulation.test_scenarios import play
+from weightrelay.operations.branches import release
 from weightrelay.protocol.ancestry import RECENT_LINKS
-from weightrelay.publisher.branches import release
 from weightrelay.storage.stores import Stores
 
 

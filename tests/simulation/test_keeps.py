@@ -14,7 +14,7 @@ from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
 from weightrelay.net.client import Client
-from weightrelay.publisher.keeping import Keeper
+from weightrelay.storage.keeping import Keeper
 
 
 def _ask(fleet: Paced, verb: str, *versions: int) -> list[str]:

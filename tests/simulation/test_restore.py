@@ -21,10 +21,10 @@ from tests.simulation.test_scenarios import play
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster
 from weightrelay.errors import Fenced, Missing, NoSpace, Unavailable, WeightRelayError
+from weightrelay.operations.restore import restore
+from weightrelay.operations.rollback import roll_back, unhold
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
-from weightrelay.publisher.restore import restore
-from weightrelay.publisher.rollback import roll_back, unhold
 from weightrelay.publisher.session import Session
 from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.storage.stores import Stores
@@ -167,7 +167,9 @@ def _lose_two_disks_and_restore_thrice(fleet: RealFleet) -> None:
     fleet.world.run(2)
     _give_up_after(fleet, behind)
     for _ in range(2):
-        with patch("weightrelay.publisher.restore.finish_restore", side_effect=Fenced("cut short")):
+        with patch(
+            "weightrelay.operations.restore.finish_restore", side_effect=Fenced("cut short")
+        ):
             assert _restore(fleet, accept_loss=True) == "cut short"
     assert _restore(fleet, accept_loss=True) == str(behind)
     assert _all_come_back(fleet)
@@ -320,7 +322,7 @@ def test_neither_a_restart_nor_a_restore_undoes_a_rollback() -> None:
 
 def _lose_the_log_after_a_rollback_has_died(fleet: RealFleet) -> None:
     _stop_training(fleet)
-    with patch("weightrelay.publisher.rollback._Undo.upload", side_effect=SystemExit):
+    with patch("weightrelay.operations.rollback._Undo.upload", side_effect=SystemExit):
         fleet.operate(_roll_back_until_it_dies)
     begun = fleet.ledger.state
     fleet.lose_log({})
@@ -451,7 +453,7 @@ def _bring_every_store_back_from_a_backup(
             fleet.kill(relay)
             fleet.start(relay)
         fleet.world.run(2)
-    with patch("weightrelay.publisher.restore.begin_restore", side_effect=Missing("it went on")):
+    with patch("weightrelay.operations.restore.begin_restore", side_effect=Missing("it went on")):
         assert "has seen version" in _restore(fleet)
     assert _restore(fleet, accept_loss=True) == str(saved)
     assert _all_come_back(fleet)
@@ -477,7 +479,7 @@ def _restore_a_backup_that_only_the_workers_disks_outdate(fleet: RealFleet) -> N
         fleet.replace_disk(relay, None)
     for name in (*fleet.relays, *fleet.workers):
         fleet.start(name)
-    with patch("weightrelay.publisher.restore.begin_restore", side_effect=Missing("it went on")):
+    with patch("weightrelay.operations.restore.begin_restore", side_effect=Missing("it went on")):
         assert f"has seen version {saved + 3}" in _restore(fleet)
     assert _restore(fleet, accept_loss=True) == str(saved)
     assert _all_come_back(fleet)

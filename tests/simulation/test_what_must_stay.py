@@ -16,7 +16,7 @@ from tests.simulation.test_restore import _empty, _restore
 from tests.simulation.test_returning_relays import Paced, _apart, _started
 from weightrelay.config import Cluster
 from weightrelay.errors import Fenced
-from weightrelay.publisher.rollback import roll_back, unhold
+from weightrelay.operations.rollback import roll_back, unhold
 from weightrelay.store.node import Store
 
 
@@ -30,7 +30,7 @@ def _rollback_to(version: int) -> Callable[[Cluster], Awaitable[None]]:
 
 def _kill_a_rollback(fleet: Paced, version: int) -> None:
     fleet.kill(TRAINERS[0])
-    with patch("weightrelay.publisher.rollback._Undo.upload", side_effect=SystemExit):
+    with patch("weightrelay.operations.rollback._Undo.upload", side_effect=SystemExit):
         fleet.operate(_rollback_to(version))
 
 
@@ -58,7 +58,7 @@ def test_a_rollback_s_version_outlasts_letting_go_a_prune_every_store_and_the_lo
 
 
 def _restore_twice(fleet: Paced, accept_loss: bool = False) -> None:
-    with patch("weightrelay.publisher.restore.finish_restore", side_effect=Fenced("cut short")):
+    with patch("weightrelay.operations.restore.finish_restore", side_effect=Fenced("cut short")):
         assert _restore(fleet, accept_loss=accept_loss) == "cut short"
     assert _restore(fleet, accept_loss=accept_loss).isdigit()
 

@@ -20,6 +20,9 @@ from msgspec.structs import replace
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Missing, Unavailable
 from weightrelay.log.ancestors import Ancestors, Source
+from weightrelay.operations.restore import _merged_places, _set_aside
+from weightrelay.operations.restore_plan import _find_forks
+from weightrelay.operations.restore_survey import Survey
 from weightrelay.protocol import ancestry
 from weightrelay.protocol.committing import commit, take_fence
 from weightrelay.protocol.compacting import expire_ended_chains
@@ -28,9 +31,6 @@ from weightrelay.protocol.log import Branch, Chain, Link, LogState, check_follow
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.restoring import begin_restore, finish_restore
 from weightrelay.protocol.retention import is_garbage
-from weightrelay.publisher.restore import _merged_places, _set_aside
-from weightrelay.publisher.restore_plan import _find_forks
-from weightrelay.publisher.restore_survey import Survey
 
 _EMPTY, _NO_OLD_COMMITS = LogState("test"), AsyncMock(return_value=False)
 # What a state descends from: an earlier state, a commit, a keep that was let go, or a release.

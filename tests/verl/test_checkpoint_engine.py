@@ -28,10 +28,10 @@ from tests.conftest import Launch
 from tests.publisher.reading import Bits, bits_of
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.verl import RelayCheckpointEngine
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher import Publisher
+from weightrelay.trainers.verl import RelayCheckpointEngine
 
 
 def weights_of(seed: int) -> dict[str, Any]:
@@ -132,7 +132,7 @@ def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
         publisher.publish({"of another model": torch.ones(1)})
     config = CheckpointEngineConfig(
         backend="weightrelay",
-        custom_backend_module="weightrelay.integrations.verl",
+        custom_backend_module="weightrelay.trainers.verl",
         engine_kwargs={"weightrelay": options},
     )
     actors, rollouts = group(Actor, 2, config), group(Rollout, 1, config)

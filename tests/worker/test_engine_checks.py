@@ -9,13 +9,14 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
+from weightrelay.engines.sglang.departures import check_computes_as_configured
+from weightrelay.engines.sglang.requests import check_gives_own_logprobs
+from weightrelay.engines.sglang.settings import Settings
+from weightrelay.engines.vllm import self_check
+from weightrelay.engines.vllm.self_check import Findings, mismatch
 from weightrelay.errors import BadConfig, Rejected
 from weightrelay.integrations import reference, scrub
-from weightrelay.integrations.sglang.departures import check_computes_as_configured
-from weightrelay.integrations.sglang.requests import check_gives_own_logprobs
-from weightrelay.integrations.sglang.settings import Settings
-from weightrelay.integrations.vllm import gate, self_check, stepping, wire
-from weightrelay.integrations.vllm.self_check import Findings, mismatch
+from weightrelay.integrations.vllm import gate, stepping, wire
 
 
 def test_a_comparison_that_timed_out_is_made_again_after_a_restart(tmp_path: Path) -> None:

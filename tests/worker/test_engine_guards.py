@@ -5,12 +5,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from weightrelay.engines.sglang.requests import check_request
+from weightrelay.engines.sglang.settings import Settings
+from weightrelay.engines.vllm.engine import VllmEngine
+from weightrelay.engines.vllm.pipeline import LaterStage
 from weightrelay.errors import BadConfig, Rejected
-from weightrelay.integrations.sglang.requests import check_request
-from weightrelay.integrations.sglang.settings import Settings
 from weightrelay.integrations.vllm.description import _unusable
-from weightrelay.integrations.vllm.engine import VllmEngine
-from weightrelay.integrations.vllm.pipeline import LaterStage
 from weightrelay.weights.parts import Part
 from weightrelay.worker.engine import MakeEngine, Setup
 from weightrelay.worker.serving.asked import parsing_bytes

@@ -14,12 +14,13 @@ import pytest
 from aiohttp import web
 
 from tests.waiting import wait_until
+from weightrelay.engines.vllm import connection
+from weightrelay.engines.vllm import engine as vllm_engine
+from weightrelay.engines.vllm import server as vllm_server
+from weightrelay.engines.vllm.answers import Exchange
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations import asgi
-from weightrelay.integrations.vllm import connection, gate, wire
-from weightrelay.integrations.vllm import engine as vllm_engine
-from weightrelay.integrations.vllm import server as vllm_server
-from weightrelay.integrations.vllm.answers import Exchange
+from weightrelay.integrations.vllm import gate, wire
 from weightrelay.worker.engine import Json, Request, Setup
 from weightrelay.worker.serving.asked import count_choices
 

@@ -9,9 +9,9 @@ from unittest.mock import Mock
 import pytest
 
 from weightrelay.config import Settings
+from weightrelay.engines.vllm.server import Options
 from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.integrations.vllm import gate, wire
-from weightrelay.integrations.vllm.server import Options
 from weightrelay.runtime import host
 from weightrelay.runtime.threads import core_count
 from weightrelay.weights.dtypes import DTYPES

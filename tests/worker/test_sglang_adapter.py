@@ -7,9 +7,9 @@ import pytest
 from ml_dtypes import bfloat16
 
 from tests.worker.test_sglang_fitness import load_of
+from weightrelay.engines.sglang.adapter import Lora
+from weightrelay.engines.sglang.settings import Settings
 from weightrelay.errors import BadConfig, BadWeights
-from weightrelay.integrations.sglang.adapter import Lora
-from weightrelay.integrations.sglang.settings import Settings
 from weightrelay.weights.adapter import CONFIG_TENSOR, PREFIX
 from weightrelay.worker.engine import Json
 

@@ -2,8 +2,8 @@
 
 import pytest
 
+from weightrelay.engines.sglang.departures import check_computes_as_configured
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.sglang.departures import check_computes_as_configured
 from weightrelay.worker.engine import Json
 
 QWEN = {"model_type": "qwen2", "sliding_window": 4096}

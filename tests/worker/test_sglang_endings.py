@@ -6,9 +6,9 @@ from typing import Any
 
 import pytest
 
+from weightrelay.engines.sglang.endings import heed_endings
+from weightrelay.engines.sglang.logprobs import check_draws
 from weightrelay.errors import Rejected, Unavailable
-from weightrelay.integrations.sglang.endings import heed_endings
-from weightrelay.integrations.sglang.logprobs import check_draws
 from weightrelay.worker.engine import Json
 
 EVEN = -math.log(300)

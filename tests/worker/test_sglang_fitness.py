@@ -12,12 +12,12 @@ import pytest
 from ml_dtypes import bfloat16, float8_e4m3fn
 from safetensors import deserialize
 
+from weightrelay.engines.sglang.fitness import Fitness
+from weightrelay.engines.sglang.folder import Folder
+from weightrelay.engines.sglang.probe import Findings, Probe
 from weightrelay.errors import BadWeights, Unavailable
 from weightrelay.integrations.fit import Fit
-from weightrelay.integrations.sglang.door import public_name
-from weightrelay.integrations.sglang.fitness import Fitness
-from weightrelay.integrations.sglang.folder import Folder
-from weightrelay.integrations.sglang.probe import Findings, Probe
+from weightrelay.integrations.sglang.wire import public_name
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor

@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 
 from tests.waiting import wait_until
+from weightrelay.engines.sglang.folder import Folder, check_unchanged
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.sglang.folder import Folder, check_unchanged
 from weightrelay.weights.layout import Layout
 
 Start = Callable[[str], int]

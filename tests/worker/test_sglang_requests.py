@@ -4,10 +4,10 @@ import contextlib
 
 import pytest
 
+from weightrelay.engines.sglang.requests import check_request
+from weightrelay.engines.sglang.settings import MEDIA_CACHE, SANITIZE, Settings
+from weightrelay.engines.vllm.answers import check_options
 from weightrelay.errors import Rejected
-from weightrelay.integrations.sglang.requests import check_request
-from weightrelay.integrations.sglang.settings import MEDIA_CACHE, SANITIZE, Settings
-from weightrelay.integrations.vllm.answers import check_options
 from weightrelay.worker.engine import Json
 
 TOOLS = [{"function": {"name": "f"}}]

@@ -8,11 +8,12 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from weightrelay.engines.sglang.engine import SglangEngine
+from weightrelay.engines.sglang.server import Server
+from weightrelay.engines.sglang.settings import Settings
 from weightrelay.errors import BadConfig
 from weightrelay.integrations.precision import dtype_for
-from weightrelay.integrations.sglang import SglangEngine
-from weightrelay.integrations.sglang.server import Server
-from weightrelay.integrations.sglang.settings import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY, Settings
+from weightrelay.integrations.sglang.wire import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import Json, Setup

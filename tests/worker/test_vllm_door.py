@@ -15,10 +15,11 @@ from aiohttp import test_utils, web
 from msgspec.structs import replace
 
 from tests.faults.lasting_server import FakeVllm
+from weightrelay.engines.vllm import attached, self_check
+from weightrelay.engines.vllm.attached import AttachedVllm
+from weightrelay.engines.vllm.self_check import Answer
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.integrations.vllm import attached, door, gate, self_check, wire
-from weightrelay.integrations.vllm.attached import AttachedVllm
-from weightrelay.integrations.vllm.self_check import Answer
+from weightrelay.integrations.vllm import door, gate, wire
 from weightrelay.integrations.vllm.wire import AS_STARTED
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.header import encode_header

@@ -7,9 +7,9 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from weightrelay.engines.vllm.self_check import probe
+from weightrelay.engines.vllm.server import Options, Server, first_error
 from weightrelay.errors import Unavailable
-from weightrelay.integrations.vllm.self_check import probe
-from weightrelay.integrations.vllm.server import Options, Server, first_error
 from weightrelay.worker.engine import Setup
 
 WARNING = (

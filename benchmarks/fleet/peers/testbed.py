@@ -21,7 +21,7 @@ from benchmarks.fleet.report import Figures
 from benchmarks.fleet.trainer import REPOSITORY
 from weightrelay.errors import Unavailable
 from weightrelay.local.namespaces import FAST_LINK_BITS_PER_S, FAST_LINK_SYSCTLS, Namespaces
-from weightrelay.local.processes import Processes
+from weightrelay.machine.processes import Processes
 from weightrelay.weights.layout import CHUNK_BYTES
 
 START_TIMEOUT_S = 120.0

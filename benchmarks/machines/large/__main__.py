@@ -25,7 +25,7 @@ from benchmarks.machines.large.plan import (
 from benchmarks.machines.large.report import Run, read_events
 from benchmarks.machines.records import read_all
 from weightrelay.config import load_cluster
-from weightrelay.local.units import parse_size
+from weightrelay.runtime.units import parse_size
 
 Folder = Annotated[Path, Option("--dir", help="Has cluster.toml, keys/ and plan.json.")]
 RecordsFolder = Annotated[Path, Option(help="For records and logs.")]

@@ -33,7 +33,7 @@ from benchmarks.machines.watcher import SPELL_S, Load
 from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
 from weightrelay.config import is_loopback, load_cluster, split_address
 from weightrelay.errors import Stale
-from weightrelay.local import etcd
+from weightrelay.machine import etcd
 from weightrelay.monitor.collector import history
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role

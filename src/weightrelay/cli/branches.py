@@ -9,8 +9,8 @@ from weightrelay.cli.tables import show, show_json, size, table
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.operations import branches
 from weightrelay.protocol.keeps import keeps_bytes
-from weightrelay.publisher import branches
 from weightrelay.storage.stores import Stores
 
 

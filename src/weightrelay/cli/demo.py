@@ -3,8 +3,8 @@ from typing import Annotated
 import typer
 
 from weightrelay.local.demo import Setup, play
-from weightrelay.local.signals import interruptible
-from weightrelay.local.units import parse_size
+from weightrelay.machine.signals import interruptible
+from weightrelay.runtime.units import parse_size
 
 
 def run(

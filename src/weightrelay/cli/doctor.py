@@ -21,10 +21,10 @@ from weightrelay.cli.worker import find_engine
 from weightrelay.config import Node, find_node, load_cluster
 from weightrelay.doctor.checks import Doctor
 from weightrelay.errors import BadConfig
-from weightrelay.local.units import parse_size
 from weightrelay.machine.data import load_for_machine
 from weightrelay.machine.folders import Machine, host_of, read_machine
 from weightrelay.net.keyring import Role
+from weightrelay.runtime.units import parse_size
 from weightrelay.worker.unlisted import default_name, find_worker
 
 _COLOURS = {"ok": "green", "warn": "yellow", "fail": "red"}

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.net.authority import Authority
 
 

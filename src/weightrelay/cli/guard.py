@@ -7,7 +7,7 @@ import typer
 from weightrelay.cli.options import Config
 from weightrelay.config import join_address, load_cluster, split_address
 from weightrelay.errors import BadConfig
-from weightrelay.local import etcd
+from weightrelay.machine import etcd
 from weightrelay.machine.guard import hold_back
 from weightrelay.runtime.logging import start_logging
 

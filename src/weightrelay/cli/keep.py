@@ -12,9 +12,9 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.keeps import keeps_bytes
 from weightrelay.protocol.log import Chain
-from weightrelay.publisher.keeping import open_keeper
 from weightrelay.publisher.version import step_in
 from weightrelay.storage.chain import named_manifest
+from weightrelay.storage.keeping import open_keeper
 from weightrelay.storage.stores import Stores
 
 

@@ -6,7 +6,7 @@ import typer
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.config import load_cluster
-from weightrelay.publisher.restore import restore
+from weightrelay.operations.restore import restore
 
 
 def run(

@@ -6,8 +6,8 @@ import typer
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.config import load_cluster
+from weightrelay.operations.rollback import roll_back
 from weightrelay.protocol.committing import hold_advice
-from weightrelay.publisher.rollback import roll_back
 from weightrelay.runtime.threads import core_count
 
 

@@ -6,8 +6,6 @@ import typer
 from weightrelay.cli import worker
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig
-from weightrelay.local.folder import locked
-from weightrelay.local.processes import Processes
 from weightrelay.machine.announcing import say_failed
 from weightrelay.machine.data import (
     RUNNING,
@@ -17,6 +15,8 @@ from weightrelay.machine.data import (
     load_for_machine,
 )
 from weightrelay.machine.folders import CONFIG, Machine, read_machine
+from weightrelay.machine.locks import locked
+from weightrelay.machine.processes import Processes
 from weightrelay.machine.roles import check_ports, servers, workers
 from weightrelay.machine.supervisor import Hopeless, Role, Supervisor
 from weightrelay.runtime.host import is_on_network

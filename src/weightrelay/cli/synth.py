@@ -7,8 +7,8 @@ from weightrelay.cli.bar import showing_progress
 from weightrelay.errors import BadConfig
 from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision
-from weightrelay.local.units import parse_size
 from weightrelay.runtime import progress
+from weightrelay.runtime.units import parse_size
 from weightrelay.runtime.writing import output_file, write_at
 from weightrelay.weights.header import encode_header
 

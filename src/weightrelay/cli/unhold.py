@@ -2,7 +2,7 @@ import asyncio
 
 from weightrelay.cli.options import Config
 from weightrelay.config import load_cluster
-from weightrelay.publisher.rollback import unhold
+from weightrelay.operations.rollback import unhold
 
 
 def run(config: Config) -> None:

@@ -8,8 +8,8 @@ from weightrelay.config import BucketSettings, EngineSettings, Settings
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Loopback, ShapedProxy
-from weightrelay.local.signals import interruptible
 from weightrelay.local.topology import MONITOR
+from weightrelay.machine.signals import interruptible
 
 WATCH_S = 0.5
 DEFAULTS = Settings()

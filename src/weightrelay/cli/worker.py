@@ -56,10 +56,10 @@ EngineOptions = Annotated[
 ]
 
 _KINDS = {
-    "sglang": "weightrelay.integrations.sglang:SglangEngine",
+    "sglang": "weightrelay.engines.sglang.engine:SglangEngine",
     "standin": "weightrelay.worker.standin_engine:StandinEngine",
-    "transformers": "weightrelay.integrations.transformers.engine:TransformersEngine",
-    "vllm": "weightrelay.integrations.vllm.kinds:make_engine",
+    "transformers": "weightrelay.engines.transformers.engine:TransformersEngine",
+    "vllm": "weightrelay.engines.vllm.kinds:make_engine",
 }
 
 

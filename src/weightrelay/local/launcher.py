@@ -22,11 +22,13 @@ from weightrelay.config import (
     load_cluster,
 )
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.local import etcd, folder, s3
+from weightrelay.local import folder, s3
 from weightrelay.local.network import Loopback, Network
-from weightrelay.local.probe import Probe
-from weightrelay.local.processes import Processes
 from weightrelay.local.topology import BUCKET, MONITOR, RELAYS_PER_REGION, plan_cluster, plan_hosts
+from weightrelay.machine import etcd
+from weightrelay.machine.locks import locked
+from weightrelay.machine.probe import Probe
+from weightrelay.machine.processes import Processes
 from weightrelay.net.authority import Authority
 from weightrelay.net.keyring import Keyring, Role
 
@@ -85,7 +87,7 @@ class LocalCluster:
         self.dir.mkdir(parents=True, exist_ok=True)
         with ExitStack() as stack:
             busy = f"a cluster is running in {self.dir}: stop it, or use another folder"
-            lock_fd = stack.enter_context(folder.locked(self.dir, busy))
+            lock_fd = stack.enter_context(locked(self.dir, busy))
             name = folder.cluster_name(self.config_path)
             self.placements = stack.enter_context(self.network.open(name, [*self.hosts.values()]))
             if self._bucket == "local":

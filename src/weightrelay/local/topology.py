@@ -17,8 +17,8 @@ from weightrelay.config import (
     WorkerNode,
 )
 from weightrelay.errors import BadConfig
-from weightrelay.local.etcd import Member
 from weightrelay.local.network import Host, Placement, Role
+from weightrelay.machine.etcd import Member
 from weightrelay.weights.parts import MAX_PARTS
 
 REGIONS = ("us", "eu", "ap", "sa", "af", "me")

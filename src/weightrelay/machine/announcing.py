@@ -10,7 +10,7 @@ import threading
 
 from weightrelay.config import Cluster, WorkerNode
 from weightrelay.errors import WeightRelayError
-from weightrelay.local.probe import Probe
+from weightrelay.machine.probe import Probe
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages

@@ -4,7 +4,7 @@ import contextlib
 from pathlib import Path
 
 from weightrelay.errors import Corrupt
-from weightrelay.local import etcd
+from weightrelay.machine import etcd
 from weightrelay.machine.peers import Waiting
 from weightrelay.machine.turn import Turn
 from weightrelay.machine.wal import read_disk, wal_files

@@ -35,13 +35,13 @@ from typing import Any
 
 from weightrelay.config import Cluster, join_address, load_cluster, split_address
 from weightrelay.errors import BadConfig, BadLog, Unavailable
-from weightrelay.local import etcd
-from weightrelay.local.folder import locked
-from weightrelay.local.probe import Probe
-from weightrelay.local.processes import Processes
 from weightrelay.log.record import HISTORY, decode_state, key_of
+from weightrelay.machine import etcd
+from weightrelay.machine.locks import locked
 from weightrelay.machine.peer_port import ASK_S, look_at
 from weightrelay.machine.peers import Peer, Running, Waiting, majority_of
+from weightrelay.machine.probe import Probe
+from weightrelay.machine.processes import Processes
 from weightrelay.machine.turn import POLL_S, Look, Turn
 from weightrelay.machine.wal import Disk, mentions, read_disk, wal_files
 from weightrelay.runtime.logging import logger

@@ -13,8 +13,8 @@ from typing import Any
 import msgspec
 
 from weightrelay.errors import BadConfig
-from weightrelay.local.probe import Probe
 from weightrelay.machine.peers import Peer, Running, Waiting
+from weightrelay.machine.probe import Probe
 
 ASK_S = 2.0
 _ROUTE = "/weightrelay/ticket"

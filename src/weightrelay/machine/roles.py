@@ -14,11 +14,11 @@ from typing import Any
 from weightrelay.config import Cluster, Node, WorkerNode, join_address, load_cluster, split_address
 from weightrelay.doctor.etcd import judge_release
 from weightrelay.errors import BadConfig
-from weightrelay.local.etcd import direct_environment, etcd_on_path
-from weightrelay.local.probe import Probe
 from weightrelay.machine.announcing import announce, say_goodbye
+from weightrelay.machine.etcd import direct_environment, etcd_on_path
 from weightrelay.machine.folders import host_of
 from weightrelay.machine.membership import Membership, peer_address
+from weightrelay.machine.probe import Probe
 from weightrelay.machine.supervisor import Role
 from weightrelay.net.transport import bind
 from weightrelay.runtime.logging import logger

@@ -10,8 +10,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from weightrelay.errors import BadConfig, WeightRelayError
-from weightrelay.local.processes import Processes
-from weightrelay.local.signals import stop_signals
+from weightrelay.machine.processes import Processes
+from weightrelay.machine.signals import stop_signals
 from weightrelay.net.service import PASSED_ON, RESTART_PASSED_ON, RESTART_SIGNAL
 from weightrelay.runtime.logging import logger
 

@@ -10,8 +10,7 @@ from typing import NamedTuple, TypeVar
 
 from weightrelay.config import Cluster, join_address, load_cluster, split_address
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.local import etcd
-from weightrelay.local.probe import Probe
+from weightrelay.machine import etcd
 from weightrelay.machine.peer_port import ASK_S, look_at, showing
 from weightrelay.machine.peers import (
     NO_LEADER,
@@ -22,6 +21,7 @@ from weightrelay.machine.peers import (
     unheard,
     why_not_next,
 )
+from weightrelay.machine.probe import Probe
 from weightrelay.net.keyring import tls_context
 from weightrelay.runtime.logging import logger
 

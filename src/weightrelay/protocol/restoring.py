@@ -1,7 +1,7 @@
 """The two changes of the log that make up a restore, and the state from which a restore goes on.
 
 The first change fences off every publisher and stops all reads. The second commits the restored
-version, with what the stores last saw the log keep. `publisher/restore.py` makes both.
+version, with what the stores last saw the log keep. `operations/restore.py` makes both.
 """
 
 from collections.abc import Iterable, Sequence

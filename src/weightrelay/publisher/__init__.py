@@ -8,8 +8,7 @@ leader      the steps of a publish, on rank 0; any other rank is a `follower`
 share       one rank's chunks: codes them against its `base`, and stores them from its `outbox`
 session     the fence and the commit
 
-ranks/ is how the processes of a sharded trainer work together. rollback and restore are an
-operator's ways to make a version.
+ranks/ is how the processes of a sharded trainer work together.
 """
 
 from weightrelay.publisher.blocking import Publisher

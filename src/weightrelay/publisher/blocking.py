@@ -25,7 +25,6 @@ from weightrelay.publisher.casting import casts_to_fp16
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
-from weightrelay.publisher.keeping import Keeper
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.lineage import lineage_of
 from weightrelay.publisher.loop import PublisherLoop
@@ -40,6 +39,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import Latch, core_count
 from weightrelay.runtime.unexpected import report_loop_error
+from weightrelay.storage.keeping import Keeper
 
 T = TypeVar("T")
 V = TypeVar("V", bound=Version | None)

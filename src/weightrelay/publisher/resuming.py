@@ -12,9 +12,9 @@ import numpy as np
 from weightrelay.codec.tables import ByteRows
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.labels import ROLLED_BACK_TO
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.publisher.rollback import ROLLED_BACK_TO
 from weightrelay.publisher.version import step_in
 from weightrelay.storage.chain import Supply, named_manifest
 from weightrelay.weights.layout import Column, Layout

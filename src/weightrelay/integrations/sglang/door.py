@@ -7,7 +7,6 @@ the model are shut.
 """
 
 import asyncio
-import hashlib
 import json
 import secrets
 from collections.abc import Awaitable, Callable
@@ -19,9 +18,7 @@ import msgspec
 from weightrelay.integrations.asgi import Message, Receive, Send, again, body_of, reply
 from weightrelay.integrations.progress_lines import PROGRESS_HEADER
 from weightrelay.integrations.sglang.progress import with_progress
-
-NAME_PREFIX = "weightrelay-"
-BEFORE_HASH = "+folder-"  # in a label, between the secret and the hash of the server's folder
+from weightrelay.integrations.sglang.wire import public_name
 
 _RELABEL, _UPDATE = "/update_weight_version", "/update_weights_from_disk"
 _LOAD_ADAPTER, _CHECKSUMS = "/load_lora_adapter", "/weights_checker"
@@ -65,12 +62,6 @@ _GUARDED = {
     _CHECKSUMS: _Checksums,
 }
 _NAMES = ("new_version", "weight_version", "lora_name")
-
-
-def public_name(given: str) -> str:
-    """What the server makes of a label, or of an adapter's name."""
-    _, mark, folder_hash = given.partition(BEFORE_HASH)
-    return f"{NAME_PREFIX}{hashlib.sha256(given.encode()).hexdigest()}{mark}{folder_hash}"
 
 
 class Door:

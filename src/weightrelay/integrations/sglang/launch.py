@@ -30,7 +30,7 @@ from weightrelay.integrations.sglang import (
     seeds,
     stops,
 )
-from weightrelay.integrations.sglang.settings import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY
+from weightrelay.integrations.sglang.wire import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY
 from weightrelay.integrations.temporary_folder import shorten_tmpdir
 from weightrelay.runtime.limits import raise_limits
 

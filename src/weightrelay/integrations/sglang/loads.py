@@ -12,7 +12,7 @@ from typing import Any
 import torch
 
 from weightrelay.integrations.sglang import repacking
-from weightrelay.integrations.sglang.settings import WOULD_ROUND
+from weightrelay.integrations.sglang.wire import WOULD_ROUND
 
 _log = logging.getLogger(__name__)
 

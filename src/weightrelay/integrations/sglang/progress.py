@@ -12,8 +12,7 @@ from typing import Any
 
 from weightrelay.integrations.asgi import Message, Send
 from weightrelay.integrations.progress_lines import Lines
-
-TELLS_STEPS = "weightrelay_progress"  # in `custom_params`
+from weightrelay.integrations.sglang.wire import TELLS_STEPS
 
 _outbox: ContextVar[asyncio.Queue[Message | None] | None] = ContextVar("outbox", default=None)
 

@@ -7,7 +7,7 @@ tokens so far are read in one go. Either kind gives its tokens out if a swap cut
 from collections.abc import Callable
 from typing import Any
 
-RESUMED = "weightrelay_resumed"  # in `custom_params`
+from weightrelay.integrations.sglang.wire import RESUMED
 
 
 def _queue(

@@ -1,14 +1,9 @@
-"""vLLM's own server, started by the worker or the user, and loaded from the worker's shared memory.
+"""The code that runs inside vLLM's processes. The worker's side is `weightrelay.engines.vllm`.
 
-Each module runs in the worker, runs in vLLM's processes, or is shared. The contracts in
-pyproject.toml list them, and keep either side from importing the other.
+`launch` and `api` start a server that the worker owns. `door` and `gate` check each request before
+vLLM's routes see it, and `rank` copies the weights into the model.
 
-In the worker:  `engine` loads and asks; `server` starts and ends the processes; `attached` uses a
-                server that the user has started; `pipeline` runs the later stages.
-In vLLM:        `launch` and `api` begin the worker's own; `door` and `gate` stand before routes;
-                `rank` copies the weights.
-Shared:         `wire` has the routes and messages; `share` tells each rank of its host's part;
-                `heartbeat` tells each worker which of its ranks are alive.
-
-The worker never imports vLLM, so it may live in another Python environment.
+The worker imports only a few shared modules from here, which a contract in pyproject.toml lists.
+`wire` has the routes and messages, `share` tells each rank which part its host holds, and
+`heartbeat` tells the worker which ranks are alive.
 """

@@ -1,0 +1,500 @@
+"""The worker's side of vLLM.
+
+`Vllm` loads a server and asks it, whoever has started that. `VllmEngine` starts its own, and
+`attached` uses the user's.
+"""
+
+import asyncio
+import contextlib
+from abc import ABC, abstractmethod
+from collections.abc import AsyncGenerator, Awaitable
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from typing import Generic, NoReturn, TypeVar
+
+import aiohttp
+import msgspec
+
+from weightrelay.engines.vllm.adapter import (
+    lacks_a_place,
+    made_up,
+    model_for,
+    write,
+    write_plain,
+)
+from weightrelay.engines.vllm.answers import Exchange, check_options
+from weightrelay.engines.vllm.connection import Connection
+from weightrelay.engines.vllm.fitness import Model, ask_vllm, start_failure
+from weightrelay.engines.vllm.passing import OTHER_ROUTES, pass_on
+from weightrelay.engines.vllm.pipeline import (
+    OtherStages,
+    check_can_span,
+)
+from weightrelay.engines.vllm.self_check import (
+    PROBED_TOKENS,
+    USUAL_PROMPT,
+    Findings,
+    SelfCheck,
+    aside,
+    decoy_for,
+    examine,
+    may_see,
+    probe,
+)
+from weightrelay.engines.vllm.server import Options, Server
+from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable, WeightRelayError
+from weightrelay.integrations.fit import Fit
+from weightrelay.integrations.reference import Comparisons, Question, Reference, reference_in
+from weightrelay.integrations.rotary_lengths import with_long_frequencies
+from weightrelay.integrations.scrub import Scrub
+from weightrelay.integrations.small_files import Comparer
+from weightrelay.integrations.streams import broken_as_unavailable, complaint, getting
+from weightrelay.integrations.vllm.conditions import Conditions
+from weightrelay.integrations.vllm.share import write_share
+from weightrelay.integrations.vllm.wire import (
+    CHECKSUMS,
+    EPOCH_HEADER,
+    HELD,
+    LOAD,
+    NO_PLACE,
+    PREPARE,
+    STALLED,
+    UNFIT,
+    public_name,
+)
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data, has_adapter
+from weightrelay.weights.layout import Layout
+from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.passing import Call, Event
+
+S = TypeVar("S", bound=Connection)
+
+_NAME = "vLLM"
+_PREPARE_S = 5.0  # of a version's 30 s, for the ranks to map a buffer that is new to them
+_LOOK_S = 1.0  # for a load's progress
+_ASK_EVERY_S = 1.0
+_LEAST_LOAD_STEP_S = 60.0  # Whoever lowers `step_timeout_s` has short steps of generation in mind.
+
+
+class Vllm(ABC, Generic[S]):
+    """On the first host of a replica, or the only one."""
+
+    maps_buffer = False
+    takes_adapters = True
+    other_routes = OTHER_ROUTES
+
+    def __init__(self, setup: Setup) -> None:
+        self._setup = setup
+        self._server: S | None = None
+        self._loaded: Model | None = None  # the last that fitted
+        self._conditions = "{}"  # of its load, in JSON
+        self._fits: tuple[object, list[Fit]] = None, []  # the last: of what, and theirs
+        self._placeless: object = None  # the last configuration and layers that it refused
+        self._folder = setup.data_dir / "vllm"
+        advice = "Give it --model-impl transformers, or use another engine"
+        self._comparisons = Comparisons(_NAME, advice, self._folder / "checked")
+        self._scrub = Scrub()
+
+    async def check(self, load: Load) -> None:
+        model, _ = await self._model_of(load)
+        if (loaded := self._loaded) is None:
+            return
+        if (outlines := [model.outline, loaded.outline])[0] != outlines[1]:
+            if self._fits[0] != outlines:  # Later versions keep a bad one.
+                fits = await asyncio.gather(*(self._fit(it) for it in (model, loaded)))
+                self._fits = outlines, fits
+            fit, loaded_fit = self._fits[1]
+            await in_thread(None, model.check_fit, fit, loaded, loaded_fit)
+        if (model.config, model.dtype) == (loaded.config, loaded.dtype):
+            conditions = msgspec.json.decode(self._conditions, type=Conditions)
+            await in_thread(None, conditions.check, load, model.dtype, loaded.layout.starts_bytes)
+        if self._server and self._server.running:
+            with contextlib.suppress(Unavailable):  # The load says what is wrong.
+                await self._prepare(self._server, load)
+
+    async def load(self, load: Load) -> None:
+        await self._scrub.end()
+        model, adapter = await self._model_of(load)
+        server = await self._checked_server(model, load)
+        await self._compare_with_transformers(server, model, load)
+        if adapter is None:
+            await self._fill(server, load)
+        else:
+            try:
+                await self._compare_with_transformers(server, model, load, adapter)
+                await self._fill_with(adapter, model, server, load)
+            except BadWeights as error:
+                if not (model.arguments and lacks_a_place(adapter, error)):
+                    raise
+                logger.warning("%s. The adapter must be added to the base, in FP32", error)
+                self._placeless = model.config, adapter.layers
+                await self.load(load)
+                return
+        self._loaded = model
+        self._scrub.begin(partial(server.call, CHECKSUMS))
+        if not server.is_warm:
+            await self._warm_up(load.token)
+            server.is_warm = True
+
+    async def pause(self) -> None:
+        """It has a copy, so its requests go on until the gate pauses them for the next load."""
+
+    async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        async with contextlib.aclosing(self._exchange(request).generate()) as answers:
+            async for answer in answers:
+                self._scrub.check()
+                self._scrub.note_answer()
+                yield answer | {"model": self._setup.model}
+
+    async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
+        return await self._exchange(request).decode(prompt_ids, ids)
+
+    async def state(self, path: str) -> tuple[str, bytes]:
+        return await getting(_NAME, self._session(), path)
+
+    async def pass_on(self, call: Call) -> AsyncGenerator[Json | Event, None]:
+        names = self._served_name, self._setup.model
+        answers = pass_on(self._session(), call, *names, self._setup.shared_keys())
+        async with contextlib.aclosing(answers):
+            async for answer in answers:
+                self._scrub.check()
+                yield answer
+
+    async def holds(self, token: str) -> bool:
+        self._scrub.check()
+        return self._server is not None and await self._server.held() == public_name(token)
+
+    async def answer(self, token: str, question: Json) -> Json:
+        raise Unavailable("this host has the first stage")
+
+    def is_stalled(self) -> bool:
+        return self._server is not None and self._server.is_stalled
+
+    async def close(self) -> None:
+        await self._scrub.end()
+        if self._server is not None:
+            await self._server.close()
+
+    async def _model_of(self, load: Load) -> tuple[Model, Adapter | None]:
+        model = await self._base_model(load)
+        if (adapter := await in_thread(None, Adapter.of, load.layout, load.data)) is None:
+            return model, None
+        is_placeless = self._placeless == (model.config, adapter.layers)
+        why = "vLLM takes no LoRA on some of these layers" if is_placeless else None
+        return await self._model_with(adapter, model, why), adapter
+
+    async def _compare_with_transformers(
+        self, server: S, model: Model, load: Load, adapter: Adapter | None = None
+    ) -> None:
+        """A trained adapter may change too little to show a fault, so a made-up one stands in."""
+        if (setup := await self._compared_setup(model)) is None:
+            return
+        setup = setup, adapter and adapter.layers
+        if not self._comparisons.is_due(setup, load):
+            return
+        trial, factors = aside(load, load.path), None
+        if adapter is None:
+            await self._fill(server, trial)
+        else:
+            like = await in_thread(None, made_up, adapter, load)
+            await self._fill_with(like, model, server, trial)
+            factors = await in_thread(None, write_plain, like, self._adapter_folder(load))
+        prompt, later = await probe(server, trial.token)
+        config = (
+            with_long_frequencies(model.config) if server.told.longest_refused else model.config
+        )
+        asked = Question(config, str(load.path.absolute()), PROBED_TOKENS, factors)
+        if server.told.has_quantized_cache:
+            reference = Reference(unknown="its cache is quantized")
+        else:
+            reference = await self._reference(asked, server, load)
+        if adapter and model.arguments and (how := reference.departure(prompt + later)):
+            raise BadWeights(f"{NO_PLACE} some of these layers: {how}")
+        self._comparisons.judge(setup, load, prompt + later, reference)
+
+    async def _prepare(self, server: S, load: Load) -> str | None:
+        """Has the ranks map its buffer while they generate. Says why they can't, if so."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_PREPARE_S):
+                return str(await server.call(PREPARE, str(load.path.absolute())))
+        return None
+
+    async def _fill_with(self, adapter: Adapter, model: Model, server: S, load: Load) -> None:
+        folder, is_apart = self._adapter_folder(load).absolute(), bool(model.arguments)
+        await in_thread(None, write, adapter, model, folder)
+        wanted = await in_thread(None, base_hash, load.layout, load.chunk_hashes)
+        keeps_base = is_apart and server.base_hash == wanted and not self._scrub.found_rot
+        await self._fill(server, load, {"folder": str(folder), "is_apart": is_apart}, keeps_base)
+        if keeps_base:
+            server.base_hash = wanted
+        elif is_apart:
+            server.base_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
+
+    async def _fill(
+        self, server: S, load: Load, adapter: Json | None = None, keeps_base: bool = False
+    ) -> None:
+        server.base_hash = None
+        if not keeps_base:
+            self._scrub.forget()
+        order: Json = {"token": load.token, "path": str(load.path.absolute())}
+        order |= {"adapter": adapter, "keeps_base": keeps_base, "hash": load.hash}
+        order["follows"] = load.follows
+        try:
+            loading = first_of(_order(server, order, load.version), _watch_for_stalls(server))
+            self._conditions = await self._watching(server, load, loading)
+        except BadWeights:
+            raise
+        except BaseException:
+            server.kill()
+            raise
+        server.last_held = public_name(load.token)
+
+    def _exchange(self, request: Request) -> Exchange:
+        check_options(request.body)
+        named = replace(request, body=request.body | {"model": self._served_name})
+        return Exchange(self._session(), named)
+
+    def _session(self) -> aiohttp.ClientSession:
+        if self._server is None or not self._server.running:
+            raise Unavailable("vLLM is not running")
+        return self._server.session
+
+    async def _warm_up(self, token: str) -> None:
+        """vLLM compiles its sampler on first use, for one sequence and again for several. A server
+        whose settings refuse these requests is sound all the same, and only slower at first."""
+        body: Json = {"prompt": USUAL_PROMPT, "max_tokens": 8, "ignore_eos": True, "logprobs": 1}
+        # Its defaults may be greedy, and it may have no tokenizer.
+        body |= {"temperature": 1, "return_tokens_as_token_ids": True}
+        for count in (1, 4):
+            with contextlib.suppress(Rejected):
+                async for _ in self.generate(Request(token, "completions", body | {"n": count})):
+                    pass
+
+    # What depends on who starts the server.
+
+    @property
+    @abstractmethod
+    def _served_name(self) -> str: ...
+
+    @abstractmethod
+    async def _base_model(self, load: Load) -> Model: ...
+
+    @abstractmethod
+    async def _model_with(self, adapter: Adapter, model: Model, obstacle: str | None) -> Model: ...
+
+    @abstractmethod
+    def _adapter_folder(self, load: Load) -> Path: ...
+
+    @abstractmethod
+    async def _fit(self, model: Model) -> Fit: ...
+
+    @abstractmethod
+    async def _checked_server(self, model: Model, load: Load) -> S:
+        """One for that model, whose reload has passed the self-check."""
+
+    @abstractmethod
+    async def _compared_setup(self, model: Model) -> object:
+        """All that decides what the server computes. None if the self-check is off."""
+
+    @abstractmethod
+    async def _reference(self, asked: Question, server: S, load: Load) -> Reference: ...
+
+    async def _watching(self, server: S, load: Load, loading: Awaitable[str]) -> str:
+        """Giving up before `load_timeout_s` pays only if the server can then be replaced."""
+        return await loading
+
+
+class VllmEngine(Vllm[Server]):
+    """It starts its own server, which is only trusted while its state is known. One whose load
+    broke off, for whatever reason, is killed at once."""
+
+    def __init__(self, setup: Setup) -> None:
+        super().__init__(setup)
+        self._options = setup.options_as(Options)
+        self._comparer = Comparer(self._options.python, self._options.environment)
+        self._others = OtherStages(setup)
+        self._would_restart = False
+        self._self_check = SelfCheck(
+            self._options, setup.data_dir / "vllm" / "checked", setup.part.count
+        )
+        self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
+        self._obstacle: tuple[object, str | None] = None, None  # to LoRA, likewise
+
+    async def check(self, load: Load) -> None:
+        self._would_restart = False
+        await super().check(load)
+        if (loaded := self._loaded) is None:
+            return
+        model, _ = await self._model_of(load)
+        new, old = ((it.files, it.dtype) for it in (model, loaded))
+        if new != old:  # The server would be stopped for it.
+            if self._trial[0] != (new, old):
+                folder = self._folder / "trial"
+                self._trial = (new, old), await start_failure(model, loaded, self._options, folder)
+            if why := self._trial[1]:
+                raise BadConfig(f"vLLM can't start on its files: {why}")
+        self._would_restart = self._needs_of(model) != self._needs_of(loaded)
+
+    async def load(self, load: Load) -> None:
+        await super().load(load)
+        assert self._server is not None
+        await self._others.tell_conditions(self._server, load, self._conditions)
+
+    async def start_ahead(self, layout: Layout, files: dict[str, bytes]) -> None:
+        """An adapter's bits decide the server's arguments, other stages must start with this one,
+        and a self-check begins with a server on the weights. So those wait for the load."""
+        if self._setup.part.count > 1 or has_adapter(layout):
+            return
+        model = await in_thread(None, Model.without_weights, layout, files, self._options)
+        if await self._self_check.is_needless(model):
+            logger.info("starting vLLM while the weights arrive")
+            self._server = Server(self._setup, *self._needs_of(model))
+
+    def would_restart(self) -> bool:
+        return self._would_restart
+
+    def worked_s(self) -> float:
+        return self._server.worked_s() if self._server else 0.0
+
+    @property
+    def _served_name(self) -> str:
+        return self._setup.model
+
+    async def _base_model(self, load: Load) -> Model:
+        if self._setup.part.count > 1:
+            check_can_span(load)
+        model, loaded = await in_thread(None, Model.of, load, self._options), self._loaded
+        if loaded is None or model.files == loaded.files:
+            return model
+        if name := await self._comparer.differing_file(loaded.files, model.files):
+            logger.info("version %d has another %s, so it needs a new vLLM", load.version, name)
+            return model
+        return replace(model, files=loaded.files, config=loaded.config)
+
+    async def _model_with(self, adapter: Adapter, model: Model, obstacle: str | None) -> Model:
+        if self._obstacle[0] != (asked := (model.config, model.dtype)):
+            why = await ask_vllm("adapter_trial", model, self._options, self._folder / "trial")
+            self._obstacle = asked, why
+            if why:
+                logger.warning("%s, so each adapter must be added to the base, in FP32", why)
+        return await in_thread(None, model_for, adapter, model, obstacle or self._obstacle[1])
+
+    def _adapter_folder(self, load: Load) -> Path:
+        return self._folder / "adapter"
+
+    async def _fit(self, model: Model) -> Fit:
+        return await model.fit(self._options)
+
+    async def _checked_server(self, model: Model, load: Load) -> Server:
+        if self._setup.part.count > 1:
+            await in_thread(None, write_share, load, self._setup.data_dir)
+        if await self._self_check.is_due(model, load):
+            await self._compare_with_fresh(model, aside(load, load.path))  # without any adapter
+        return await self._server_for(model, load)
+
+    async def _compared_setup(self, model: Model) -> object:
+        return (await self._self_check.mark_of(model)).name if self._options.self_check else None
+
+    async def _reference(self, asked: Question, server: Server, load: Load) -> Reference:
+        asked = msgspec.structs.replace(asked, is_last=self._setup.part.count == 1)
+        own = await reference_in(self._options.python, self._options.environment, asked)
+        return await self._others.finish_reference(server, load, asked, own)
+
+    async def _compare_with_fresh(self, model: Model, load: Load) -> None:
+        """A device has room for one server. The fresh one goes first where that saves a start, but
+        the other says better why a version doesn't fit, and its start may outlast this call."""
+        fresh, server = None, self._server
+        if not (server and server.running and server.is_for(*self._needs_of(model))):
+            with contextlib.suppress(WeightRelayError):
+                fresh = await self._ask_fresh(model, load)
+        await self._fill(server := await self._server_for(model, load), decoy := decoy_for(load))
+        await probe(server, decoy.token, may_see(fresh))
+        await self._fill(server, load)
+        try:
+            reloaded = await examine(server, load.token, may_see(fresh))
+            fresh = fresh or await self._ask_fresh(model, load)
+            self._self_check.judge(load, reloaded, fresh)
+        except BaseException:
+            server.kill()
+            raise
+
+    async def _ask_fresh(self, model: Model, load: Load) -> Findings:
+        logger.info("to check vLLM's reload, a server first starts on version %d", load.version)
+        await self.close()
+        server = Server(self._setup, *self._needs_of(model), load.path)
+        try:
+            await self._others.start(server, load)
+            await self._others.watching(server, load, server.started())
+            await server.describe()
+            await self._fill(server, load)
+            return await examine(server, load.token, shows_image=True)
+        finally:
+            await server.close()
+
+    async def _watching(self, server: Server, load: Load, loading: Awaitable[str]) -> str:
+        frozen = self._fail_if_frozen(load.path.parent)
+        return await first_of(self._others.watching(server, load, loading), frozen)
+
+    async def _fail_if_frozen(self, folder: Path) -> NoReturn:
+        """A rank touches the folder for as long as it takes tensors. Looks are counted, and not
+        seconds, since a pause of this process's is no fault of the server's."""
+        limit_s = max(self._options.step_timeout_s, _LEAST_LOAD_STEP_S)
+        touched_ns, still_s = 0, 0.0
+        while still_s < limit_s:
+            await asyncio.sleep(_LOOK_S)
+            last_ns, touched_ns = touched_ns, folder.stat().st_mtime_ns
+            still_s = still_s + _LOOK_S if touched_ns == last_ns else 0.0
+        raise Unavailable(
+            f"vLLM's load made no progress for {limit_s:g} s: if it was only slow, raise"
+            " step_timeout_s"
+        )
+
+    async def _server_for(self, model: Model, load: Load) -> Server:
+        """vLLM takes its configuration, tokenizer and dtype once: new ones need a new server."""
+        server, wanted = self._server, self._needs_of(model)
+        if (
+            server is None
+            or not server.is_for(*wanted)
+            or await self._others.fault(server, load)
+            or await server.has_failed()
+        ):
+            await self.close()
+            server = self._server = Server(self._setup, *wanted)
+            await self._others.start(server, load)
+        await self._others.watching(server, load, server.started())
+        await server.describe()
+        return server
+
+    def _needs_of(self, model: Model) -> tuple[Options, dict[str, bytes], str]:
+        return model.server_options(self._options), model.files, model.dtype
+
+
+async def _watch_for_stalls(server: Connection) -> NoReturn:
+    """During a load, which first waits for the last step on the old weights."""
+    try:
+        while True:
+            await asyncio.sleep(_ASK_EVERY_S)
+            with contextlib.suppress(aiohttp.ClientError, OSError):  # The load fails too.
+                async with server.session.get(HELD) as reply:
+                    server.is_stalled = reply.status == STALLED
+    finally:
+        server.is_stalled = False
+
+
+async def _order(server: Connection, order: Json, version: int) -> str:
+    """Returns the load's conditions. BadWeights leaves the server sound."""
+    with broken_as_unavailable(_NAME):
+        headers = {EPOCH_HEADER: server.epoch}
+        async with server.session.post(LOAD, json=order, headers=headers) as reply:
+            if reply.status in (200, UNFIT):
+                server.epoch = public_name(order["token"])
+            if reply.status == UNFIT:
+                why = BadWeights(await complaint(reply))
+                raise BadWeights(f"version {version} does not fit vLLM's model: {why}") from why
+            if reply.status != 200:
+                raise Unavailable(f"vLLM failed to load: {await complaint(reply)}")
+            return await reply.text()

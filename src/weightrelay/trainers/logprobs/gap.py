@@ -1,0 +1,85 @@
+"""Measures how far a worker's logprobs are from the trainer's, against what rounding explains.
+
+The limits come from sound pairs of real models and engines, by benchmarks/logprobs.
+journal/logprob-check.md has those figures, and the statistics that lost.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from weightrelay.trainers.logprobs.samples import Floats
+
+QUANTIZED_TOLERANCE = 1.5  # multiplies the limits for a version in FP8
+
+# A token's difference counts for at most this, since one flipped expert can make it very large.
+_CAP = 1.0
+# The trainer can't see whether an engine keeps its cache in FP8, so the limits allow for that.
+_MEAN_LIMIT = 0.27
+_SMALL_SAMPLE = 4.0  # The mean of n tokens may exceed its limit by this / sqrt(n) of the limit.
+_SLOPE_LIMIT = 0.04
+_STANDARD_ERRORS = 5.0  # by which a slope may exceed its limit
+_LEAST_VARIANCE = 0.5  # is added to that of the logprobs. Over equal ones, a slope is only noise.
+_SHORTEST_WINDOW = 32
+
+
+@dataclass(frozen=True)
+class Gap:
+    tokens: int
+    mean: float  # of the absolute differences, each capped at 1
+    excess: float  # the worst statistic as a share of its limit, so that above 1 is a mismatch
+    worst: str  # describes that statistic
+
+    def __str__(self) -> str:
+        return self.worst
+
+
+def measure(rows: Floats, tolerance: float = 1.0) -> Gap:
+    """Compare logprobs, given rows of a token's position, the worker's logprob and the trainer's.
+
+    The mean difference sees any large change. The slope of the difference against the logprob sees
+    logits that are scaled by a few percent, because rounding errors have no such trend. Both are
+    taken over the first and the last tokens too, so a long sound stretch can't hide a fault.
+    """
+    # This sorts by position, and counts a token once if several rollouts begin alike.
+    rows = np.unique(rows, axis=0)
+    found = [it for window in _windows(rows) for it in _statistics(window)]
+    excess, worst = max(found)
+    mean = float(abs(_differences(rows)).mean())
+    excess /= tolerance
+    return Gap(len(rows), mean, excess, f"{worst}, which is {excess:.2g} times the limit")
+
+
+def _windows(rows: Floats) -> Iterator[Floats]:
+    yield rows
+    size = _SHORTEST_WINDOW
+    while size < len(rows):
+        yield from (rows[:size], rows[-size:])
+        size *= 2
+
+
+def _differences(rows: Floats) -> Floats:
+    with np.errstate(invalid="ignore"):
+        differences: Floats = np.nan_to_num(rows[:, 2] - rows[:, 1], nan=_CAP)
+    return differences.clip(-_CAP, _CAP)
+
+
+def _statistics(rows: Floats) -> Iterator[tuple[float, str]]:
+    count, differences = len(rows), _differences(rows)
+    where = f"the logprobs of {count} tokens at positions {rows[0, 0]:.0f} to {rows[-1, 0]:.0f}"
+    limit = _MEAN_LIMIT * (1 + _SMALL_SAMPLE / math.sqrt(count)) + 2 * _CAP / count
+    mean = float(abs(differences).mean())
+    yield mean / limit, f"{where} differ by {mean:.3f} on average"
+
+    if count >= _SHORTEST_WINDOW:
+        levels = np.nan_to_num(rows[:, 1:]).clip(-20, 0).mean(axis=1)
+        levels, differences = levels - levels.mean(), differences - differences.mean()
+        spread = float(levels @ levels) + _LEAST_VARIANCE * count
+        slope = float(levels @ differences) / spread
+        residuals = differences - slope * levels
+        error = max(np.linalg.norm(levels * residuals) / spread, residuals.std() / spread**0.5)
+        excess = abs(slope) / (_SLOPE_LIMIT + _STANDARD_ERRORS * float(error))
+        way = f"{'up' if slope > 0 else 'down'}, with a slope of {slope:.3f}"
+        yield excess, f"{where} differ as if the trainer's logits were scaled {way}"
