@@ -26,7 +26,7 @@ class Version:
     # As in a reply's tag. The run is higher for each new publisher, and after a failed publish.
     step: int | None = None
     run: int = 0
-    is_quantized: bool = False  # Some of its weights have 8 bits or fewer.
+    is_quantized: bool = False  # Some of its matrices have elements of 8 bits or fewer.
     repeats: int = 0  # of these weights, after the call's first version
     repeats_bytes: int = 0  # the part of `size_bytes` that they took
 
@@ -43,7 +43,7 @@ class Version:
             changed=changed if manifest.base else None,
             step=step_in(manifest.labels),
             run=manifest.attempt.fence,
-            is_quantized=any(not it.is_file and it.dtype.name != "BOOL" for it in narrow),
+            is_quantized=any(len(it.shape) > 1 and it.dtype.name != "BOOL" for it in narrow),
         )
 
     def followed_by(self, repeat: "Version") -> Self:

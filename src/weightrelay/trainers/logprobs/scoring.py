@@ -31,7 +31,7 @@ def score(model: Any, forward: Forward, samples: Sequence[Sample]) -> list[Float
 
 
 def _device_of(model: Any) -> Any:
-    """FSDP and DeepSpeed may offload the weights to the CPU, and still compute on a GPU."""
+    """FSDP may offload the weights to the CPU, and still compute on a GPU."""
     device = next(model.parameters()).device
     is_sharded = any(
         hasattr(it, "reshard") or hasattr(it, "compute_device") for it in model.modules()
