@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 from unittest.mock import AsyncMock, MagicMock, patch
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -14,7 +15,7 @@ from tests.cluster.kit import Train, cli, metric
 from tests.conftest import Launch
 from tests.ports import reserved_port
 from tests.waiting import wait_until
-from weightrelay import BadConfig, Rejected, Unavailable, Workers
+from weightrelay import BadConfig, BadWeights, Publisher, Rejected, Unavailable, Workers
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import OBSERVER_IP, Namespaces, can_make_namespaces
@@ -214,3 +215,26 @@ def test_a_long_run_between_two_failures_leaves_some_patience() -> None:
     assert generate(failure_count=3)[0].text == "a"
     with pytest.raises(Unavailable, match="within 900 s"):
         generate(failure_count=100)
+
+
+def test_beside_a_publisher_its_last_version_is_the_minimum(launch: Launch) -> None:
+    local = launch(engine=STANDIN)
+    workers, post = Workers(local.config_path), Gateway.post
+
+    def minimum_asked_for(**options: Any) -> int:
+        with patch.object(Gateway, "post", autospec=True, side_effect=post) as posted:
+            workers.generate(["a"], max_tokens=1, **options)
+        return int(posted.call_args.args[2]["min_weights_version"])
+
+    with pytest.raises(BadConfig, match="has published nothing"):
+        minimum_asked_for()
+    with Publisher(local.config_path) as publisher:
+        first = publisher.publish({"w": np.zeros(4)})
+        assert minimum_asked_for() == first.number
+        on_its_way = publisher.submit({"w": np.ones(4)})
+        assert minimum_asked_for() == on_its_way.result().number > first.number
+        with pytest.raises(BadWeights):
+            publisher.publish({"w": np.ones(5)})
+        with pytest.raises(Unavailable, match="last publish failed"):
+            minimum_asked_for()
+        assert minimum_asked_for(min_version=first.number) == first.number

@@ -109,15 +109,24 @@ def test_a_resumed_trainer_gets_no_rollout_of_the_step_that_it_abandons(batches:
     assert (last.step, last.keyframe) == (3, False)
 
 
+def test_the_logprob_check_finds_only_rounding() -> None:
+    made = run("logprob-check")
+    [gap] = made["check"].gaps.values()
+    assert gap.mean < 1e-3
+    assert not made["version"].is_quantized
+
+
 def test_lora_sends_only_the_adapter_and_rollouts_come_from_it(batches: Batches) -> None:
     last = run("lora")["version"]
     assert steps_of(batches) == [{0}, {1}]
     assert last.size_bytes < last.raw_bytes / 4
+    assert not last.is_quantized
     assert distance(untrained(), batches[0]) < 1e-3 < distance(untrained(), batches[1])
 
 
 def test_fp8_halves_the_weights_and_rollouts_come_from_those(batches: Batches) -> None:
     last = run("fp8")["version"]
     assert steps_of(batches) == [{0}, {1}]
+    assert last.is_quantized
     assert last.raw_bytes < 0.6 * Path("model/model.safetensors").stat().st_size
     assert 1e-3 < distance(untrained(), batches[0]) < 1
