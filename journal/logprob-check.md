@@ -17,3 +17,46 @@ and scored 2,048 sampled tokens once with each alteration:
 | 3% of the weights one step off | 0.033 | |
 
 So a direct comparison sees more kinds of fault, and fewer small ones. It can't replace the hashes. [The manual](../docs/logprob-check.md) has today's tables.
+
+## The statistic
+
+We sampled from SmolLM2-135M-Instruct and from Granite 3.1 1B-A400M, which has 32 experts, and compared candidates on the same pairs.
+
+| Candidate | Sound pairs | Faults | Verdict |
+|---|---|---|---|
+| The largest difference | 0.3 to 0.5 for the dense model in BF16, and experts flip | 0.9 for logits x 0.95 | One token decides, so it grows with the sample. Dropped. |
+| The mean over a whole rollout | 0.03 to 0.18 | 0.038 for logits x 0.8 after 1,984 tokens, beside 0.032 with no fault | Blind to a late fault. Kept, but over doubling windows at both ends too, with each token capped at 1. |
+| The slope of the difference against the logprob | 0.001 for the dense model, 0.007 in FP8 | -0.055 for logits x 0.9, whose mean of 0.135 is that of sound FP8 | Kept. A missing scale, a cap and a temperature on one side are the usual faults. |
+| The same, with differences capped at 0.3 or 0.15 | Experts: 0.009 and 0.010 in place of 0.011 | -0.037 and -0.031 for logits x 0.9 | It shrinks the signal more than the noise. Dropped. |
+| The mean, divided by the tokens' uncertainty (1 - p) | Not measured | | It would see more at low entropy. But the plain mean falls there (0.02 for greedy tokens), which leaves room for large models that we can't measure. Not built. |
+
+Both limits widen for small samples. The mean's also forgives two capped tokens, and equal rows count once, so one flipped expert at the start of a group's rollouts can't trip it.
+We drew 2,000 samples of 1 to 8,192 tokens from each sound pair to see how near any came.
+
+## Wrong guesses
+
+- **That rounding has no slope.** Experts have +0.011 in BF16, and +0.023 in FP8. The first limit of 0.02 would have stopped sound runs.
+- **That the version tells the precision.** We first set 0.18 for versions in 16 bits, and twice that for FP8. Then vLLM with `--kv-cache-dtype fp8` gave 0.182 on a BF16 version, and tripped it at 1.11.
+  The trainer can't see that setting on a server that the user starts, so the limit is 0.27 for all, and 1.5 times that for a version in FP8. That loses logits x 0.95 and YaRN by default, which `tolerance=0.5` gets back for a dense model.
+  If workers told their cache's precision, the narrower limit could be the default.
+- **That a version with any tensor of bytes is quantised.** An adapter's configuration is such a tensor, so only matrices count.
+
+## Who is at fault
+
+A worker that differs is not blamed on the other workers' rollouts alone. If every engine goes wrong after 1,024 tokens, only the worker with the long rollout differs.
+So the others score the disputed tokens themselves, and a worker with 70% of the suspect's excess counts as differing too. Scoring reads a prompt, and can't show a fault in decoding.
+So several workers whose own rollouts differ raise the error even if the scores agree, and no more than half of a fleet is ever excluded.
+
+We considered having all workers score in every check, which would cover a fleet sooner. It misses faults in decoding, and makes a vLLM on a GPU compute the logits of a whole prompt, at a cost in memory that we can't measure here.
+So workers score only for an asynchronous trainer, or to settle a dispute. A check then covers 8 workers for each rank, or 32 by scoring.
+
+## Leaving the trainer alone
+
+- **TRL.** The loss's own logprobs would cost nothing. But they come after the temperature, which engines leave out, and after the rewards and advantages, which a faulty worker's rollouts would have entered.
+  So the connector calls the same method earlier, at a temperature of 1, and has those rollouts made again. A subclass that changes logprobs in `_compute_loss` itself is not seen.
+- **Eval mode** turns off dropout, which would be a gap, and counters such as a router's. Code that acts only in training is therefore not seen.
+- **Random numbers** are rewound around each draw. Rewinding once at the end [repeats other threads' draws](bugs/x-a-publish-rewound-random-numbers.md). A forward pass that draws from Python's or numpy's generator is not rewound.
+- **Autocast** caches a weight's cast, and one that was made without gradients must not be reused for training. The tested torch didn't do so even without our step, and older ones were not tried. **FSDP2** keeps the root's weights gathered after a forward pass. The check clears both.
+- **Ranks** each score their own rollouts, and one that has fewer repeats the others', so FSDP's collectives match. Only the first rank asks workers, and all act on its verdict.
+
+Nothing ran on a GPU, under tensor or pipeline parallelism, FSDP1 or DeepSpeed. FP8 was emulated by rounding, except for vLLM's cache.

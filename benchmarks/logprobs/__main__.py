@@ -1,6 +1,6 @@
 """How far sound trainers and engines are apart, which faults the logprob check sees, and its cost.
 
-Run it in .venv-engines. It downloads two small models, and takes about an hour on one core.
+Run it in .venv-engines. It downloads two small models, and takes about two hours on one core.
 """
 
 import random
