@@ -36,6 +36,8 @@ A worker's engine refuses such a version.
 - We first took a feed-forward matrix of half the configured width for certain evidence. That accused Moshi, RecurrentGemma, LongCat and Mamba 2. Now attention must be cut by the same factor, or `hash` and `diff` let it pass.
 - We took any list with an entry for each layer to tell kinds of layers apart. In a model of two layers, a pair of limits then hid a missing matrix.
 - `config.json` was read by a strict JSON parser. transformers 4 writes `Infinity` into Mamba's, and such a file was taken for no configuration, `transformers_weights` included.
+- We discarded the loader's verdict for any `auto_map`, and trusted it for any unknown class. An independent test then published a DeepSeek with no experts, and was refused a reward model and three 4-bit formats.
+  Now the verdict is discarded only if such a checkpoint has tensors for which the stock model has no place. The shapes also no longer prove a model that has no attention or no experts at all.
 
 **Where we differ from transformers on purpose.** `tests/engines/test_folders.py` compares the verdict and the loaded weights with `from_pretrained`'s. These differences remain.
 

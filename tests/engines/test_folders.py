@@ -282,3 +282,23 @@ def test_transformers_is_asked_in_another_process_and_only_once(
         with pytest.raises(BadConfig, match="has the shape"), TensorFiles(folder) as files:
             files.prove_whole()
         monkeypatch.setattr(dry_load, "_ask", None)
+
+
+@pytest.mark.usefixtures("in_this_process")
+def test_a_model_with_its_own_code_and_the_stock_names_is_judged_by_the_loader(
+    tmp_path: Path,
+) -> None:
+    folder = save(tmp_path / "model")
+    configured(auto_map={"AutoModelForCausalLM": "modeling.Own"})(folder)
+    edit_tensors(folder / SINGLE, lambda all: {n: it for n, it in all.items() if "k_proj" not in n})
+    with pytest.raises(BadConfig, match=r"k_proj\.weight is missing"), TensorFiles(folder) as files:
+        published(files)
+
+
+@pytest.mark.usefixtures("in_this_process")
+def test_a_subclass_with_another_head_is_whole(tmp_path: Path) -> None:
+    config = transformers.LlamaConfig(**SIZES, **ATTENTION, tie_word_embeddings=False)
+    transformers.LlamaForSequenceClassification(config).save_pretrained(tmp_path)
+    configured(architectures=["RewardModel"])(tmp_path)
+    with TensorFiles(tmp_path) as files:
+        assert "score.weight" in published(files)

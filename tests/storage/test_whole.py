@@ -81,6 +81,8 @@ def test_every_reader_refuses_what_is_certainly_a_share(
     "shapes",
     [
         *map(without, ["embed", "lm_head", "layers.1.self_attn.q_proj", "0.mlp.experts.3"]),
+        without("self_attn"),
+        without("experts") | {f"model.layers.{at}.mlp.down_proj.weight": (8, 16) for at in (0, 1)},
         {name: it for name, it in MODEL.items() if name != "norm.weight"},
         *(halved(*it) for it in [("lm_head", 0), ("o_proj", 1), ("down_proj", 1)]),
     ],
@@ -109,6 +111,25 @@ def test_quantised_weights_are_counted_as_they_are_packed(tmp_path: Path) -> Non
     scales.popitem()
     with pytest.raises(Corrupt, match="no scales for"):
         publishable(write(folder, MODEL | scales, config, float8_e4m3fn))
+
+
+@pytest.mark.parametrize(
+    ("method", "ending", "shape", "dtype"),
+    [
+        ("bitsandbytes", "weight", (32, 1), np.float16),
+        ("w4afp8", "weight", (8, 8), np.int8),
+        ("torchao", "_weight_qdata", (8, 16), np.int8),
+    ],
+)
+def test_other_quantised_forms_are_told_from_their_shares(
+    tmp_path: Path, method: str, ending: str, shape: tuple[int, int], dtype: Any
+) -> None:
+    config = CONFIG | {"quantization_config": {"quant_method": method}}
+    experts = [name.removesuffix("weight") for name in MODEL if ".mlp." in name]
+    shapes: Shapes = without(".mlp.") | {it + ending: shape for it in experts}
+    assert publishable(write(tmp_path / "model", shapes, config, dtype))
+    with pytest.raises(BadConfig, match=r"has 0\.5 times"):
+        publishable(write(tmp_path / "model", halved(".mlp.", 0, shapes), config, dtype))
 
 
 @pytest.mark.parametrize("names", [("ep1", "ep2"), ("rank0", "rank1")])

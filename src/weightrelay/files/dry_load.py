@@ -26,29 +26,32 @@ Shapes = Mapping[str, Sequence[int]]  # by name
 
 _NEEDED = ("transformers", "torch", "accelerate")
 _TIMEOUT_S = 300  # DeepSeek-V3's 45,000 tensors take 10 s.
+_RULES = 2  # Raise it when `dry_load` would answer otherwise, so that kept answers are not used.
 # `expanduser` raises RuntimeError for a user who has no home.
 _CACHE_ERRORS = (OSError, RuntimeError, WeightRelayError, msgspec.DecodeError)
+_ANSWER = msgspec.json.Decoder[list[str] | None](list[str] | None)
 _NOT_FOR_A_DRY_LOAD = ("quantization_config", "compression_config", "transformers_weights")
 
 
 def faults_in_loading(config: Mapping[str, Any], shapes: Shapes) -> list[str] | None:
     """Return what transformers finds missing or misshapen, in words.
 
-    Returns None if transformers is not installed, or can't build that model.
+    Returns None if transformers is not installed, or can't build the model that they are meant for.
     """
     try:
         releases = [metadata.version(it) for it in _NEEDED]
     except metadata.PackageNotFoundError:
         return None
-    question = json.dumps([config, shapes, releases]).encode()
+    question = json.dumps([config, shapes, releases, _RULES]).encode()
     with suppress(*_CACHE_ERRORS):
-        return msgspec.json.decode(_cache_path(question).read_bytes(), type=list[str])
-    if (faults := _ask(question)) is not None:
-        with suppress(*_CACHE_ERRORS):  # The next publish then asks again.
-            (path := _cache_path(question)).parent.mkdir(parents=True, exist_ok=True)
-            with output_file(path) as fd:
-                write_at(fd, msgspec.json.encode(faults), 0)
-    return faults
+        return _ANSWER.decode(_cache_path(question).read_bytes())
+    if (answer := _ask(question)) is None:
+        return None
+    with suppress(*_CACHE_ERRORS):  # The next publish then asks again.
+        (path := _cache_path(question)).parent.mkdir(parents=True, exist_ok=True)
+        with output_file(path) as fd:
+            write_at(fd, answer, 0)
+    return _ANSWER.decode(answer)
 
 
 def _cache_path(question: bytes) -> Path:
@@ -56,7 +59,7 @@ def _cache_path(question: bytes) -> Path:
     return cache / "weightrelay/dry-loads" / hash_chunk(question).hex()
 
 
-def _ask(question: bytes) -> list[str] | None:
+def _ask(question: bytes) -> bytes | None:
     try:
         printed = subprocess.run(
             [sys.executable, "-P", "-m", __name__],
@@ -68,11 +71,16 @@ def _ask(question: bytes) -> list[str] | None:
         ).stdout
     except subprocess.SubprocessError:
         return None
-    return msgspec.json.decode(printed.splitlines()[-1], type=list[str])
+    return printed.splitlines()[-1]
 
 
-def dry_load(config: Mapping[str, Any], shapes: Shapes) -> list[str]:
-    """Load the tensors in this process. transformers may raise anything for an unknown model."""
+def dry_load(config: Mapping[str, Any], shapes: Shapes) -> list[str] | None:
+    """Load the tensors in this process. transformers may raise anything for an unknown model.
+
+    The load builds a plain, stock model. A checkpoint that has its own class, its own code or
+    quantised weights may be meant for another model, and shows that by tensors that have no place
+    in this one. Its faults then prove nothing, and the result is None.
+    """
     import torch
     import transformers
 
@@ -84,6 +92,7 @@ def dry_load(config: Mapping[str, Any], shapes: Shapes) -> list[str]:
         Path(folder, "config.json").write_text(text)
         settings = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False)
     kind = getattr(transformers, (settings.architectures or [""])[0], None)
+    is_plain = kind is not None and not config.keys() & {"auto_map", "quantization_config"}
     kind = kind or transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(settings)]
     try:
         _, report = kind.from_pretrained(
@@ -103,7 +112,8 @@ def dry_load(config: Mapping[str, Any], shapes: Shapes) -> list[str]:
         f"{name} has the shape {tuple(found)} and not {tuple(wanted)}"
         for name, found, wanted in report["mismatched_keys"]
     )
-    return sorted(misshapen) + sorted(f"{name} is missing" for name in report["missing_keys"])
+    faults = sorted(misshapen) + sorted(f"{name} is missing" for name in report["missing_keys"])
+    return None if faults and report["unexpected_keys"] and not is_plain else faults
 
 
 if __name__ == "__main__":

@@ -22,7 +22,7 @@ Config = Mapping[str, Any]
 
 _LAYER = re.compile(r"(.*?)\.([0-9]{1,9})\.(.+)")  # the list, the layer's number, and the rest
 _EXPERT = re.compile(r".*experts\.([0-9]{1,9})\.")
-_MATRIX = r"(\.weight|\.qweight|\.weight_packed|_blocks)?"  # The last three hold packed integers.
+_MATRIX = r"(\.weight|\.qweight|\.weight_packed|\._weight_qdata|_blocks)?"  # plain or quantised
 _ATTENTION = re.compile(
     r"((self_)?att(n|ention)|mixer(?=\.o_proj)|layer\.0\.SelfAttention)\.(attention\.|output\.)?"
     rf"(o_proj|out_proj|c_proj|dense|wo|o|out_lin){_MATRIX}"
@@ -32,6 +32,7 @@ _FEED_FORWARD = re.compile(
     rf"|output\.dense|.*DenseReluDense\.wo){_MATRIX}"
 )
 _MAMBA = re.compile(rf"mixer\.out_proj{_MATRIX}")
+_FOUR_BITS = re.compile(r"(?i)w4a|int4|bits': 4\b")
 _GENERATES = re.compile("ForCausalLM|LMHeadModel|ForConditionalGeneration")
 # Other names of `_Sizes`' fields. A later name wins, and {} is "encoder" or "decoder".
 _SYNONYMS = {
@@ -140,7 +141,7 @@ def _in_stack(
     if len(layers) < count:
         is_known = any(_ATTENTION.fullmatch(name) for it in layers for name in it.tensors)
         yield Shortfall(f"it has {len(layers)} of the {count} layers", is_known)
-    yield from _in_widths(layers, _packed_bits(config))
+    yield from _in_widths(layers, config)
     yield from _in_experts(layers)
     alike = defaultdict[str, dict[frozenset[str], int]](dict)
     for layer in layers:
@@ -165,9 +166,10 @@ def _layer(number: int, tensors: dict[str, Tensor], settings: Config) -> _Layer:
     return _Layer(number, tensors, sizes, repr((own, shares_keys)))
 
 
-def _in_widths(layers: list[_Layer], packed_bits: int) -> Iterator[Shortfall]:
+def _in_widths(layers: list[_Layer], config: Config) -> Iterator[Shortfall]:
     """Check each block's last matrix. Counting its weights covers transposed and packed ones."""
     attention, feed_forward = dict[float, str](), dict[float, str]()  # by the share that is here
+    packed_bits = _packed_bits(config)
     for _, tensors, sizes, _ in layers:
         for name, tensor in tensors.items():
             if _ATTENTION.fullmatch(name):
@@ -179,11 +181,18 @@ def _in_widths(layers: list[_Layer], packed_bits: int) -> Iterator[Shortfall]:
             else:
                 continue
             count = math.prod(tensor.shape[_is_stacked(name, tensor) :])
-            if is_packed(tensor):
+            if is_packed(tensor, config):
                 count = count * tensor.dtype.bits // packed_bits
             shares.setdefault(count / (sizes.hidden_size * width or 1), tensor.name)
     if not feed_forward:
         yield Shortfall("its feed-forward matrices have none of the usual names", False)
+    has_heads = any(it.sizes.num_attention_heads for it in layers)
+    if (
+        has_heads
+        and not attention
+        and not any(_MAMBA.fullmatch(n) for it in layers for n in it.tensors)
+    ):
+        yield Shortfall("it has no attention matrices under the usual names", False)
     # An unusual model may have one kind narrower than its configuration seems to say, but not both.
     is_cut = len(attention) == 1 and attention.keys() == feed_forward.keys()
     for share, name in (attention | feed_forward).items():
@@ -193,6 +202,11 @@ def _in_widths(layers: list[_Layer], packed_bits: int) -> Iterator[Shortfall]:
 
 
 def _in_experts(layers: list[_Layer]) -> Iterator[Shortfall]:
+    """Count each layer's experts. Some layers may be dense, but not all of them."""
+    names = (item for layer in layers for item in layer.tensors.items())
+    has_experts = any(_EXPERT.match(name) or _is_stacked(name, it) for name, it in names)
+    if not has_experts and any(it.sizes.num_experts > 1 for it in layers):
+        yield Shortfall("it has no experts under the usual names", False)
     for number, tensors, sizes, _ in layers:
         numbered = {found[1] for name in tensors if (found := _EXPERT.match(name))}
         counts = {it.shape[0] for name, it in tensors.items() if _is_stacked(name, it)}
@@ -219,9 +233,17 @@ def _in_ends(layout: Layout, config: Config) -> Iterator[Shortfall]:
         yield Shortfall("it has no norm outside its layers", False)
 
 
-def is_packed(tensor: Tensor) -> bool:
-    """Tell whether a matrix has the dtype in which quantisers pack several weights together."""
-    return tensor.dtype.name in ("U8", "I32", "U32")
+def is_packed(tensor: Tensor, config: Config) -> bool:
+    """Tell whether each element of a matrix holds several quantised weights.
+
+    Most quantisers show that by the dtype. Some pack 4-bit weights into signed bytes, and
+    bitsandbytes stores its bytes as one column of any dtype, so that FSDP can shard them.
+    """
+    settings = repr(config.get("quantization_config"))
+    if tensor.dtype.name == "I8" and _FOUR_BITS.search(settings):
+        return True
+    is_a_column = "bitsandbytes" in settings and tensor.shape[1:] == (1,)
+    return is_a_column or tensor.dtype.name in ("U8", "I32", "U32")
 
 
 def _packed_bits(config: Config) -> int:

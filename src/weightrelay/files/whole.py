@@ -102,8 +102,8 @@ def _plain_shapes(layout: Layout) -> Shapes:
 def _is_for_transformers(path: Path, config: Config, layout: Layout) -> bool:
     """Tell whether the tensors are meant for the plain model that a dry load builds.
 
-    A model with code of its own, Mistral's format and packed weights have other names or shapes.
+    Mistral's format has other names, and packed weights have other shapes.
     """
     weights = (it for it in layout.tensors if len(it.shape) > 1 and not it.name.endswith("bias"))
-    has_packed = any(map(is_packed, weights))
-    return not (has_packed or "auto_map" in config or path.name.startswith("consolidated"))
+    has_packed = any(is_packed(it, config) for it in weights)
+    return not (has_packed or path.name.startswith("consolidated"))
