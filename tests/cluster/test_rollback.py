@@ -1,11 +1,14 @@
 """`weightrelay rollback`."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
 import weightrelay
 from tests.cluster.kit import QUICK, Train, assert_one_clear_line, cli, flatten, served_by
 from tests.conftest import Launch
+from tests.storage.test_checkpoint import INDEX, A, B, copy, save
 from weightrelay.errors import Fenced
 
 
@@ -76,3 +79,18 @@ def test_a_rollback_reaches_past_a_keyframe_until_the_versions_there_are_pruned(
     assert "versions 1 to 8" in cli("prune", "--keep", 7, *config).stdout
     assert "versions 3 to 8" in cli("prune", *config).stdout
     assert_one_clear_line(cli("rollback", 2, *config), "(3 to 8)")
+
+
+def test_a_half_copied_folder_is_refused_after_a_rollback_and_a_version_from_memory(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local = launch(settings=QUICK)
+    config, folder = ("--config", local.config_path), tmp_path / "latest"
+    for step in (1, 2):
+        save(folder, A, B, index=INDEX, step=step)
+        assert cli("publish", folder, *config).returncode == 0
+    copy(save(tmp_path / "good", A, B, index=INDEX), [B, INDEX], folder, keeps_times=False)
+    assert cli("rollback", 1, *config).returncode == 0
+    with weightrelay.Publisher(local.config_path, after_rollback=3) as publisher:
+        publisher.publish({A: np.full(3, 7), B: np.full(3, 7)})
+    assert_one_clear_line(cli("publish", folder, *config), "half copied")

@@ -94,7 +94,13 @@ BROKEN = {
         stage.two_trainers,
         promises.numbered,
         "had been fenced off",
-        [Patch("protocol/log.py", 'raise Fenced("another publisher', 'Fenced("another publisher')],
+        [
+            Patch(
+                "protocol/committing.py",
+                'raise Fenced("another publisher',
+                'Fenced("another publisher',
+            )
+        ],
     ),
     "tags with the wrong number": Broken(
         stage.three_versions,

@@ -16,14 +16,14 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
+from weightrelay.protocol.labels import FOLDERS_LABEL
 from weightrelay.weights.hashing import hash_chunk
 
 Statuses = Mapping[Path, os.stat_result]
 
 _SHARD = re.compile(r"model-[0-9]+-of-[0-9]+\.safetensors")
-# This label has a `FOLDER:TIME` for each folder that was lately published, with the latest last.
+# The label FOLDERS_LABEL has a `FOLDER:TIME` for each recent folder, with the latest last.
 # FOLDER is a digest of the path, and TIME the ctime in nanoseconds of the last file that came.
-FOLDERS_LABEL = "folders"
 _ENTRY = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})")
 _FOLDERS_NOTED = 4  # A trainer may save into a few folders in turn.
 

@@ -18,7 +18,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.committing import check_not_held, lift_hold
-from weightrelay.protocol.labels import RESTORED_FROM, ROLLED_BACK_TO
+from weightrelay.protocol.labels import RESTORED_FROM, ROLLED_BACK_TO, inherited
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.publisher.codings import Codings
@@ -106,7 +106,7 @@ class _Undo:
         self.stores.announce(PendingVersion(attempt, pending_base, len(runs)))
         with ThreadPoolExecutor(self.threads) as pool:
             await map_bounded(range(len(runs)), put, width=self.threads)
-        labels = {**good.labels, ROLLED_BACK_TO: str(good.version)}
+        labels = {**good.labels, **inherited(head.labels), ROLLED_BACK_TO: str(good.version)}
         labels.pop(RESTORED_FROM, None)  # A restore would take it for a copy of its own.
         pieces = [packer.sealed[index] for index in sorted(packer.sealed)]
         manifest = Manifest.make(

@@ -1,4 +1,16 @@
-"""Names the labels that mark a version as the work of an operator's command."""
+"""Names the labels that weightrelay itself gives a version."""
+
+from collections.abc import Mapping
 
 ROLLED_BACK_TO = "rolled_back_to"  # Its value is the version whose weights a rollback repeats.
 RESTORED_FROM = "restored_from"  # Its value is the version whose weights a restore repeats.
+FOLDERS_LABEL = "folders"  # It notes when each lately published folder got its files.
+
+
+def inherited(head_labels: Mapping[str, str]) -> dict[str, str]:
+    """Return the head's labels that the next version must carry on, however that version is made.
+
+    They describe the cluster's past and not the weights. Without them, a half-copied folder would
+    pass after a rollback, or after a version that was published from memory.
+    """
+    return {key: value for key, value in head_labels.items() if key == FOLDERS_LABEL}

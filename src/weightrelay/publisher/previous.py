@@ -12,6 +12,7 @@ from weightrelay.errors import BadWeights, Corrupt, Missing, Unavailable
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.protocol.labels import inherited
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.files import without_quantization
 from weightrelay.publisher.fp8.quantized import Quantized
@@ -109,9 +110,9 @@ class Previous:
 
     def labels_for(self, options: Options) -> dict[str, str]:
         """Return the labels of the next version, whose weights have passed `check`."""
-        if options.on_disk is None:
-            return options.labels
         last = self._manifest.labels if self._manifest else {}
+        if options.on_disk is None:
+            return inherited(last) | options.labels
         return options.on_disk.arrivals.labels_after(last) | options.labels
 
     async def files_for(self, layout: Layout, options: Options) -> Files:
