@@ -1,6 +1,7 @@
 /* The kernel without Python, for test_portability.py. Its argument is the planes' widths, and its
  * input a base and then the new words. It writes their delta and their keyframe, once it has
- * decoded each, and after each the hash. Of BF16 it then writes the FP8. */
+ * decoded each, and after each the hash. The delta's record follows its hash, once it has been
+ * applied. Of BF16 it then writes the FP8. */
 
 #include <stdio.h>
 
@@ -13,6 +14,24 @@ static Scratch scratch;
 static byte copy[MAX_CHUNK_BYTES];
 static byte input[2 * MAX_CHUNK_BYTES], coded[MAX_CHUNK_BYTES + 1], decoded[MAX_CHUNK_BYTES];
 
+/* Proves the coding into a record, and patches a copy of the base with that. */
+static bool patch(const Chunk *chunk, const byte *new, Reader coding, const Digest *expected) {
+    static byte sealed[3 * MAX_CHUNK_BYTES + sizeof(RecordHeader)];
+    size_t each = word_bytes(chunk), size_bytes = chunk->size_bytes;
+    Collector collector = {.element_bytes = each, .limit_bytes = sizeof sealed, .label = 7};
+    Digest proved;
+    Record record;
+    if (!prove_chunk(chunk, &coding, 1, &collector, &proved)) return false;
+    if (memcmp(&proved, expected, sizeof proved)) return false;
+    if (!chunk->base) return collector.is_left_out;
+    size_t size = size_of_record(&collector);
+    write_record(&collector, &scratch, sealed), memcpy(copy, input, size_bytes);
+    if (!read_record((Reader){sealed, sealed + size}, 7, each, size_bytes, &scratch, &record))
+        return false;
+    store_record(&record, each, copy);
+    return memcmp(copy, new, size_bytes) == 0 && fwrite(sealed, 1, size, stdout) == size;
+}
+
 static bool round_trip(const Chunk *chunk, const byte *new) {
     size_t size_bytes = chunk->size_bytes;
     byte check[CHECK_BYTES];
@@ -24,7 +43,8 @@ static bool round_trip(const Chunk *chunk, const byte *new) {
     return rebuild_chunk(chunk, &(Reader){coded, coded + size}, 1, decoded, &rebuilt) &&
            memcmp(decoded, new, size_bytes) == 0 && memcmp(rebuilt.check, check, CHECK_BYTES) == 0 &&
            memcmp(&rebuilt, &captured, HASH_BYTES + SHORT_CHECK_BYTES) == 0 &&
-           fwrite(coded, 1, size, stdout) == size && fwrite(rebuilt.hash, HASH_BYTES, 1, stdout) == 1;
+           fwrite(coded, 1, size, stdout) == size && fwrite(rebuilt.hash, HASH_BYTES, 1, stdout) == 1 &&
+           patch(chunk, new, (Reader){coded, coded + size}, &rebuilt);
 }
 
 /* As one row, without the top bit of their exponents. */

@@ -11,6 +11,7 @@ from ml_dtypes import bfloat16
 
 from tests.codec import test_bands
 from tests.codec.odd_updates import CHANGES, PLACES, odd_update
+from tests.codec.record_reference import record_of
 from tests.codec.test_classes import update
 from tests.publisher.fp8_reference import quantize
 from weightrelay.codec.chunk import Coding, coding_of, encode_chunk
@@ -47,7 +48,8 @@ def test_another_build_gives_the_same_bytes(
         keyframe = encode_chunk(memoryview(new), None, DTYPES[name])
         seen |= {coding_of(delta), coding_of(keyframe)}
         command = [*emulator, str(program), WIDTHS[name].decode()]
-        expected = delta + hash_chunk(new) + keyframe + hash_chunk(new)
+        record = record_of(new, base, sum(WIDTHS[name]) // 8, label=7)
+        expected = delta + hash_chunk(new) + record + keyframe + hash_chunk(new)
         if name == "BF16" and new:  # It quantises them as one row, without their top exponent bit.
             finite = (np.frombuffer(new, np.uint16) & 0xBFFF).view(bfloat16)
             expected += quantize(finite[None])[0].tobytes()

@@ -1,7 +1,8 @@
 /* The codec's kernel under libFuzzer, with no Python between them. kernel.py builds and runs this.
  *
  * An input describes a base and an update, and then some damage to their coding. Every instruction
- * set must write the same bytes, get the update back, and make the same of the damage. */
+ * set must write the same bytes, get the update back, and make the same of the damage. The same
+ * goes for a proof into a patch's record, and for damage to that record. */
 
 #include <assert.h>
 #include <sanitizer/asan_interface.h>
@@ -26,7 +27,7 @@ static const char *const WIDTHS[] = {
 /* ---- Memory. Sanitizers miss a masked vector's overrun, so a buffer touches a guard page. ---- */
 
 static Scratch *scratches[AVX512 + 1];
-static byte *base_room, *new_room, *out_room, *coded_room;
+static byte *base_room, *new_room, *out_room, *coded_room, *record_room;
 static bool starts_at_guard;
 
 static byte *guarded(size_t size) {
@@ -40,7 +41,7 @@ static byte *place(byte *room, size_t size) { return starts_at_guard ? room : ro
 
 static void map_memory(void) {
     base_room = guarded(ROOM), new_room = guarded(ROOM);
-    out_room = guarded(ROOM), coded_room = guarded(ROOM);
+    out_room = guarded(ROOM), coded_room = guarded(ROOM), record_room = guarded(ROOM);
     for (isa = PORTABLE; isa <= best_isa(); isa++) {
         /* Each has its own rubbish, on which nothing may depend. */
         Scratch *scratch = memset(guarded(sizeof *scratch), 0xFF - 0x55 * isa, sizeof *scratch);
@@ -149,6 +150,64 @@ static size_t encode(const Chunk *chunk, const byte *new, size_t way, byte *code
     return size + (size > 0);
 }
 
+static byte sealed[ROOM], first_sealed[ROOM];
+
+/* A damaged record is refused. One that was wrong before it was sealed may pass, but only within
+ * its chunk. The collector's changes are still in the scratch. */
+static void try_damaged_record(const Chunk *chunk, Collector collector) {
+    size_t each = collector.element_bytes, size = size_of_record(&collector);
+    size_t at = noise() % (noise() % 2 ? sizeof(RecordHeader) : size);
+    bool is_resealed = noise() % 2;
+    if (is_resealed) {
+        size_t elements = chunk->size_bytes / each;
+        if (collector.gap_bytes) chunk->scratch->gaps[noise() % collector.gap_bytes] = noise();
+        if (noise() % 4 == 0) collector.count = noise() % (elements + 1);
+        if (noise() % 4 == 0) collector.gap_bytes = noise() % (elements + 1);
+        write_record(&collector, chunk->scratch, sealed), size = size_of_record(&collector);
+    } else if (noise() % 4) sealed[at] ^= 1 + noise() % 255;
+    else size = at;
+    const byte *from = memcpy(place(record_room, size), sealed, size);
+    Record record;
+    if (!read_record((Reader){from, from + size}, 7, each, chunk->size_bytes, chunk->scratch, &record))
+        return;
+    assert(is_resealed);
+    for (size_t i = 0; i < record.count; i++)
+        assert(record.positions[i] < chunk->size_bytes / each &&
+               (i == 0 || record.positions[i - 1] < record.positions[i]));
+    store_record(&record, each, place(out_room, chunk->size_bytes));
+}
+
+/* A proof must agree with decoding, which gave `new`, or NULL if it refused the coding. */
+static void prove_on_each(Chunk chunk, Reader coding, const byte *new) {
+    size_t each = word_bytes(&chunk), size_bytes = chunk.size_bytes, first_size = 0;
+    size_t limit_bytes = noise() % 4 ? ROOM : noise() % (size_bytes + 1);
+    for (isa = PORTABLE; isa <= best_isa(); isa++) {
+        chunk.scratch = scratches[isa];
+        Collector collector = {.element_bytes = each, .limit_bytes = limit_bytes, .label = 7};
+        Digest digest;
+        assert(prove_chunk(&chunk, &coding, 1, &collector, &digest) == (new != NULL));
+        if (!new) continue;
+        size_t size = collector.is_left_out ? 0 : size_of_record(&collector);
+        byte *from = place(record_room, size);
+        if (size) write_record(&collector, chunk.scratch, from), memcpy(sealed, from, size);
+        assert(is_digest_of(new, size_bytes, &digest, CHECK_BYTES));
+        if (isa == PORTABLE) memcpy(first_sealed, sealed, first_size = size);
+        assert(size == first_size && !memcmp(sealed, first_sealed, size));
+        assert(size ? chunk.base != NULL : !chunk.base || limit_bytes < ROOM);
+        if (!size) continue;
+        assert(collector.count == count_changes(&chunk, new));
+        assert(size <= limit_bytes || collector.count == 0);
+        byte *out = memcpy(place(out_room, size_bytes), chunk.base, size_bytes);
+        Record record;
+        assert(read_record((Reader){from, from + size}, 7, each, size_bytes, chunk.scratch, &record));
+        for (size_t i = 0; i < record.count; i++)
+            assert(!memcmp(out + record.positions[i] * each, record.old + i * each, each));
+        store_record(&record, each, out);
+        assert(!memcmp(out, new, size_bytes));
+        try_damaged_record(&chunk, collector);
+    }
+}
+
 /* Returns whether it was accepted, and leaves the words in `agreed`. */
 static bool decode_on_each(Chunk chunk, const byte *coded, size_t size, byte *agreed) {
     const byte *base = place(base_room, chunk.size_bytes);
@@ -169,6 +228,8 @@ static bool decode_on_each(Chunk chunk, const byte *coded, size_t size, byte *ag
         if (isa == PORTABLE) accepted = decoded, memcpy(agreed, out, chunk.size_bytes);
         assert(decoded == accepted && !memcmp(out, decoded ? agreed : base, chunk.size_bytes));
     }
+    chunk.base = chunk.base ? base : NULL;
+    if (noise() % 2) prove_on_each(chunk, (Reader){at, at + size}, accepted ? agreed : NULL);
     return accepted;
 }
 

@@ -36,10 +36,24 @@ def run_table(
     widths: bytes,
     results: npt.NDArray[np.void],
     scratch: memoryview,
+    labels: bytes = ...,
+    patch: memoryview = ...,
+    used_bytes: memoryview = ...,
     /,
 ) -> bytes:
     """Fills `results`, and returns the codings that it made, end to end. A column is its buffers,
     and for each row the buffer's number, the start and the size. See tables.py."""
+
+def expand_records(
+    patch: memoryview,
+    starts: bytes,
+    first_label: int,
+    element_bytes: int,
+    size_bytes: int,
+    scratch: memoryview,
+    /,
+) -> tuple[bytearray, bytearray, bytearray] | None:
+    """Returns one tensor's positions, old bits and new bits, or None if a record is damaged."""
 
 def run_blocks(
     sources: tuple[Sequence[object], bytes],

@@ -20,10 +20,13 @@ import numpy.typing as npt
 
 from weightrelay.codec import _kernel
 from weightrelay.codec.planes import WIDTHS, scratch
+from weightrelay.weights.dtypes import DTYPES, DType
+from weightrelay.weights.layout import CHUNK_BYTES
 
 CHECK_BYTES = 16
 SHORT_CHECK_BYTES = 8  # A check's first half costs half as much, and is plenty to find rot.
 ABSENT = -1
+NO_CHANGES, LEFT_OUT = 0, -1  # These stand in for the start of a record.
 
 Buffer = bytes | bytearray | memoryview | mmap.mmap | npt.NDArray[Any]  # contiguous, of any dtype
 Column = npt.NDArray[np.integer[Any]] | Sequence[int]
@@ -61,6 +64,20 @@ class Decoded(NamedTuple):
     ok: npt.NDArray[np.bool_]
     hashes: ByteRows
     checks: ByteRows
+
+
+class Proved(NamedTuple):
+    ok: npt.NDArray[np.bool_]
+    hashes: ByteRows
+    checks: ByteRows
+    record_starts: Sizes  # in the patch's memory, or NO_CHANGES, or LEFT_OUT
+
+
+class RecordSpace(NamedTuple):
+    """Memory that `prove_rows` appends records to, from any number of threads at once."""
+
+    memory: memoryview
+    used_bytes: Sizes  # one number, above zero, which the kernel raises atomically
 
 
 class Coded(NamedTuple):
@@ -106,6 +123,40 @@ def decode_rows(
     return Decoded(made["is_ok"].copy(), made["hash"].copy(), made["check"].copy())
 
 
+def prove_rows(
+    links: Sequence[Places],
+    base: Places | None,
+    sizes: Column,
+    dtypes: Column,
+    labels: Column,
+    space: RecordSpace,
+) -> Proved:
+    """Decodes and digests each row as `decode_rows` does, but stores only a record of its changes.
+
+    The base is never written. A row that has no base, or whose record doesn't fit, is still proved,
+    and is LEFT_OUT. A record can be read only with its label. `patch.PatchWriter` is the caller.
+    """
+    shapes = Places([_ANY_CHUNK], np.zeros(len(sizes), np.int64), sizes)
+    columns = [shapes, base or _absent(shapes), *links]
+    _, made = _run(
+        _Verb.PROVE, columns, dtypes, _packed(labels), space.memory, space.used_bytes.data
+    )
+    return Proved(*(made[field].copy() for field in ("is_ok", "hash", "check", "record_start")))
+
+
+def apply_rows(records: Places, out: Places, dtypes: Column, labels: Column) -> ByteRows:
+    """Stores each record's new bits in its row of `out`, and returns the check of what is there.
+
+    A record's place may extend beyond its end. An absent or damaged record stores nothing.
+    """
+    return _run(_Verb.APPLY, [out, records], dtypes, _packed(labels))[1]["check"].copy()
+
+
+def element_bytes(dtype: DType) -> int:
+    """Returns the size of what a record counts: an element, or a byte if elements share bytes."""
+    return max(dtype.bits // 8, 1)
+
+
 def encode_rows(new: Places, base: Places | None, dtypes: Column) -> Coded:
     """`encode_chunk` of each row."""
     body, made = _run(_Verb.ENCODE, [new, base or _absent(new)], dtypes)
@@ -128,27 +179,38 @@ def capture_rows(source: Places, kept: Places, dtypes: Column, checks: ByteRows 
 
 
 # These three are as in kernel/module.c.
-_Verb = IntEnum("_Verb", "HASH CHECK DIGEST DECODE ENCODE CAPTURE", start=0)
-_WIDTHS = np.array([bytes([len(widths), *widths]) for widths in WIDTHS.values()], "S16")
+_Verb = IntEnum("_Verb", "HASH CHECK DIGEST DECODE ENCODE CAPTURE PROVE APPLY", start=0)
+_WIDTHS = np.array(
+    [
+        bytes([len(widths), *widths.ljust(14, b"\0"), element_bytes(DTYPES[name])])
+        for name, widths in WIDTHS.items()
+    ],
+    "S16",
+)
 _RESULT = np.dtype(
     [
         ("hash", np.uint8, 32),
         ("check", np.uint8, CHECK_BYTES),
         ("coded_bytes", np.int64),
-        ("changed_bytes", np.int64),
+        (("record_start", "changed_bytes"), np.int64),  # one field, with a name for each verb
         ("is_ok", np.bool_),
     ],
     align=True,
 )
+_ANY_CHUNK = bytes(CHUNK_BYTES)  # Rows that only have a size lie in this.
 
 
 def _run(
-    verb: _Verb, columns: Sequence[Places], dtypes: Column = ()
+    verb: _Verb, columns: Sequence[Places], dtypes: Column = (), *patch: Any
 ) -> tuple[bytes, npt.NDArray[np.void]]:
     results = np.empty(len(columns[0].sizes), _RESULT)
     widths = _WIDTHS[np.asarray(dtypes, np.intp)].tobytes()
     packed = tuple((places.buffers, packed_places(places)) for places in columns)
-    return _kernel.run_table(verb, packed, widths, results, scratch.view), results
+    return _kernel.run_table(verb, packed, widths, results, scratch.view, *patch), results
+
+
+def _packed(column: Column) -> bytes:
+    return np.asarray(column, np.int64).tobytes()
 
 
 def packed_places(places: Places) -> bytes:

@@ -36,12 +36,13 @@ INLINE void add_stripe(int passes, const byte *at, const byte *key, Sums *sums, 
 /* Only whole lines are streamed, so they lag behind the stripes where `streamed` is not aligned. */
 INLINE void add_blocks(int passes, Check *check, const byte *bytes, size_t size, byte *copy,
                        byte *streamed) {
+    const CheckKey *keys = key_of(check);
     size_t sent = -(uintptr_t)streamed % LINE_BYTES;
     if (streamed) memcpy(streamed, bytes, sent = sent < size ? sent : size);
     for (size_t done = 0; done < size;) {
-        const Wide *factors = check_key.of_blocks[(check->size + done) / CHECK_BLOCK_BYTES];
+        const Wide *factors = keys->of_blocks[(check->size + done) / CHECK_BLOCK_BYTES];
         size_t end = size - done < CHECK_BLOCK_BYTES ? size : done + CHECK_BLOCK_BYTES;
-        const byte *key = check_key.of_words;
+        const byte *key = keys->of_words;
         Sums sums[4] = {{0}};
         for (; done + STRIPE_BYTES <= end; done += STRIPE_BYTES, key += STRIPE_BYTES) {
             __asm__("" : "+r"(key)); /* Otherwise gcc carries the key along, through the stack. */

@@ -17,8 +17,8 @@
  * It is NH, as in UMAC and Adiantum. A pass sums products of pairs of 32-bit words, each with a word
  * of the key added, and misses a change with a chance of 2^-32. Each half of the check joins two
  * passes over every block by multiply-shift hashing. So a half misses with a chance of 2^-63, and
- * the whole with 2^-126, for any change that doesn't depend on the key. Neither the key nor a check
- * ever leaves the process. */
+ * the whole with 2^-126, for any change that doesn't depend on the key. Neither `check_key` nor a check
+ * under it ever leaves the process. */
 
 #define CHECK_BYTES 16
 #define SHORT_CHECK_BYTES 8 /* the first half alone */
@@ -35,16 +35,22 @@ typedef struct {
 
 extern CheckKey check_key; /* random bytes */
 
-/* It starts as zeros, but for `is_short`. */
+/* It starts as zeros, but for `is_short` and `key`. */
 typedef struct {
     bool is_short;
+    const CheckKey *key; /* NULL stands for `check_key`. */
     size_t size;
     Wide halves[2];
 } Check;
 
+static inline const CheckKey *key_of(const Check *check) {
+    return check->key ? check->key : &check_key;
+}
+
 static inline void finish_check(const Check *check, byte *out) {
     for (int half = 0; half < 2 - check->is_short; half++) {
-        uint64_t top = (check->halves[half] + check_key.of_size[half] * (check->size + 1)) >> 64;
+        Wide of_size = key_of(check)->of_size[half];
+        uint64_t top = (check->halves[half] + of_size * (check->size + 1)) >> 64;
         memcpy(out + half * sizeof top, &top, sizeof top);
     }
 }

@@ -73,10 +73,13 @@ static PyObject *decode(Decoder *decoder, PyObject *args) {
 
 /* ---- Tables: many chunks, one in each row. tables.py describes them. ---- */
 
-typedef enum { HASH, CHECK, DIGEST, DECODE, ENCODE, CAPTURE } Verb;
+typedef enum { HASH, CHECK, DIGEST, DECODE, ENCODE, CAPTURE, PROVE, APPLY } Verb;
 
 #define ABSENT (-1)
-#define WIDTHS_BYTES 16 /* for each row: its number of planes, and their widths */
+/* Each row has its number of planes, their widths, and in the last byte its elements' size. */
+#define WIDTHS_BYTES 16
+#define NO_CHANGES 0 /* These two stand in for the start of a record. */
+#define LEFT_OUT (-1)
 
 typedef struct {
     int64_t number, start, size;
@@ -84,7 +87,10 @@ typedef struct {
 
 typedef struct {
     Digest digest;
-    int64_t coded_bytes, changed_bytes;
+    int64_t coded_bytes;
+    union {
+        int64_t changed_bytes, record_start; /* of CAPTURE, and of PROVE */
+    };
     bool is_ok;
 } Result;
 
@@ -104,6 +110,8 @@ typedef struct {
     Scratch *scratch;
     byte *body; /* the codings so far */
     size_t body_bytes, room_bytes;
+    Py_buffer labels;      /* of each row's record, for PROVE and APPLY */
+    Py_buffer patch, used; /* for PROVE: where records go, and how many bytes of that are taken */
 } Table;
 
 static size_t size_of(Reader place) { return place.at ? place.end - place.at : 0; }
@@ -152,10 +160,13 @@ static void close_table(Table *table) {
     for (size_t c = 0; table->columns && c < table->column_count; c++)
         close_column(&table->columns[c]);
     PyMem_Free(table->columns), PyMem_Free(table->row), free(table->body);
+    PyBuffer_Release(&table->labels);
+    PyBuffer_Release(&table->patch), PyBuffer_Release(&table->used);
 }
 
 /* The first column has the chunks themselves. The second has their bases, or for CAPTURE their
- * sources. The rest have the links for DECODE, and the bases' checks for CAPTURE. */
+ * sources, or for APPLY their records. The rest have the links for DECODE and PROVE, and the bases'
+ * checks for CAPTURE. PROVE takes only the sizes from the first column. */
 #define LEAST_COLUMNS 3 /* Those that are left out count as absent. */
 
 static Chunk take_row(Table *table, size_t i) {
@@ -167,6 +178,15 @@ static Chunk take_row(Table *table, size_t i) {
                    table->scratch, false};
 }
 
+static size_t element_bytes(const Table *table, size_t i) {
+    return table->widths[(i + 1) * WIDTHS_BYTES - 1];
+}
+
+static bool is_whole_elements(size_t size, size_t each) {
+    return ((each == 1 || each == 2 || each == 4 || each == 8) && size % each == 0) ||
+           refuse("a chunk is whole elements");
+}
+
 static bool is_sound(Table *table, size_t i) {
     Chunk chunk = take_row(table, i);
     const Reader *row = table->row;
@@ -174,6 +194,7 @@ static bool is_sound(Table *table, size_t i) {
     if (chunk.size_bytes > MAX_CHUNK_BYTES) return refuse("a chunk is 1 MiB at most");
     if (table->verb >= DECODE && (chunk.plane_count >= WIDTHS_BYTES || !is_codable(&chunk)))
         return refuse("a chunk is whole words");
+    if (table->verb >= PROVE) return is_whole_elements(chunk.size_bytes, element_bytes(table, i));
     if (table->verb != CAPTURE) return true;
     if (!chunk.base) return refuse("a copy is the size of its source");
     return !row[2].at || size_of(row[2]) == SHORT_CHECK_BYTES || refuse("a base's check is short");
@@ -190,6 +211,51 @@ static bool add_to_body(Table *table, size_t size) {
     return table->body_bytes += size, true;
 }
 
+static uint64_t label_of(const Table *table, size_t i) {
+    uint64_t label;
+    memcpy(&label, (const byte *)table->labels.buf + i * sizeof label, sizeof label);
+    return label;
+}
+
+static size_t left_of(const Py_buffer *patch, uint64_t used) {
+    return used < (size_t)patch->len ? patch->len - used : 0;
+}
+
+/* Threads share one patch, and each takes the room for a record once it knows the size. */
+static int64_t keep_record(Table *table, const Collector *collector) {
+    if (collector->is_left_out) return LEFT_OUT;
+    if (collector->count == 0) return NO_CHANGES;
+    size_t size = size_of_record(collector);
+    uint64_t *used = table->used.buf, start = __atomic_load_n(used, __ATOMIC_RELAXED);
+    do {
+        if (size > left_of(&table->patch, start)) return LEFT_OUT;
+    } while (!__atomic_compare_exchange_n(used, &start, start + size, true, __ATOMIC_RELAXED,
+                                          __ATOMIC_RELAXED));
+    write_record(collector, table->scratch, (byte *)table->patch.buf + start);
+    return start;
+}
+
+static void prove_row(Table *table, size_t i, const Chunk *chunk, Result *result) {
+    uint64_t used = __atomic_load_n((uint64_t *)table->used.buf, __ATOMIC_RELAXED);
+    Collector collector = {.element_bytes = element_bytes(table, i),
+                           .limit_bytes = left_of(&table->patch, used),
+                           .label = label_of(table, i)};
+    size_t link_count = table->column_count - 2;
+    result->is_ok = prove_chunk(chunk, table->row + 2, link_count, &collector, &result->digest);
+    result->record_start = result->is_ok ? keep_record(table, &collector) : LEFT_OUT;
+}
+
+static void apply_row(Table *table, size_t i, const Chunk *chunk, Result *result) {
+    byte *own = (byte *)table->row[0].at;
+    size_t each = element_bytes(table, i);
+    Record record;
+    Reader from = table->row[1];
+    if (from.at &&
+        read_record(from, label_of(table, i), each, chunk->size_bytes, chunk->scratch, &record))
+        store_record(&record, each, own);
+    check_chunk(own, chunk->size_bytes, result->digest.check);
+}
+
 static Result run_row(Table *table, size_t i) {
     Chunk chunk = take_row(table, i);
     const Reader *row = table->row;
@@ -204,6 +270,8 @@ static Result run_row(Table *table, size_t i) {
     case DECODE:
         result.is_ok = rebuild_chunk(&chunk, row + 2, table->column_count - 2, own, digest);
         break;
+    case PROVE: prove_row(table, i, &chunk, &result); break;
+    case APPLY: apply_row(table, i, &chunk, &result); break;
     case CAPTURE: {
         Captured captured = capture_chunk(&chunk, row[1].at, own, row[2].at, digest);
         result.coded_bytes = captured.coded_bytes, result.changed_bytes = captured.changed_bytes;
@@ -224,6 +292,7 @@ static PyObject *run_rows(Table *table, byte *results) {
         has_memory = add_to_body(table, result.coded_bytes);
     }
     fence_streams();
+    __atomic_thread_fence(__ATOMIC_RELEASE); /* Records come before the entries that name them. */
     Py_END_ALLOW_THREADS
     if (!has_memory) return PyErr_NoMemory();
     if (table->body_bytes < LARGE_BODY_BYTES)
@@ -240,15 +309,20 @@ static PyObject *run_rows(Table *table, byte *results) {
 
 static bool open_table(Table *table, PyObject *columns, size_t widths_bytes) {
     Verb verb = table->verb;
-    if (verb > CAPTURE || table->column_count < (verb >= DECODE ? 2 : 1))
+    if (verb > APPLY || table->column_count < (verb >= DECODE ? 2 : 1))
         return refuse("a table lacks its verb or a column");
     if (verb >= DECODE && widths_bytes != table->row_count * WIDTHS_BYTES)
         return refuse("the columns of a table have the same length");
+    if (verb >= PROVE && (size_t)table->labels.len != table->row_count * sizeof(uint64_t))
+        return refuse("the columns of a table have the same length");
+    if (verb == PROVE && (table->used.len != sizeof(uint64_t) || (uintptr_t)table->used.buf % 8))
+        return refuse("a patch's used bytes are one aligned integer");
+    bool writes = verb == DECODE || verb == CAPTURE || verb == APPLY;
     table->columns = PyMem_Calloc(table->column_count, sizeof(Column));
     table->row = PyMem_Calloc(table->column_count + LEAST_COLUMNS, sizeof(Reader));
     if (!table->columns || !table->row) return PyErr_NoMemory(), false;
     for (size_t c = 0; c < table->column_count; c++) {
-        int flags = c == 0 && (verb == DECODE || verb == CAPTURE) ? PyBUF_WRITABLE : PyBUF_SIMPLE;
+        int flags = c == 0 && writes ? PyBUF_WRITABLE : PyBUF_SIMPLE;
         if (!open_column(&table->columns[c], PyTuple_GetItem(columns, c), table->row_count, flags))
             return false;
     }
@@ -260,19 +334,110 @@ static bool open_table(Table *table, PyObject *columns, size_t widths_bytes) {
 static PyObject *run_table(PyObject *Py_UNUSED(module), PyObject *args) {
     unsigned char verb;
     PyObject *columns, *widths, *body = NULL;
-    Py_buffer results, scratch;
-    if (!PyArg_ParseTuple(args, "bO!Sw*w*", &verb, &PyTuple_Type, &columns, &widths, &results,
-                          &scratch))
+    Py_buffer results, scratch, labels = {0}, patch = {0}, used = {0};
+    if (!PyArg_ParseTuple(args, "bO!Sw*w*|y*w*w*", &verb, &PyTuple_Type, &columns, &widths, &results,
+                          &scratch, &labels, &patch, &used))
         return NULL;
     Table table = {.verb = verb,
                    .row_count = results.len / sizeof(Result),
                    .column_count = PyTuple_Size(columns),
                    .widths = (const byte *)PyBytes_AsString(widths),
-                   .scratch = scratch.buf};
+                   .scratch = scratch.buf,
+                   .labels = labels,
+                   .patch = patch,
+                   .used = used};
     if (is_scratch(&scratch) && open_table(&table, columns, PyBytes_Size(widths)))
         body = run_rows(&table, results.buf);
     close_table(&table), PyBuffer_Release(&results), PyBuffer_Release(&scratch);
     return body;
+}
+
+/* ---- One tensor's records, as arrays. See patch.py. ---- */
+
+typedef struct {
+    Reader patch;
+    const byte *starts; /* of each chunk's record */
+    uint64_t first_label;
+    size_t each, size_bytes, chunk_count;
+    Scratch *scratch;
+} Expansion;
+
+/* Returns false if the chunk has no changes. A start outside the patch gives an empty reader. */
+static bool find_record(const Expansion *it, size_t chunk, Reader *record) {
+    uint64_t start;
+    memcpy(&start, it->starts + chunk * sizeof start, sizeof start);
+    *record = it->patch;
+    if (!take(record, start)) record->at = record->end;
+    return start != NO_CHANGES;
+}
+
+/* The headers are not verified yet, so this only sizes the arrays, and never beyond the tensor. */
+static size_t count_claimed(const Expansion *it) {
+    size_t count = 0, most = it->size_bytes / it->each;
+    for (size_t chunk = 0; chunk < it->chunk_count; chunk++) {
+        Reader from;
+        RecordHeader header;
+        const byte *at = find_record(it, chunk, &from) ? take(&from, sizeof header) : NULL;
+        if (at) memcpy(&header, at, sizeof header), count += header.count;
+    }
+    return count < most ? count : most;
+}
+
+static bool expand(const Expansion *it, size_t left, int64_t *positions, byte *old, byte *new) {
+    for (size_t chunk = 0; chunk < it->chunk_count; chunk++) {
+        size_t start = chunk * MAX_CHUNK_BYTES, size = it->size_bytes - start, each = it->each;
+        if (size > MAX_CHUNK_BYTES) size = MAX_CHUNK_BYTES;
+        Reader from;
+        Record record;
+        if (!find_record(it, chunk, &from)) continue;
+        if (!read_record(from, it->first_label + chunk, each, size, it->scratch, &record) ||
+            record.count > left)
+            return false;
+        size_t count = record.count, first = start / each;
+        for (size_t i = 0; i < count; i++) positions[i] = first + record.positions[i];
+        memcpy(old, record.old, count * each), memcpy(new, record.new, count * each);
+        positions += count, old += count * each, new += count * each, left -= count;
+    }
+    return left == 0;
+}
+
+static PyObject *expanded(const Expansion *it) {
+    __atomic_thread_fence(__ATOMIC_ACQUIRE); /* The entries were read before their records. */
+    size_t count = count_claimed(it), sizes[] = {sizeof(int64_t), it->each, it->each};
+    PyObject *arrays = PyTuple_New(3);
+    void *to[3];
+    for (int i = 0; arrays && i < 3; i++) {
+        PyObject *array = PyByteArray_FromStringAndSize(NULL, count * sizes[i]);
+        if (array) to[i] = PyByteArray_AsString(array), PyTuple_SetItem(arrays, i, array);
+        else Py_CLEAR(arrays);
+    }
+    if (!arrays) return NULL;
+    bool is_ok;
+    Py_BEGIN_ALLOW_THREADS
+    is_ok = expand(it, count, to[0], to[1], to[2]);
+    Py_END_ALLOW_THREADS
+    if (is_ok) return arrays;
+    Py_DECREF(arrays);
+    return Py_NewRef(Py_None);
+}
+
+static PyObject *expand_records(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer patch, scratch;
+    const byte *starts;
+    Py_ssize_t starts_bytes, each, size;
+    unsigned long long label;
+    if (!PyArg_ParseTuple(args, "y*y#Knnw*", &patch, &starts, &starts_bytes, &label, &each, &size,
+                          &scratch))
+        return NULL;
+    Reader all = {patch.buf, (byte *)patch.buf + patch.len};
+    size_t chunk_count = ((size_t)size + MAX_CHUNK_BYTES - 1) / MAX_CHUNK_BYTES;
+    PyObject *arrays = NULL;
+    if (size < 0 || (size_t)starts_bytes != chunk_count * sizeof(int64_t))
+        refuse("each chunk of the tensor has one start");
+    else if (is_whole_elements(size, each) && is_scratch(&scratch))
+        arrays = expanded(&(Expansion){all, starts, label, each, size, chunk_count, scratch.buf});
+    PyBuffer_Release(&patch), PyBuffer_Release(&scratch);
+    return arrays;
 }
 
 /* ---- Block-scaled FP8: a run of a matrix's elements in each row. See blocks.py. ---- */
@@ -348,6 +513,7 @@ static PyMethodDef methods[] = {
     {"encode_chunk", py_encode_chunk, METH_VARARGS, NULL},
     {"decode_chunk", py_decode_chunk, METH_VARARGS, NULL},
     {"run_table", run_table, METH_VARARGS, NULL},
+    {"expand_records", expand_records, METH_VARARGS, NULL},
     {"run_blocks", run_blocks, METH_VARARGS, NULL},
     {"encode_classes", py_encode_classes, METH_VARARGS, NULL},
     {"encode_planes", py_encode_planes, METH_VARARGS, NULL},

@@ -20,9 +20,19 @@ void check_chunk(const byte *bytes, size_t size, byte out[CHECK_BYTES]) {
 
 typedef struct {
     Chunk chunk;
-    byte *out;
+    byte *out;            /* The result goes here, */
+    Collector *collector; /* or else it is compared with `old`, the base of the first coding. */
+    const byte *old;
     Check check;
 } Rebuild;
+
+static const byte *deliver(Rebuild *it, const byte *stretch, size_t start, size_t size) {
+    if (!it->collector)
+        return digests()->check_and_stream(&it->check, stretch, size, it->out + start), stretch;
+    if (it->old)
+        collect_changes(it->collector, it->chunk.scratch, it->old + start, stretch, start, size);
+    return digests()->check(&it->check, stretch, size, NULL), stretch;
+}
 
 /* `wanted` is fetched meanwhile, beside the base. */
 static void digest_stretches(const byte *make(void *, size_t, size_t), Rebuild *it,
@@ -44,8 +54,7 @@ static const byte *copy_stretch(void *context, size_t start, size_t size) {
     Scratch *scratch = it->chunk.scratch;
     const byte *stretch = (const byte *)it->chunk.base + start;
     if (it->chunk.base != scratch->chunk) stretch = memcpy(scratch->stretch, stretch, size);
-    digests()->check_and_stream(&it->check, stretch, size, it->out + start);
-    return stretch;
+    return deliver(it, stretch, start, size);
 }
 
 static const byte *step_stretch(void *context, size_t start, size_t size) {
@@ -56,8 +65,7 @@ static const byte *step_stretch(void *context, size_t start, size_t size) {
     else
         step_words(&scratch->classes, base_of(&it->chunk), start / 2, size / 2,
                    (Word *)scratch->stretch);
-    digests()->check_and_stream(&it->check, scratch->stretch, size, it->out + start);
-    return scratch->stretch;
+    return deliver(it, scratch->stretch, start, size);
 }
 
 void digest_chunk(const byte *bytes, size_t size, Scratch *scratch, Digest *digest) {
@@ -65,9 +73,8 @@ void digest_chunk(const byte *bytes, size_t size, Scratch *scratch, Digest *dige
     digest_stretches(read_stretch, &it, bytes, digest);
 }
 
-bool rebuild_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte *out,
-                   Digest *digest) {
-    Rebuild it = {.chunk = *chunk, .out = out};
+static bool rebuild(Rebuild it, const Reader *codings, size_t count, Digest *digest) {
+    Scratch *scratch = it.chunk.scratch;
     while (count && codings[count - 1].at == codings[count - 1].end) count--;
     for (size_t i = 0; i < count; i++) {
         Reader rest = codings[i];
@@ -77,15 +84,28 @@ bool rebuild_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte
             if (*first == BY_CLASS && !read_by_class(&it.chunk, rest, NULL)) return false;
             if (*first == BY_BAND && !read_by_band(&it.chunk, rest)) return false;
             /* Decoding is quicker than memory, and the next chunk's base usually follows. */
-            const byte *next = (const byte *)it.chunk.base + chunk->size_bytes;
+            const byte *next = (const byte *)it.chunk.base + it.chunk.size_bytes;
             return digest_stretches(step_stretch, &it, next, digest), true;
         }
-        if (!decode_chunk(&it.chunk, codings[i], chunk->scratch->chunk)) return false;
-        it.chunk.base = chunk->scratch->chunk;
+        if (!decode_chunk(&it.chunk, codings[i], scratch->chunk)) return false;
+        it.chunk.base = scratch->chunk;
     }
     if (!it.chunk.base) return false;
     const byte *from = it.chunk.base;
-    return digest_stretches(from == out ? read_stretch : copy_stretch, &it, from, digest), true;
+    bool is_unchanged = from == (it.collector ? it.old : it.out);
+    return digest_stretches(is_unchanged ? read_stretch : copy_stretch, &it, from, digest), true;
+}
+
+bool rebuild_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte *out,
+                   Digest *digest) {
+    return rebuild((Rebuild){.chunk = *chunk, .out = out}, codings, count, digest);
+}
+
+bool prove_chunk(const Chunk *chunk, const Reader *codings, size_t count, Collector *collector,
+                 Digest *digest) {
+    collector->is_left_out = !chunk->base;
+    Rebuild it = {.chunk = *chunk, .collector = collector, .old = chunk->base};
+    return rebuild(it, codings, count, digest);
 }
 
 /* ---- The publisher's pass ---- */

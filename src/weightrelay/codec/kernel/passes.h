@@ -2,7 +2,7 @@
 
 #pragma once
 
-#include "chunk.h"
+#include "records.h"
 
 typedef struct {
     byte hash[HASH_BYTES];
@@ -21,6 +21,10 @@ void digest_chunk(const byte *bytes, size_t size, Scratch *, Digest *);
  * `check_chunk` can tell that it has arrived. False, with `out` and the digest untouched, if a
  * coding is malformed or lacks its base. */
 bool rebuild_chunk(const Chunk *, const Reader *codings, size_t count, byte *out, Digest *);
+
+/* Decodes and digests as `rebuild_chunk` does, but writes only the scratch, where it collects how
+ * the result differs from the base. `write_record` may follow. */
+bool prove_chunk(const Chunk *, const Reader *codings, size_t count, Collector *, Digest *);
 
 typedef struct {
     size_t coded_bytes, changed_bytes;

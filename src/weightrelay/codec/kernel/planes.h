@@ -19,6 +19,7 @@ typedef struct {
     byte packed[MAX_CHUNK_BYTES];
     byte plane[MAX_CHUNK_BYTES];
     byte coded[MAX_CODED_BYTES + RANS_ROOM(MAX_CHUNK_BYTES)];
+    uint32_t positions[MAX_CHUNK_BYTES]; /* of a record's changes */
     Classes classes;
     Bands bands;
 } Scratch;
