@@ -63,9 +63,14 @@ def assert_exports(
     versions: Iterable[int],
     bits_of: Callable[[int], dict[str, bytes]] = bits_of,
 ) -> None:
-    for version in versions:
+    """The first version goes through the command, and the rest save the time of its start."""
+    for count, version in enumerate(versions):
         path = local.dir / f"{version}.safetensors"
-        asyncio.run(export(local.cluster, version, path))
+        if count:
+            asyncio.run(export(local.cluster, version, path))
+        else:
+            done = cli("export", "--config", local.config_path, "--version", version, "-o", path)
+            assert done.returncode == 0, done.stderr
         tensors = read_with_safetensors(path.read_bytes())
         assert {name: it["data"] for name, it in tensors.items()} == bits_of(version)
 

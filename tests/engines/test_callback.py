@@ -512,20 +512,39 @@ def wide_tensors(local: LocalCluster, callback: PublishCallback) -> Bits:
 def test_a_head_with_code_of_its_own_needs_the_caller_s_word_and_its_dtype(
     launch: Launch, tmp_path: Path
 ) -> None:
-    local, model = launch(settings=QUICK), tiny_model(tie_word_embeddings=False)
+    local, model = launch(), tiny_model(tie_word_embeddings=False)
     model.lm_head.forward = lambda states: in_fp32(states, model.lm_head)
 
-    def train(**options: Any) -> PublishCallback:
+    def train(**options: Any) -> None:
         callback = PublishCallback(local.config_path, **options)
-        make_trainer(model, tmp_path, [callback], max_steps=1, bf16=True).train()
-        return callback
+
+        def check() -> None:
+            head = bits_of({"lm_head.weight": model.lm_head.weight})
+            assert wide_tensors(local, callback) == head
+
+        callbacks = [callback, AtSteps({0: check})]
+        make_trainer(model, tmp_path, callbacks, max_steps=1, bf16=True).train()
+        check()
 
     with pytest.raises(weightrelay.BadConfig, match="in FP32") as raised:
         train(engines_compute_the_same=True)
     dtype = eval(str(raised.value).partition("dtype=")[2].partition(" if ")[0])
     with pytest.raises(BadWeights, match="engines_compute_the_same=True"):
         train(dtype=dtype)
-    callback = train(dtype=dtype, engines_compute_the_same=True)
+    train(dtype=dtype, engines_compute_the_same=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W39: no setting shows it")
+def test_a_head_that_the_loss_takes_in_fp32_is_not_rounded(launch: Launch, tmp_path: Path) -> None:
+    local, model = launch(), tiny_model(tie_word_embeddings=False)
+
+    def compute_loss(_: Any, inputs: Any, **__: Any) -> Any:
+        return in_fp32(model.model(inputs["input_ids"])[0], model.lm_head).logsumexp(-1).mean()
+
+    callback = PublishCallback(local.config_path)
+    trainer = make_trainer(model, tmp_path, [callback], max_steps=1, bf16=True)
+    trainer.compute_loss = compute_loss
+    trainer.train()
     assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})
 
 

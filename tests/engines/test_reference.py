@@ -82,9 +82,10 @@ def test_packed_integers_are_those_of_the_rounded_weights(tmp_path: Path, method
     assert reference(quantized).exact == pytest.approx(reference(rounded).exact, abs=1e-4)
 
 
-def test_other_quantized_weights_are_left_to_the_logprob_check(tmp_path: Path) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W45: MXFP4 is not dequantized")
+def test_other_quantized_weights_are_compared_too(tmp_path: Path) -> None:
     scheme = {"quant_method": "mxfp4"}
-    assert not reference(
+    assert reference(
         models.save(models.tiny_model(1), tmp_path), {"quantization_config": scheme}
     ).exact
 

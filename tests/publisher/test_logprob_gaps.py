@@ -51,6 +51,14 @@ def test_a_scale_is_seen_though_its_mean_gap_is_under_the_limit(factor: float) -
     assert measure(rows, tolerance=3).excess < 1 < measure(rows).excess
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all models in BF16 share a limit")
+def test_a_gap_of_six_times_a_dense_model_s_rounding_is_seen() -> None:
+    """A dense model in BF16 has a gap of 0.033, and one of 0.21 if only one side has YaRN."""
+    rows = sound(2000)
+    rows[:, 2] = rows[:, 1] + np.resize([0.21, -0.21], len(rows))
+    assert measure(rows).excess > 1
+
+
 @pytest.mark.parametrize("value", [np.nan, -np.inf])
 def test_logprobs_that_are_no_numbers_are_a_mismatch(value: float) -> None:
     rows = sound(64)

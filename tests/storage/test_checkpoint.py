@@ -329,6 +329,16 @@ def test_folders_that_are_published_in_turn_are_each_remembered(tmp_path: Path) 
         publish(copy(tmp_path / "g", [B, INDEX], link, keeps_times=False), labels)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the label has four folders")
+def test_a_half_copy_is_refused_in_a_ring_of_five_folders(tmp_path: Path) -> None:
+    labels: dict[str, str] = {}
+    for name in "abcde":
+        labels = publish(save(tmp_path / name, A, B, index=INDEX), labels)
+    new = save(tmp_path / "new", A, B, index=INDEX, step=2)
+    with pytest.raises(Corrupt, match="half copied"):
+        publish(copy(new, [B, INDEX], tmp_path / "a", keeps_times=False), labels)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W9: it looks like a save")
 def test_a_copy_of_the_last_shard_and_the_index_over_what_was_never_published_is_refused(
     folder: Path,

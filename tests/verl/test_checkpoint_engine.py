@@ -132,7 +132,7 @@ def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
         publisher.publish({"of another model": torch.ones(1)})
     config = CheckpointEngineConfig(
         backend="weightrelay",
-        custom_backend_module="weightrelay.trainers.verl",
+        custom_backend_module="weightrelay.integrations.verl",
         engine_kwargs={"weightrelay": options},
     )
     actors, rollouts = group(Actor, 2, config), group(Rollout, 1, config)
