@@ -19,6 +19,7 @@ from typing import Any
 import torch
 
 ROW_WORDS, WORD_BYTES = 4096, 8  # of the matrix that `sums_of` takes memory for
+_TILE_ROWS = 32  # which make 1 MiB
 _MOST_DEPTH = 6  # references from a layer
 
 
@@ -125,6 +126,16 @@ def storages_of(tensors: Mapping[str, Any]) -> dict[str, Any]:
     }
 
 
+def layer_of(model: Any, path: str) -> str:
+    """Returns the name of the innermost layer on a path that `Listing.tensors_of` has given."""
+    names, layer = [], model
+    for name in path.split("."):
+        if (layer := layer._modules.get(name)) is None:
+            break
+        names.append(name)
+    return ".".join(names)
+
+
 def address_of(tensor: Any) -> tuple[Any, int]:
     """Returns a key that two tensors share exactly if they share their storage."""
     return tensor.device, tensor.untyped_storage().data_ptr()
@@ -138,7 +149,7 @@ def sums_of(tensor: Any) -> Any:
     one word adds its difference to one sum of each kind, and a list of changes predicts the result.
     No three changed words can cancel. It finds accidents, and is no defence against an attacker.
 
-    It reads the memory twice, and copies it only for a tensor that has gaps or is not aligned.
+    It copies the memory only for a tensor that has gaps or is not aligned.
     """
     by_stride = sorted(range(tensor.dim()), key=tensor.stride, reverse=True)
     bits = tensor.data.view(torch.uint8) if tensor.itemsize == 1 else tensor.data  # as for FP4
@@ -152,7 +163,37 @@ def sums_of(tensor: Any) -> Any:
     last = data.new_zeros(row_bytes)
     last[: len(data) - whole_bytes] = data[whole_bytes:]
     last = last.view(torch.int64)
-    return torch.cat([rows.sum(0) + last, rows.sum(1), last.sum(0, keepdim=True)])
+    sums = torch.cat([last, last.new_zeros(len(rows)), last.sum(0, keepdim=True)])
+    of_columns, of_rows = sums[:ROW_WORDS], sums[ROW_WORDS:-1]
+    # On a CPU each thread takes one tile at a time, which is still in its cache for the second sum.
+    step = torch.get_num_threads() * _TILE_ROWS
+    tiled = len(rows) - len(rows) % step if rows.device.type == "cpu" else 0
+    for at in range(0, tiled, step):
+        of_rows[at : at + step] = rows[at : at + step].sum(1)
+        of_columns += rows[at : at + step].view(-1, _TILE_ROWS, ROW_WORDS).sum(1).sum(0)
+    of_rows[tiled:] = rows[tiled:].sum(1)
+    of_columns += rows[tiled:].sum(0)
+    return sums
+
+
+def add_changes(sums: Any, cells: Any, old: Any, new: Any) -> None:
+    """Updates a storage's `sums_of` in place, to what it will be once `new` has replaced `old`.
+
+    The values are integers of 1, 2 or 4 bytes, and `cells` counts in that width. Words are taken
+    to be little-endian.
+    """
+    unsigned = {1: torch.uint8, 2: torch.uint16, 4: torch.uint32}[new.itemsize]
+    cells_per_word = WORD_BYTES // new.itemsize
+    wider = torch.int64 if new.itemsize == 4 else torch.int32
+    differences = new.view(unsigned).to(wider).sub_(old.view(unsigned).to(wider)).long()
+    differences <<= (cells & cells_per_word - 1).mul_(8 * new.itemsize)
+    words = cells >> _log2(cells_per_word)
+    sums[ROW_WORDS:].index_add_(0, words >> _log2(ROW_WORDS), differences)
+    sums.index_add_(0, words.bitwise_and_(ROW_WORDS - 1), differences)
+
+
+def _log2(power_of_two: int) -> int:
+    return power_of_two.bit_length() - 1
 
 
 def checksum(tensor: Any) -> int:

@@ -1,0 +1,161 @@
+"""Times a rank's part of a patch, beside a bare copy: learning, staging, the exchange and the check.
+
+The engine is a made-up one whose loader fuses and shards as vLLM's does. A few experts change far
+more than the rest. Run it with .venv-engines/bin/python -m benchmarks.patches.
+"""
+
+import argparse
+import json
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+
+import numpy as np
+import torch
+
+from weightrelay.integrations.patching.learning import Engine, learn
+from weightrelay.integrations.patching.patcher import Patcher, reserve
+from weightrelay.integrations.weight_memory import storages_of
+
+_EXPERTS, _HIDDEN, _INNER = 16, 2048, 768
+_LAYER_BYTES = 2 * (3 * _EXPERTS * _HIDDEN * _INNER + 3 * _HIDDEN * _HIDDEN)
+
+Batch = tuple[str, Any, Any, Any]
+
+
+class Model:
+    """The checkpoint, and the memory of the first of `ranks` ranks that hold it."""
+
+    def __init__(self, layers: int, ranks: int, seed: int) -> None:
+        self._random = np.random.default_rng(seed)
+        self.checkpoint: dict[str, Any] = {}
+        self.memory: list[Any] = []
+        self._places: dict[str, tuple[Any, tuple[slice, ...]]] = {}
+        inner, hidden = _INNER // ranks, _HIDDEN // ranks
+        for layer in range(layers):
+            qkv, out = self._room(2 * hidden, _HIDDEN), self._room(_HIDDEN, hidden)
+            for name, place in zip("qkv", qkv.split([hidden, hidden // 2, hidden // 2]), strict=True):
+                self._add(f"{layer}.{name}", (len(place) * ranks, _HIDDEN), place)
+            self._add(f"{layer}.o", (_HIDDEN, _HIDDEN), out)
+            gate_up = self._room(_EXPERTS, 2, inner, _HIDDEN)
+            down = self._room(_EXPERTS, _HIDDEN, inner)
+            for expert in range(_EXPERTS):
+                self._add(f"{layer}.{expert}.gate", (_INNER, _HIDDEN), gate_up[expert, 0])
+                self._add(f"{layer}.{expert}.up", (_INNER, _HIDDEN), gate_up[expert, 1])
+                self._add(f"{layer}.{expert}.down", (_HIDDEN, _INNER), down[expert])
+        self.load(self.checkpoint)
+
+    def load(self, tensors: Mapping[str, Any]) -> None:
+        for name, (place, share) in self._places.items():
+            place.copy_(tensors[name][share])
+
+    def storages(self) -> dict[str, Any]:
+        return storages_of({str(at): it for at, it in enumerate(self.memory)})
+
+    def is_exact(self) -> bool:
+        return all(
+            place.view(torch.int16).equal(self.checkpoint[name][share].view(torch.int16))
+            for name, (place, share) in self._places.items()
+        )
+
+    def step(self, share: float) -> list[Batch]:
+        """Changes about that share of the checkpoint, with the experts' shares as in Zipf's law."""
+        zipf = 1 / np.arange(1, _EXPERTS + 1)
+        busyness = self._random.permutation(zipf / zipf.mean())
+        batches = []
+        for name, tensor in self.checkpoint.items():
+            bits, expert = tensor.view(torch.uint16).view(-1).numpy(), name.split(".")[1]
+            own = share * (busyness[int(expert)] if expert.isdigit() else 1)
+            positions = np.cumsum(self._random.geometric(own, int(len(bits) * own * 1.1))) - 1
+            positions = positions[: positions.searchsorted(len(bits))]
+            old = bits[positions]
+            bits[positions] = new = old ^ self._random.integers(1, 8, len(old), np.uint16)
+            batches.append((name, positions, old, new))
+        return batches
+
+    def _room(self, *shape: int) -> Any:
+        self.memory.append(torch.empty(shape, dtype=torch.bfloat16))
+        return self.memory[-1]
+
+    def _add(self, name: str, shape: tuple[int, int], place: Any) -> None:
+        bits = self._random.bit_generator.random_raw(shape[0] * shape[1] // 4).view(np.int16)
+        self.checkpoint[name] = torch.from_numpy(bits & ~0x4000).view(torch.bfloat16).view(shape)
+        self._places[name] = place, tuple(slice(it) for it in place.shape)
+
+
+def _stage(patcher: Patcher, batches: list[Batch], threads: int) -> None:
+    staging = patcher.begin()
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(lambda it: staging.add(*it), batches))
+    patcher.finish(sum(len(it[1]) for it in batches))
+
+
+def measure(options: argparse.Namespace) -> dict[str, Any]:
+    torch.set_num_threads(options.threads)
+    layers = max(1, round(options.gb * 1e9 / _LAYER_BYTES))
+    model = Model(layers, options.ranks, options.seed)
+    size_bytes = sum(it.nbytes for it in model.memory)
+    times = defaultdict(list)
+
+    @contextmanager
+    def timed(name: str) -> Iterator[None]:
+        began = time.perf_counter(), time.process_time()
+        yield
+        times[name].append((time.perf_counter() - began[0], time.process_time() - began[1]))
+
+    engine = Engine(model.storages, model.load)
+    with timed("learning"):
+        learned = learn(engine, model.checkpoint)
+    # The other ranks, which would cover the rest of each tensor, are not here.
+    patcher = Patcher(engine, learned, reserve(size_bytes // 7, "cpu"), learned.unplaced)
+    patcher.anchor()
+    is_exact = True
+    for _ in range(options.repeats):
+        for share in 0.01, 0.03:
+            phases: dict[str, Callable[[], None]] = {
+                "staging": partial(_stage, patcher, model.step(share), options.threads),
+                "exchange": patcher.exchange,
+                "check": patcher.check,
+            }
+            for name, phase in phases.items():
+                with timed(f"{name} at {share:.0%}"):
+                    phase()
+            patcher.accept()
+            is_exact &= model.is_exact()
+        with timed("bare copy"):
+            model.load(model.checkpoint)
+    return {
+        "rank_bytes": size_bytes,
+        "all_exact": is_exact,
+        **{
+            name: {
+                "wall_s": round(statistics.median(it[0] for it in runs), 4),
+                "worst_wall_s": round(max(it[0] for it in runs), 4),
+                "processor_s": round(statistics.median(it[1] for it in runs), 4),
+            }
+            for name, runs in times.items()
+        },
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--gb", type=float, default=1.5, help="the checkpoint's size")
+    parser.add_argument("--ranks", type=int, choices=(1, 2, 4, 8), default=1, help="times the first")
+    parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=1)
+    found = measure(parser.parse_args())
+    for name, figure in found.items():
+        print(f"{name}: {json.dumps(figure)}")
+    if not found["all_exact"]:
+        raise SystemExit("the patched memory differs from the checkpoint")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,10 @@
+"""Lets an engine's rank take a patch in place of a full load, for any engine and on any device.
+
+- `learning` finds where each element of the checkpoint lies in the rank's memory, by loading
+  `probes` through the engine's own loader. The result is a map, made of `links`.
+- `staging` translates a patch through the map into reserved memory, while the engine serves.
+- `patcher` exchanges the staged values with the weights, checks all of them, and can undo that.
+
+Whatever is in doubt raises `NeedsFullLoad`, whose message gives the reason. This package runs in an
+engine's process, and imports nothing of any engine. See journal/patch-maps.md.
+"""

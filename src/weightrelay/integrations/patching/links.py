@@ -1,0 +1,169 @@
+"""The map from a checkpoint's elements to a rank's memory.
+
+A tensor is seen as a matrix whose columns are its last dimension. A *link* says that element
+(r, c) lies in one storage at the cell `base + rows[r] + columns[c]`, where a *cell* is as wide as
+the element. That describes slices, transposes, padding and the tiles of most kernels. A tensor has
+one link for each copy that the rank holds of it, or of a part of it.
+"""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from weightrelay.errors import WeightRelayError
+
+Table = NDArray[np.int64]
+
+CELL_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32}  # by width in bytes
+ABSENT = -1  # in a `Table`, for a row or a column that the link doesn't have
+_NARROW_CELLS = 1 << 30  # Below this, the sum of any two entries of tables fits in 32 bits.
+_BLOCK_CELLS = 1 << 22  # which bounds the temporary memory of a pass over a whole tensor
+
+
+class NeedsFullLoad(WeightRelayError):
+    """The rank can't take this patch, or any patch. The message gives the reason."""
+
+
+@dataclass(frozen=True, slots=True)
+class Link:
+    storage: str
+    storage_bytes: int
+    width: int  # of a cell, in bytes
+    base: int
+    first_row: int  # `rows` begins at this row of the tensor, and ends at the last that it has.
+    # These two are on the storage's device. An absent entry is so negative that any sum is too.
+    rows: Any
+    columns: Any
+    is_full: bool  # True if neither table has an absent entry.
+    # The present columns and the two strides, if a strided view of the storage has these cells.
+    grid: tuple[slice, int, int] | None
+
+    @property
+    def span(self) -> tuple[int, int]:
+        """The range of the tensor's positions outside which this link has no element."""
+        start = self.first_row * len(self.columns)
+        return start, start + len(self.rows) * len(self.columns)
+
+    @property
+    def is_run(self) -> bool:
+        """True if the whole span lies in the storage just as it does in the checkpoint."""
+        return self.grid == (slice(0, len(self.columns)), len(self.columns), 1)
+
+    def translate(self, positions: Any) -> tuple[Any, Any | None]:
+        """Returns the cells of those positions in the span that the link has, and their indices
+        among `positions`. The indices are None if the link has them all."""
+        if self.is_run:
+            return positions + (self.base - self.span[0]), None
+        offsets = positions - self.span[0]
+        # An integer division is not vectorized on CPUs. This one is exact below 2**50 elements.
+        rows = offsets.double().add_(0.5).mul_(1 / len(self.columns)).to(offsets.dtype)
+        cells = self.columns.index_select(0, offsets.sub_(rows, alpha=len(self.columns)))
+        cells += self.rows.index_select(0, rows)
+        if self.is_full:
+            return cells.add_(self.base), None
+        kept = (cells >= 0).nonzero().view(-1)
+        return cells.index_select(0, kept).add_(self.base), kept
+
+    def holds(self, storage: Any, tensor: Any) -> bool:
+        """Returns whether the link's cells have exactly the bits of this checkpoint tensor."""
+        blocks = self._blocks(storage, tensor)
+        return all(memory[index].equal(values) for memory, index, values in blocks)
+
+    def write(self, storage: Any, tensor: Any) -> None:
+        """Writes the link's part of this checkpoint tensor into the storage."""
+        for memory, index, values in self._blocks(storage, tensor):
+            memory[index] = values
+
+    def _blocks(self, storage: Any, tensor: Any) -> Iterator[tuple[Any, Any, Any]]:
+        """Yields some rows at a time, as memory, an index into it, and the tensor's bits there."""
+        cells = cells_of(storage, self.width)
+        matrix = tensor.detach().reshape(-1, len(self.columns)).view(cells.dtype)
+        matrix = matrix[self.first_row :][: len(self.rows)]
+        step = max(1, _BLOCK_CELLS // len(self.columns))
+        for start in range(0, len(self.rows), step):
+            values = matrix[start : start + step]
+            if self.grid:
+                columns, *strides = self.grid
+                values = values[:, columns].to(cells.device)
+                yield (
+                    cells.as_strided(values.shape, strides, self.base + start * strides[0]),
+                    ...,
+                    values,
+                )
+            else:
+                rows = self.rows[start : start + step]
+                has_row, has_column = rows >= 0, self.columns >= 0
+                index = rows[has_row, None] + self.columns[has_column] + self.base
+                yield cells, index, values.to(cells.device)[has_row][:, has_column]
+
+
+@dataclass(frozen=True, slots=True)
+class Map:
+    """What one rank has learned and proved about one layout."""
+
+    tensors: Mapping[str, tuple[int, int]]  # each tensor's number of elements, and their width
+    links: Mapping[str, list[Link]]  # by tensor
+    sizes_bytes: Mapping[str, int]  # of the storages that the links explain completely
+    # The storages that depend on the weights in another way. Their layers must be reloaded.
+    derived: frozenset[str]
+    # The tensors with an element that no rank has a link for. Such a tensor feeds a derived
+    # storage, or is packed into memory that can't be seen, or is not used at all.
+    unplaced: frozenset[str]
+    ties: Mapping[str, str]  # from a tensor to the one that it must equal
+
+
+class Linker:
+    """Makes links that share their tables, since all layers and experts have the same few."""
+
+    def __init__(self) -> None:
+        self._tables: dict[tuple[bytes, Any, Any], Any] = {}
+
+    def link(self, name: str, storage: Any, width: int, rows: Table, columns: Table) -> Link:
+        """Takes the cells of one column of the tensor as `rows`, and of one row as `columns`."""
+        has_rows, has_columns = np.flatnonzero(rows != ABSENT), np.flatnonzero(columns != ABSENT)
+        crossing = np.intersect1d(rows[has_rows], columns[has_columns], assume_unique=True)[0]
+        least_row, least_column = rows[has_rows].min(), columns[has_columns].min()
+        is_wide = max(len(storage) // width, len(rows) * len(columns)) >= _NARROW_CELLS
+        rows = rows[has_rows[0] : has_rows[-1] + 1]
+        some = slice(int(has_columns[0]), int(has_columns[-1]) + 1)
+        row_stride, column_stride = _stride_of(rows, len(columns)), _stride_of(columns[some], 1)
+        return Link(
+            storage=name,
+            storage_bytes=len(storage),
+            width=width,
+            base=int(least_row + least_column - crossing),
+            first_row=int(has_rows[0]),
+            rows=self._shared(rows, least_row, is_wide, storage.device),
+            columns=self._shared(columns, least_column, is_wide, storage.device),
+            is_full=len(has_rows) == len(rows) and len(has_columns) == len(columns),
+            grid=(some, row_stride, column_stride) if row_stride and column_stride else None,
+        )
+
+    def _shared(self, table: Table, least: int, is_wide: bool, device: Any) -> Any:
+        dtype = np.dtype(np.int64 if is_wide else np.int32)
+        entries = np.where(table == ABSENT, np.iinfo(dtype).min // 2, table - least).astype(dtype)
+        if (key := (entries.tobytes(), dtype, device)) not in self._tables:
+            self._tables[key] = torch.from_numpy(entries).to(device)
+        return self._tables[key]
+
+
+def _stride_of(cells: Table, default: int) -> int:
+    """Returns the constant step by which these cells ascend, or 0 if there is none."""
+    steps = np.diff(cells)
+    if not len(steps):
+        return default
+    return int(steps[0]) if steps[0] > 0 and (steps == steps[0]).all() and cells[0] >= 0 else 0
+
+
+def cells_of(storage: Any, width: int) -> Any:
+    """Returns a view of a storage's bytes as cells of that width."""
+    return storage[: len(storage) - len(storage) % width].view(CELL_DTYPES[width])
+
+
+def index_dtype(storage: Any, width: int) -> Any:
+    """Returns the narrowest dtype that can number the storage's cells."""
+    return torch.int32 if len(storage) // width < _NARROW_CELLS else torch.int64
