@@ -1,4 +1,4 @@
-"""Times a rank's part of a patch, beside a bare copy: learning, staging, the exchange and the check.
+"""Times a rank's learning, staging, exchange and check, beside a bare copy of its weights.
 
 The engine is a made-up one whose loader fuses and shards as vLLM's does. A few experts change far
 more than the rest. Run it with .venv-engines/bin/python -m benchmarks.patches.
@@ -39,7 +39,9 @@ class Model:
         inner, hidden = _INNER // ranks, _HIDDEN // ranks
         for layer in range(layers):
             qkv, out = self._room(2 * hidden, _HIDDEN), self._room(_HIDDEN, hidden)
-            for name, place in zip("qkv", qkv.split([hidden, hidden // 2, hidden // 2]), strict=True):
+            for name, place in zip(
+                "qkv", qkv.split([hidden, hidden // 2, hidden // 2]), strict=True
+            ):
                 self._add(f"{layer}.{name}", (len(place) * ranks, _HIDDEN), place)
             self._add(f"{layer}.o", (_HIDDEN, _HIDDEN), out)
             gate_up = self._room(_EXPERTS, 2, inner, _HIDDEN)
@@ -146,7 +148,9 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gb", type=float, default=1.5, help="the checkpoint's size")
-    parser.add_argument("--ranks", type=int, choices=(1, 2, 4, 8), default=1, help="times the first")
+    parser.add_argument(
+        "--ranks", type=int, choices=(1, 2, 4, 8), default=1, help="times the first"
+    )
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)

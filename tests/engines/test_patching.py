@@ -124,6 +124,20 @@ def test_storages_too_large_for_32_bits_get_wide_indices(
     assert not rank.differs_from(checkpoint)
 
 
+@pytest.mark.parametrize("dtype", ["u1", "u4", "i8"])
+def test_a_link_selects_exactly_the_positions_in_its_box(dtype: str) -> None:
+    random, numbers = np.random.default_rng(1), np.arange(256).reshape(32, 8)
+    for _ in range(2000):
+        top, bottom = np.sort(random.choice(33, 2, replace=False))
+        left, right = np.sort(random.choice(9, 2, replace=False))
+        rows, columns = np.full(32, links.ABSENT), np.full(8, links.ABSENT)
+        rows[top:bottom], columns[left:right] = numbers[top:bottom, left], numbers[top, left:right]
+        link = links.Linker().link("", torch.empty(256, dtype=torch.uint8), 1, rows, columns)
+        positions = np.unique(random.integers(256, size=random.choice([1, 3, 300]))).astype(dtype)
+        inside = np.intersect1d(positions, numbers[top:bottom, left:right])
+        assert positions[link.select(positions)].tolist() == inside.tolist()
+
+
 def test_fp8_and_its_scales_may_share_a_storage() -> None:
     checkpoint = {
         **checkpoint_of(torch.float32, {"scales": (3, 5)}),
@@ -240,7 +254,7 @@ def test_what_no_tables_describe_is_named_and_must_be_reloaded(kind: str) -> Non
     checkpoint = checkpoint_of()
     rank = Rank(lambda it: {**it, "q": DERIVED[kind](it)}, checkpoint)
     learned = learn(rank.engine, checkpoint)
-    assert (learned.derived, learned.unplaced) == ({"q"}, {"q"})
+    assert learned.derived == learned.unplaced == {"q"}
     assert not rank.differs_from(checkpoint)
     with pytest.raises(NeedsFullLoad, match="derives q from the weights"):
         rank.patcher(checkpoint)
@@ -251,7 +265,7 @@ def test_what_no_tables_describe_is_named_and_must_be_reloaded(kind: str) -> Non
 def test_constants_are_neither_mapped_nor_derived_even_if_they_equal_the_marker() -> None:
     checkpoint, table = checkpoint_of(), torch.full((9,), CODES[2].marker, dtype=torch.int16)
     learned = learn(Rank(lambda it: {**it, "table": table}, checkpoint).engine, checkpoint)
-    assert (set(learned.sizes_bytes), learned.derived) == (set(SHAPES), set())
+    assert set(learned.sizes_bytes) == set(SHAPES) and not learned.derived
 
 
 def test_a_change_to_a_hidden_tensor_or_to_indices_needs_a_full_load() -> None:
@@ -470,6 +484,7 @@ def test_a_late_batch_of_an_abandoned_patch_is_refused(case: Case) -> None:
 def test_the_reserve_is_not_reused_while_a_batch_is_being_staged(case: Case) -> None:
     class Interrupting(TorchFunctionMode):  # type: ignore[misc]
         def __torch_function__(self, op: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+            case.patcher.anchor()  # A full load may come meanwhile.
             with pytest.raises(NeedsFullLoad, match="still being staged"):
                 case.patcher.begin()
             return op(*args, **(kwargs or {}))

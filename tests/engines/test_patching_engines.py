@@ -51,7 +51,9 @@ class _Transformers:
 def test_a_patched_transformers_model_equals_a_fresh_one(kind: str, tmp_path: Path) -> None:
     model = models.tiny_model(1, kind, **_KINDS[kind])
     model.save_pretrained(tmp_path)
-    checkpoint = {name: it.clone() for name, it in load_file(tmp_path / "model.safetensors").items()}
+    checkpoint = {
+        name: it.clone() for name, it in load_file(tmp_path / "model.safetensors").items()
+    }
     own = _Transformers(model.config, checkpoint)
     first, engine = own.logprobs(), Engine(own.storages, own.load)
     learned = learn(engine, checkpoint)
@@ -74,8 +76,8 @@ def test_patched_vllm_engines_equal_fresh_ones_and_packed_weights_fall_back(tmp_
     command = [sys.executable, "-m", "tests.engines.vllm_patches", str(tmp_path), "1", *cases]
     subprocess.run(command, env=os.environ | vllm_kit.ENVIRONMENT | in_process, check=True)
     found = json.loads((tmp_path / "findings.json").read_text())
-    packed = found.pop("packed")
-    # Every element has its place in the embedding, so only the trial shows the head's hidden copy.
-    assert found.pop("packed head") == {"trial": False, "refusal": ""}
-    assert found == dict.fromkeys(cases[:3], {"bits": True, "logprobs": True, "reloaded": []})
-    assert not packed["trial"] and "where no patch reaches" in packed["refusal"]
+    for case in cases[:3]:
+        assert found[case] == {"bits": True, "logprobs": True, "reloaded": []}
+    assert found["packed"]["unplaced"] and not found["packed"]["passes the trial"]
+    # Every element has its place in the embedding, and yet the head computes from a hidden copy.
+    assert not found["packed head"]["unplaced"] and not found["packed head"]["passes the trial"]

@@ -11,7 +11,9 @@ import torch
 from weightrelay.integrations.weight_memory import (
     ROW_WORDS,
     Listing,
+    add_changes,
     checksum,
+    layer_of,
     storages_of,
     sums_of,
 )
@@ -76,3 +78,26 @@ def test_a_list_of_changes_predicts_the_sums() -> None:
     predicted.index_add_(0, ROW_WORDS + places // 4 // ROW_WORDS, added)
     cells[places] = new
     assert sums_of(cells.to(torch.uint16)).equal(predicted)
+
+
+@pytest.mark.parametrize("dtype", [torch.int8, torch.int16, torch.int32])
+def test_added_changes_give_the_sums_of_the_changed_memory(dtype: Any) -> None:
+    random = torch.Generator().manual_seed(1)
+    count = 5 * ROW_WORDS * 8 // dtype.itemsize + 3
+    before, after = torch.randint(1 << 32, [2, count], generator=random).to(dtype)
+    cells = torch.randperm(count, generator=random).int()
+    sums = sums_of(before)
+    add_changes(sums, cells, before[cells], after[cells])
+    assert sums.equal(sums_of(after))
+
+
+def test_the_sums_of_a_large_tensor_are_those_of_its_columns_and_rows() -> None:
+    shape = 64 * torch.get_num_threads() + 5, ROW_WORDS
+    words = torch.randint(1 << 62, shape, generator=torch.Generator().manual_seed(1))
+    assert sums_of(words).tolist() == [*words.sum(0).tolist(), *words.sum(1).tolist(), 0]
+
+
+def test_a_path_names_its_innermost_layer() -> None:
+    model = torch.nn.Sequential(torch.nn.Sequential(torch.nn.Linear(2, 2)))
+    paths = "0.0.weight", "0.kernel.0.scales", "table"
+    assert [layer_of(model, it) for it in paths] == ["0.0", "0", ""]

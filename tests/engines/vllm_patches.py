@@ -101,7 +101,9 @@ class PatchedRank(rank.Rank):
         if derived := {model.get_submodule(layer_of(model, it)) for it in learned.derived}:
             some = SimpleNamespace(modules=lambda: iter(derived))
             owners = tuple(it.rpartition(".")[0] for it in learned.unplaced)
-            own = {n: it for n, it in self.patches_weights.items() if n.rpartition(".")[0] in owners}
+            own = {
+                n: it for n, it in self.patches_weights.items() if n.rpartition(".")[0] in owners
+            }
             with (
                 set_current_vllm_config(self.vllm_config),
                 set_default_torch_dtype(self.model_config.dtype),

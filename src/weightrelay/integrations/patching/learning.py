@@ -234,9 +234,7 @@ def _unplaced(engine: Engine, links: _Links, probes: Probes) -> set[str]:
     own = defaultdict(list)
     for name, some in links.items():
         for link in some:
-            rows = np.zeros(probes.crosses[name].shape[0], bool)
-            rows[link.first_row :][: len(link.rows)] = (link.rows >= 0).cpu().numpy()
-            columns = (link.columns >= 0).cpu().numpy()
+            rows, columns = ((it >= 0).cpu().numpy() for it in (link.rows, link.columns))
             masks = np.packbits(rows).tobytes(), np.packbits(columns).tobytes()
             own[name].append(shared.setdefault(masks, masks))
     every = engine.gather(dict(own))

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from weightrelay.errors import WeightRelayError
 
 Table = NDArray[np.int64]
+Integers = NDArray[np.integer[Any]]
 
 CELL_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32}  # by width in bytes
 ABSENT = -1  # in a `Table`, for a row or a column that the link doesn't have
@@ -34,35 +35,46 @@ class Link:
     storage_bytes: int
     width: int  # of a cell, in bytes
     base: int
-    first_row: int  # `rows` begins at this row of the tensor, and ends at the last that it has.
+    shape: tuple[int, int]  # of the tensor
+    box: tuple[range, range]  # the least range of rows, and of columns, that has all of the link's
     # These two are on the storage's device. An absent entry is so negative that any sum is too.
     rows: Any
     columns: Any
-    is_full: bool  # True if neither table has an absent entry.
-    # The present columns and the two strides, if a strided view of the storage has these cells.
-    grid: tuple[slice, int, int] | None
+    is_full: bool  # True if the link has every element of its box.
+    strides: tuple[int, int] | None  # if the box is a strided view of the storage
 
-    @property
-    def span(self) -> tuple[int, int]:
-        """The range of the tensor's positions outside which this link has no element."""
-        start = self.first_row * len(self.columns)
-        return start, start + len(self.rows) * len(self.columns)
-
-    @property
-    def is_run(self) -> bool:
-        """True if the whole span lies in the storage just as it does in the checkpoint."""
-        return self.grid == (slice(0, len(self.columns)), len(self.columns), 1)
+    def select(self, positions: Integers) -> slice | Table:
+        """Returns which of these ascending positions lie in the box. It reads few of the others,
+        since each rank is sent all of a tensor's changes, and may own only an eighth of them."""
+        (rows, columns), length = self.box, self.shape[1]
+        first, last = int(positions[0]), int(positions[-1])
+        rows = range(max(rows.start, first // length), min(rows.stop, last // length + 1))
+        if not rows:
+            return slice(0)
+        if len(columns) == length:
+            firsts, count = np.array([rows.start * length]), len(rows) * length
+        else:
+            firsts, count = np.arange(rows.start, rows.stop) * length + columns.start, len(columns)
+        bounds = np.stack([firsts - 1, firsts + (count - 1)], 1)
+        # With keys of another dtype, numpy would convert all of the positions.
+        found = positions.searchsorted(bounds.clip(first, last).astype(positions.dtype), "right")
+        starts, ends = np.where(bounds < first, 0, found).T
+        if len(starts) == 1:
+            return slice(starts[0], ends[0])
+        totals = np.cumsum(ends - starts)
+        selected: Table = np.arange(totals[-1]) + np.repeat(ends - totals, ends - starts)
+        return selected
 
     def translate(self, positions: Any) -> tuple[Any, Any | None]:
-        """Returns the cells of those positions in the span that the link has, and their indices
+        """Returns the cells of those positions in the box that the link has, and their indices
         among `positions`. The indices are None if the link has them all."""
-        if self.is_run:
-            return positions + (self.base - self.span[0]), None
-        offsets = positions - self.span[0]
+        (rows, columns), length = self.box, self.shape[1]
+        if self.strides == (length, 1):
+            return positions + (self.base - rows.start * length - columns.start), None
         # An integer division is not vectorized on CPUs. This one is exact below 2**50 elements.
-        rows = offsets.double().add_(0.5).mul_(1 / len(self.columns)).to(offsets.dtype)
-        cells = self.columns.index_select(0, offsets.sub_(rows, alpha=len(self.columns)))
-        cells += self.rows.index_select(0, rows)
+        row = positions.double().add_(0.5).mul_(1 / length).to(positions.dtype)
+        cells = self.columns.index_select(0, positions.sub(row, alpha=length))
+        cells += self.rows.index_select(0, row)
         if self.is_full:
             return cells.add_(self.base), None
         kept = (cells >= 0).nonzero().view(-1)
@@ -81,21 +93,17 @@ class Link:
     def _blocks(self, storage: Any, tensor: Any) -> Iterator[tuple[Any, Any, Any]]:
         """Yields some rows at a time, as memory, an index into it, and the tensor's bits there."""
         cells = cells_of(storage, self.width)
-        matrix = tensor.detach().reshape(-1, len(self.columns)).view(cells.dtype)
-        matrix = matrix[self.first_row :][: len(self.rows)]
-        step = max(1, _BLOCK_CELLS // len(self.columns))
-        for start in range(0, len(self.rows), step):
-            values = matrix[start : start + step]
-            if self.grid:
-                columns, *strides = self.grid
-                values = values[:, columns].to(cells.device)
-                yield (
-                    cells.as_strided(values.shape, strides, self.base + start * strides[0]),
-                    ...,
-                    values,
-                )
+        matrix = tensor.detach().reshape(self.shape).view(cells.dtype)
+        (box_rows, box_columns), step = self.box, max(1, _BLOCK_CELLS // self.shape[1])
+        for start in box_rows[::step]:
+            some = slice(start, min(start + step, box_rows.stop))
+            values = matrix[some]
+            if self.strides:
+                values = values[:, box_columns.start : box_columns.stop].to(cells.device)
+                offset = self.base + (start - box_rows.start) * self.strides[0]
+                yield cells.as_strided(values.shape, self.strides, offset), ..., values
             else:
-                rows = self.rows[start : start + step]
+                rows = self.rows[some]
                 has_row, has_column = rows >= 0, self.columns >= 0
                 index = rows[has_row, None] + self.columns[has_column] + self.base
                 yield cells, index, values.to(cells.device)[has_row][:, has_column]
@@ -128,24 +136,25 @@ class Linker:
         crossing = np.intersect1d(rows[has_rows], columns[has_columns], assume_unique=True)[0]
         least_row, least_column = rows[has_rows].min(), columns[has_columns].min()
         is_wide = max(len(storage) // width, len(rows) * len(columns)) >= _NARROW_CELLS
-        rows = rows[has_rows[0] : has_rows[-1] + 1]
-        some = slice(int(has_columns[0]), int(has_columns[-1]) + 1)
-        row_stride, column_stride = _stride_of(rows, len(columns)), _stride_of(columns[some], 1)
+        box_rows, box_columns = (range(it[0], it[-1] + 1) for it in (has_rows, has_columns))
+        is_full = len(has_rows) == len(box_rows) and len(has_columns) == len(box_columns)
+        strides = _stride_of(rows[has_rows], len(columns)), _stride_of(columns[has_columns], 1)
         return Link(
             storage=name,
             storage_bytes=len(storage),
             width=width,
             base=int(least_row + least_column - crossing),
-            first_row=int(has_rows[0]),
+            shape=(len(rows), len(columns)),
+            box=(box_rows, box_columns),
             rows=self._shared(rows, least_row, is_wide, storage.device),
             columns=self._shared(columns, least_column, is_wide, storage.device),
-            is_full=len(has_rows) == len(rows) and len(has_columns) == len(columns),
-            grid=(some, row_stride, column_stride) if row_stride and column_stride else None,
+            is_full=is_full,
+            strides=strides if is_full and all(strides) else None,
         )
 
     def _shared(self, table: Table, least: int, is_wide: bool, device: Any) -> Any:
-        dtype = np.dtype(np.int64 if is_wide else np.int32)
-        entries = np.where(table == ABSENT, np.iinfo(dtype).min // 2, table - least).astype(dtype)
+        dtype, absent = ("i8", -(1 << 62)) if is_wide else ("i4", -(1 << 30))
+        entries = np.where(table == ABSENT, absent, table - least).astype(dtype)
         if (key := (entries.tobytes(), dtype, device)) not in self._tables:
             self._tables[key] = torch.from_numpy(entries).to(device)
         return self._tables[key]
@@ -156,7 +165,7 @@ def _stride_of(cells: Table, default: int) -> int:
     steps = np.diff(cells)
     if not len(steps):
         return default
-    return int(steps[0]) if steps[0] > 0 and (steps == steps[0]).all() and cells[0] >= 0 else 0
+    return int(steps[0]) if steps[0] > 0 and (steps == steps[0]).all() else 0
 
 
 def cells_of(storage: Any, width: int) -> Any:

@@ -69,8 +69,8 @@ class Patcher:
     def forget(self) -> None:
         """Lets go of the weights. Call it before a full load, which may fail or replace them."""
         self.state, self._storages, self._written = State.UNKNOWN, {}, []
-        self._staging.abandon()
-        self._staging = self._new_staging()
+        if self._staging.abandon():  # Otherwise `begin` must still see that it is running.
+            self._staging = self._new_staging()
 
     def anchor(self) -> None:
         """Takes the memory as it is for the loaded version. Call it straight after a full load."""
@@ -85,7 +85,8 @@ class Patcher:
         """Starts to stage a patch of the loaded version, and drops any that was not exchanged."""
         self._expect(State.READY, State.STAGING, State.STAGED)
         self.state = State.READY
-        self._staging.abandon()
+        if not self._staging.abandon():
+            raise NeedsFullLoad("a batch of an earlier patch is still being staged")
         self._staging, self.state = self._new_staging(), State.STAGING
         return self._staging
 

@@ -165,7 +165,8 @@ def _spread(length: int, count: int) -> Table:
     may part the odd rows from the even ones, or the two halves of every head."""
     bounds = np.linspace(0, length, min(count, length) + 1).astype(np.int64)
     golden_shares = np.arange(len(bounds) - 1) * (math.sqrt(5) - 1) / 2 % 1
-    return bounds[:-1] + (np.diff(bounds) * golden_shares).astype(np.int64)
+    picks: Table = bounds[:-1] + (np.diff(bounds) * golden_shares).astype(np.int64)
+    return picks
 
 
 def _noise(name: str, like: Any) -> Any:

@@ -12,10 +12,10 @@ from typing import Any
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 
 from weightrelay.integrations.patching.links import (
     CELL_DTYPES,
+    Integers,
     Link,
     Map,
     NeedsFullLoad,
@@ -31,7 +31,6 @@ _DEVICE_BLOCK_CHANGES = 1 << 20  # Elsewhere each operation is a kernel launch, 
 _MOST_WAITING_BLOCKS = 4  # This bounds the memory that staging takes beside the reserve.
 _ALIGNMENT_BYTES = 8
 
-Integers = NDArray[np.integer[Any]]
 _Part = tuple[Any, Any, Any]  # some changes' cells, old values and new values
 _Target = tuple[str, int]  # a storage, and the width of the cells
 
@@ -127,12 +126,11 @@ class Staging:
             while self._waiting:
                 self._store(*self._waiting.popitem())
 
-    def abandon(self) -> None:
-        """Makes sure that this patch writes no more to the reserve, which the next one will use."""
+    def abandon(self) -> bool:
+        """Refuses any more batches. Returns False while one is still writing to the reserve."""
         with self._lock:
             self._refusal = "this patch was abandoned"
-            if self._adding_count:
-                raise NeedsFullLoad("a batch of an earlier patch is still being staged")
+            return not self._adding_count
 
     def _check(self, name: str, positions: Integers, old: Integers, new: Integers) -> None:
         if name not in self._map.tensors:
@@ -153,22 +151,13 @@ class Staging:
             )
 
     def _follow(self, link: Link, positions: Integers, old: Integers, new: Integers) -> None:
-        first, last = link.span[0], min(link.span[1] - 1, int(positions[-1]))
-        if first > last:
-            return
-        start = int(positions.searchsorted(positions.dtype.type(first)))
-        end = int(positions.searchsorted(positions.dtype.type(last), "right"))
-        bits = f"i{link.width}"
-        kinds = (
-            (positions, f"i{link.rows.itemsize}"),
-            (old.view(bits), bits),
-            (new.view(bits), bits),
-        )
-        for at in range(start, end, self._block_changes):
-            some = slice(at, min(at + self._block_changes, end))
+        own, bits, device = link.select(positions), f"i{link.width}", self._reserve.device
+        arrays = positions[own], old[own].view(bits), new[own].view(bits)
+        kinds = f"i{link.rows.itemsize}", bits, bits
+        for at in range(0, len(arrays[0]), self._block_changes):
             places, olds, news = (
-                torch.from_numpy(array[some].astype(kind)).to(self._reserve.device)
-                for array, kind in kinds
+                torch.from_numpy(array[at:][: self._block_changes].astype(kind)).to(device)
+                for array, kind in zip(arrays, kinds, strict=True)
             )
             cells, kept = link.translate(places)
             if kept is not None:

@@ -1,0 +1,104 @@
+# How a rank takes a patch
+
+The code is `integrations/patching/`. **No engine calls it yet, and nothing has run on a GPU.** The last section says what each engine still needs.
+
+## The problem
+
+A step changes 1 to 3% of the weights, and every engine reloads all of them: an estimated 4 to 35 s at 140 GB, in which the server idles.
+To write only the changes, a rank must know where each element of the checkpoint lies in its memory, after its loader has fused, sharded, transposed and tiled it.
+
+| Option | What is known of it | Verdict |
+|---|---|---|
+| A map written for each family of models, as in Miles | About 4,000 lines for three families. | It covers too few models. |
+| Whole tensors masked with NaN, through the loader, as in vLLM | In the spike, 681 ms at 1% and 1,095 ms at 3% for 1.47 GB, against 380 ms for a full load. There is no undo. | It is slower than today. |
+| Intercepting the loader's copies, as in NeMo-RL | It misses repacking. | It can be silently wrong. |
+| A list of contiguous runs | Packed weights needed 368 million runs for 1.47 GB. | It is too large. |
+| Probes of every element | Each probe is a snapshot of the model. | It needs several copies of the model. |
+| **Sparse probes, fitted to a table of rows and a table of columns** | The spike's tables took at most 350 KB, and equalled those from probing every element. | Chosen. |
+
+The spike had kernels in C and took only cells of two bytes. In vLLM on five threads, at 1.47 GB with packing off, its pause was 88 ms at 1% and 101 ms at 3%, against 380 ms for a full load and 91 ms for a bare copy.
+It staged in 16 and 41 ms, and learned in 6 to 23 s. It once gave wrong logprobs with every checksum right, because a tied head computed from a copy that oneDNN had hidden.
+
+## The design
+
+**Learning** loads markers, then one probe for each digit of the anchors' numbers, then noise, and then the real weights. That is five loads for BF16, or six above 268 million anchor cells. FP8 has only six bits to a digit, and needs up to nine.
+
+- A probe is a lazy mapping, so one tensor exists at a time. Between loads the rank keeps 8 to 10 bytes on the host for each anchor cell. The anchors are 0.3% of a matrix of 8,192 by 28,672, and 2.9% of an expert's 768 by 2,048.
+- Each width has its own marker, so the probes find cells of 1, 2 and 4 bytes whatever dtype the engine calls the storage.
+- The proof compares every linked cell under noise and under the weights. It then blanks those cells in place, and requires equal checksums of what is left. A storage that fails is *derived*. A tensor that the ranks together don't cover is *unplaced*.
+- A `Patcher` refuses to exist while a derived storage is not reloaded by the engine, and refuses a change to an unplaced tensor that the engine has not vouched for.
+- Integers wider than a byte keep their real values, since a loader may index with them. So weights that the *checkpoint* packs into 32-bit words get full loads.
+
+**Staging** keeps a cell and a value for each change, 6 bytes for BF16, and adds the change to the linear checksum. Small batches wait for others of the same storage, so that the pause has few operations.
+
+**The checksums are never taken from patched memory.** They come from a full load and the changes since, so damage can't become the truth.
+The spike also computed them from the new buffer, which showed a missing change before the pause. A worker with one buffer has no new buffer then. So `finish` takes the sender's count of changes, which shows a lost batch.
+A change that the sender neither sent nor counted shows only in `compare`, which reads the checkpoint through the map.
+
+## Exactness
+
+Each model took 20 uneven patches of about 3%, and was compared with an engine that started on the result. The models are random, of 2 to 10 MB.
+
+| Loader | Models | Reloaded | Bits and logprobs |
+|---|---|---|---|
+| transformers | Qwen2, tied Qwen3, Qwen3-MoE | nothing | equal |
+| vLLM, packing off | Qwen2 with biases, tied Qwen3, Qwen3-MoE | nothing | equal |
+| the same, outside CI | DeepSeek-V3, gpt-oss | nothing | equal |
+| the same, outside CI | Falcon-H1 | the layers with `A` | equal |
+| vLLM with AMX's tiles, outside CI | Qwen2 | nothing | equal |
+| vLLM with oneDNN's packing | Qwen2, and Qwen3 with only its tied head packed | | The trial fails, as it must. |
+
+FP8, padding, eight shards and storages that need 64-bit indices have run only in made-up loaders.
+
+## Speed
+
+`.venv-engines/bin/python -m benchmarks.patches --threads 1 --repeats 2` gave these processor seconds for 1.59 GB, on a very busy Xeon VM. The experts' shares of the changes follow Zipf's law, and every byte was compared.
+
+| | 1% | 3% |
+|---|---|---|
+| Staging | 0.39 | 0.84 |
+| Exchange | 0.27 | 0.56 |
+| Check of all memory | 0.34 | 0.34 |
+| A bare copy | 0.39 | 0.39 |
+
+Learning took 16 processor seconds.
+
+## What failed, and wrong guesses
+
+- **Letting torch use its threads.** On busy cores, `take` and `put_` on four OpenMP threads cost 550 to 1,560 ns for each change, against 18 to 23 ns for `index_select` and `scatter_` on one. Staging runs beside a serving engine, so its cores are always busy.
+  So blocks on a CPU have 32,768 changes, which torch runs on the calling thread, and the exchange spreads whole blocks over a pool.
+- **Smaller blocks, to stay in the cache.** Blocks of 8,192 and 16,384 changes staged in 44 and 36 ns a change, against 31 ns. Blocks of 131,072 took 28 ns, but would use OpenMP. The exchange took about 21 ns with any.
+- **Narrower arithmetic in the prediction.** Timings of single operations promised 4 ns a change. Together they gave nothing that the noise let us see.
+- **We expected packed weights to fall back.** With AMX they didn't: vLLM tiles small matrices into ordinary tensors, and the tables fitted the tiles. The test now forces oneDNN.
+- **oneDNN's handles count as derived,** since each load gives them another address. That refuses the patcher for the right cause by luck, so only the trial can be relied on.
+- **An anchor can miss.** Sixteen anchors reach any eighth of a matrix. A thinner share may get none, and then its storage is derived, which is slow but right.
+
+## What the engines still need
+
+For every engine:
+
+1. Call `reserve` before the cache is sized. At 3% of BF16 it needs 9% of the rank's weights. Also leave about 100 MB of a GPU free, for the blocks that wait and for temporaries.
+2. After the first full load of a layout, call `learn` on all ranks. Then call `load_through_map`, reload the derived layers, and require the full load's logprobs. If either fails, load in full, keep to full loads, and report the reason.
+3. Call `forget` before each full load, and `anchor` after it. A new layout needs a new map. An adapter that is merged into the weights, or experts that move, need a full load.
+4. In a thread, call `begin`, then `add(name, *changes)` for each tensor, and then `finish`. A tensor that the worker's patch leaves out means a full load. On a GPU, give that thread its own stream, and wait for the stream before the exchange.
+5. In the pause, withdraw the load's token, drop the caches, and call `exchange` and `check`. Then vote. If all ranks pass, reload the derived layers, `check` again if there were any, and `accept`. Otherwise `undo`, and load in full.
+6. Renew the scrub's checksums, and let the scrub call `compare` once the worker has patched its buffer.
+
+In vLLM's rank:
+
+- `Engine.storages` is `storages_of` over the listing in `integrations/vllm/checksums.py`, less the caches, the adapters' slots and scratch space. `Engine.gather` is `_of_all_ranks`, and `ties` is `Conditions.copies`. `tests/engines/vllm_patches.py` shows the calls.
+- `Engine.load` is `_Reloader.load`, which **must first become lazy**: it joins its tensors into dictionaries, which would hold a whole probe. Its faults about values must not be raised for probes. `Conditions` must also be checked against the changes, as they are against a full load's tensors.
+- Reserve in the worker's `load_model`, before vLLM profiles its memory.
+- Reload derived layers by showing vLLM's layerwise reload only the layers that `layer_of` names. The map doesn't say which tensors feed a layer, so note that during a full load, and treat the unplaced tensors that no rank reads as handled.
+- On a CPU, packing must be off for patches to pay. A stage of a replica learns with its own share as the checkpoint, and gathers only within that stage.
+
+In SGLang:
+
+- Add scheduler hooks in `integrations/sglang/launch.py` for learning, staging and the exchange, since its custom loader runs only between calls that reprocess all weights.
+- `Engine.load` is the model's `load_weights` on a generator, with the repacking that `integrations/sglang/loads.py` does. List the target model alone, and not its draft. Reserve before the memory pool is made.
+- SGLang has not run with this library. In the spike its copies `w_kc` and `w_vc` fitted the tables.
+
+In transformers:
+
+- On a CPU the model is a view of the worker's buffer, so it must not be patched or probed. It keeps two buffers.
+- A model that holds copies needs an `Engine.load` that writes in place or frees the old model first. `from_pretrained` takes a whole dictionary, so it would hold a whole probe on the host. `tests/engines/test_patching_engines.py` shows the calls.
