@@ -128,6 +128,7 @@ def _finding(root: Path, case: str, ranks: int) -> object:
     folder = models.save(models.tiny_model(1, kind, **config), root / case)
     options: dict[str, Any] = {"tensor_parallel_size": ranks}
     options["worker_extension_cls"] = "tests.engines.vllm_patches.PatchedRank"
+    options["worker_cls"] = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
     engine = start(folder, load_format="dummy", **options)
     call = engine.collective_rpc
     assert not load(engine, folder)
