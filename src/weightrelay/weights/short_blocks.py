@@ -14,7 +14,6 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from weightrelay.weights.arrays import Buffer, as_array
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Layout, Tensor
 
@@ -40,11 +39,14 @@ def is_asked_for(config: bytes) -> bool:
     return f'"{INDEX_FILE}"'.encode() in config
 
 
-def files_for_transformers(layout: Layout, read: Callable[[Tensor], Buffer]) -> dict[str, bytes]:
+def files_for_transformers(
+    layout: Layout, read: Callable[[Tensor], bytes | bytearray | memoryview]
+) -> dict[str, bytes]:
     """Return the index and the repeated scales. `layout` is that of WEIGHTS_FILE."""
     tensors, contents = [], {}
     for matrix, scales in _with_short_blocks(layout):
-        repeated = as_array(scales, read(scales))
+        # Opaque elements will do, and a worker then need not import `ml_dtypes`.
+        repeated = np.frombuffer(read(scales), f"V{scales.dtype.bits // 8}").reshape(scales.shape)
         for axis, size in enumerate(matrix.shape):
             starts = np.arange(0, size, math.gcd(size, _BLOCK))
             repeated = repeated.take(starts // _BLOCK, axis)
