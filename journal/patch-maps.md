@@ -68,6 +68,7 @@ Learning took 16 processor seconds.
 - **Letting torch use its threads.** On busy cores, `take` and `put_` on four OpenMP threads cost 550 to 1,560 ns for each change, against 18 to 23 ns for `index_select` and `scatter_` on one. Staging runs beside a serving engine, so its cores are always busy.
   So blocks on a CPU have 32,768 changes, which torch runs on the calling thread, and the exchange spreads whole blocks over a pool.
 - **Smaller blocks, to stay in the cache.** Blocks of 8,192 and 16,384 changes staged in 44 and 36 ns a change, against 31 ns. Blocks of 131,072 took 28 ns, but would use OpenMP. The exchange took about 21 ns with any.
+- **Summing a tile of 1 MiB for each thread at a time,** so that the check reads memory once. On one thread it took 0.21 processor seconds a GB against 0.28. On four busy threads, 0.42 GB took 1.9 to 4.8 s against 0.14 to 0.58 s, because every tile waits for all threads. The scrub shares these sums, so this was taken out again.
 - **Narrower arithmetic in the prediction.** Timings of single operations promised 4 ns a change. Together they gave nothing that the noise let us see.
 - **We expected packed weights to fall back.** With AMX they didn't: vLLM tiles small matrices into ordinary tensors, and the tables fitted the tiles. The test now forces oneDNN.
 - **oneDNN's handles count as derived,** since each load gives them another address. That refuses the patcher for the right cause by luck, so only the trial can be relied on.

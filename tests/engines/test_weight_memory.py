@@ -91,12 +91,6 @@ def test_added_changes_give_the_sums_of_the_changed_memory(dtype: Any) -> None:
     assert sums.equal(sums_of(after))
 
 
-def test_the_sums_of_a_large_tensor_are_those_of_its_columns_and_rows() -> None:
-    shape = 64 * torch.get_num_threads() + 5, ROW_WORDS
-    words = torch.randint(1 << 62, shape, generator=torch.Generator().manual_seed(1))
-    assert sums_of(words).tolist() == [*words.sum(0).tolist(), *words.sum(1).tolist(), 0]
-
-
 def test_a_path_names_its_innermost_layer() -> None:
     model = torch.nn.Sequential(torch.nn.Sequential(torch.nn.Linear(2, 2)))
     paths = "0.0.weight", "0.kernel.0.scales", "table"

@@ -19,7 +19,6 @@ from typing import Any
 import torch
 
 ROW_WORDS, WORD_BYTES = 4096, 8  # of the matrix that `sums_of` takes memory for
-_TILE_ROWS = 32  # which make 1 MiB
 _MOST_DEPTH = 6  # references from a layer
 
 
@@ -149,7 +148,7 @@ def sums_of(tensor: Any) -> Any:
     one word adds its difference to one sum of each kind, and a list of changes predicts the result.
     No three changed words can cancel. It finds accidents, and is no defence against an attacker.
 
-    It copies the memory only for a tensor that has gaps or is not aligned.
+    It reads the memory twice, and copies it only for a tensor that has gaps or is not aligned.
     """
     by_stride = sorted(range(tensor.dim()), key=tensor.stride, reverse=True)
     bits = tensor.data.view(torch.uint8) if tensor.itemsize == 1 else tensor.data  # as for FP4
@@ -163,17 +162,7 @@ def sums_of(tensor: Any) -> Any:
     last = data.new_zeros(row_bytes)
     last[: len(data) - whole_bytes] = data[whole_bytes:]
     last = last.view(torch.int64)
-    sums = torch.cat([last, last.new_zeros(len(rows)), last.sum(0, keepdim=True)])
-    of_columns, of_rows = sums[:ROW_WORDS], sums[ROW_WORDS:-1]
-    # On a CPU each thread takes one tile at a time, which is still in its cache for the second sum.
-    step = torch.get_num_threads() * _TILE_ROWS
-    tiled = len(rows) - len(rows) % step if rows.device.type == "cpu" else 0
-    for at in range(0, tiled, step):
-        of_rows[at : at + step] = rows[at : at + step].sum(1)
-        of_columns += rows[at : at + step].view(-1, _TILE_ROWS, ROW_WORDS).sum(1).sum(0)
-    of_rows[tiled:] = rows[tiled:].sum(1)
-    of_columns += rows[tiled:].sum(0)
-    return sums
+    return torch.cat([rows.sum(0) + last, rows.sum(1), last.sum(0, keepdim=True)])
 
 
 def add_changes(sums: Any, cells: Any, old: Any, new: Any) -> None:
