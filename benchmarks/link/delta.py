@@ -2,35 +2,50 @@
 
 No model that fits here makes such a delta, so the pieces are signed noise. They wait at the stores
 until the clock starts, which is when the trainer announces them as a pending version. The time thus
-includes the news, the standing requests, and each piece's check and write at both relays.
+includes the news, the standing requests, and each piece's check at both relays. The clock stops
+when both have announced every piece to this program, which subscribes to them as a sibling would.
+Their files are then compared with a store's, byte for byte. It writes results/link-delta.json.
 """
 
 import asyncio
+import json
 import os
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AsyncExitStack, ExitStack, contextmanager
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NoReturn
 from unittest import mock
 
 import typer
 
 from benchmarks.fleet.profiles import NIC_LINKS
 from benchmarks.link import lossy_line
-from benchmarks.link.rig import Rig
+from benchmarks.link.rig import PATIENCE_S, Figures, Rig
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Settings, load_cluster
 from weightrelay.local import delay_line, namespaces
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol.announcements import PendingVersion
-from weightrelay.runtime.tasks import map_bounded
+from weightrelay.protocol.announcements import (
+    Announcement,
+    FromSource,
+    PendingVersion,
+    Ping,
+    Series,
+    SourceFrame,
+    unpack,
+)
+from weightrelay.protocol.timing import TIMING
+from weightrelay.runtime.tasks import first_of, map_bounded
 from weightrelay.storage.stores import Stores
 
 ROUND_TRIP_S, INDEXES_PER_RANGE = 0.15, 16
+
+_Offers = list[tuple[float, int]]  # when each announcement came, and its bitmap of pieces
 
 
 @contextmanager
@@ -48,9 +63,13 @@ def _rig(bits_per_s: float, queue_s: float, loss: float) -> Iterator[Rig]:
         yield Rig(enter(LocalCluster(folder, 1, 0, settings, network)), network, mock.Mock())
 
 
-async def _cross(rig: Rig, pieces: int, piece_bytes: int, rests_s: list[float]) -> None:
+async def _cross(rig: Rig, pieces: int, piece_bytes: int, rests_s: list[float]) -> list[Figures]:
     cluster, noise = load_cluster(rig.local.config_path), os.urandom(piece_bytes + pieces)
-    async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
+    rows: list[Figures] = []
+    async with (
+        Client(cluster, Keyring(cluster, Role.TRAINER)) as client,
+        Client(cluster, Keyring(cluster, Role.RELAY)) as observer,
+    ):
         stores = Stores(cluster, client)
 
         async def put(name: PieceName) -> None:
@@ -64,28 +83,86 @@ async def _cross(rig: Rig, pieces: int, piece_bytes: int, rests_s: list[float]) 
             await map_bounded(names, put, width=8)
             await _until_on_every_store(rig, version)
             await asyncio.sleep(max(1.0, rested_at - time.time()))
-            sent_bytes, loops_s = _sent_bytes(rig), _loops_s(rig)
-            began_at = time.time()
-            stores.announce(PendingVersion(attempt, None, pieces))
-            await asyncio.sleep(1.5)
-            took_s = await asyncio.to_thread(rig.await_version, version) - began_at
-            size_bytes = pieces * piece_bytes
-            copies = (_sent_bytes(rig) - sent_bytes) / size_bytes
-            used = {it: (s - loops_s[it]) * 1e9 / size_bytes for it, s in _loops_s(rig).items()}
-            rig.assert_exact(version)
-            print(
-                f"after {rest_s:.0f} s of rest" if version > 1 else "on new connections",
-                f"{took_s:.2f} s, {copies:.3f} copies; each quarter in the region:",
-                *(f"{at - began_at:.2f}" for at in _quarters_crossed_at(rig, version)),
-                "s; loops, s/GB:",
-                *(
-                    f"{role} {max(map(used.__getitem__, rig.names(role))):.2f}"
-                    for role in ("relay", "store")
-                ),
-                flush=True,
+            pending = PendingVersion(attempt, None, pieces)
+            row = await _time_delta(rig, observer, stores, pending, pieces * piece_bytes)
+            rows.append({"rest_s": rest_s if version > 1 else None, **row})
+            print(_describe(rows[-1]), flush=True)
+            for name in (*rig.names("store"), *rig.names("relay")):
+                for path in rig.pieces(name, version):
+                    path.unlink()
+    return rows
+
+
+async def _time_delta(
+    rig: Rig, observer: Client, stores: Stores, pending: PendingVersion, size_bytes: int
+) -> Figures:
+    async with AsyncExitStack() as stack:
+        channels = [
+            await stack.enter_async_context(
+                observer.connect(rig.local.address(relay), "/subscribe/relay", PATIENCE_S)
             )
-            for path in (it for name in used for it in rig.pieces(name, version)):
-                path.unlink()
+            for relay in rig.relays()
+        ]
+        sent_bytes, loops_s, cpu_s = _sent_bytes(rig), _loops_s(rig), rig.cpu_s("relay")
+        began_at = time.time()
+        stores.announce(pending)
+        async with asyncio.timeout(PATIENCE_S):
+            offers = await asyncio.gather(*(_offers_of(it, pending) for it in channels))
+    version = pending.attempt.version
+    written_at = await asyncio.to_thread(rig.await_version, version)
+    copies = (_sent_bytes(rig) - sent_bytes) / size_bytes
+    cpu_s = (rig.cpu_s("relay") - cpu_s) / len(channels)
+    used = {it: (s - loops_s[it]) * 1e9 / size_bytes for it, s in _loops_s(rig).items()}
+    rig.assert_exact(version)
+    return {
+        "both_relays_s": max(it[-1][0] for it in offers) - began_at,
+        "either_relay_s": _in_region_at(offers, pending.ranges) - began_at,
+        "written_s": written_at - began_at,
+        "copies": copies,
+        "relay_cpu_s_per_gb": cpu_s * 1e9 / size_bytes,
+        "relay_loop_s_per_gb": max(used[it] for it in rig.names("relay")),
+        "store_loop_s_per_gb": max(used[it] for it in rig.names("store")),
+        "relay_peak_memory_mb": rig.peak_memory_mb("relay"),
+    }
+
+
+async def _offers_of(channel: Channel, pending: PendingVersion) -> _Offers:
+    """Records a relay's announcements of this version until it offers all of the pieces."""
+
+    async def listen() -> _Offers:
+        offers: _Offers = []
+        while not offers or offers[-1][1].bit_count() < pending.ranges:
+            batch: list[FromSource] = await channel.receive(SourceFrame)
+            for it in batch:
+                if isinstance(it, Announcement) and it.series == Series(pending.attempt):
+                    offers.append((time.time(), unpack(it.held)))
+        return offers
+
+    async def send_heartbeats() -> NoReturn:
+        while True:
+            await asyncio.sleep(2 * TIMING.heartbeat_s)  # Until the first, it is no sibling.
+            await channel.send([Ping()])
+
+    return await first_of(listen(), send_heartbeats())
+
+
+def _in_region_at(offers: list[_Offers], pieces: int) -> float:
+    """Returns the time from which one relay or the other offered each piece."""
+    offered = 0
+    for at, held in sorted(offer for it in offers for offer in it):
+        if (offered := offered | held).bit_count() >= pieces:
+            return at
+    raise AssertionError("no relay has offered every piece")
+
+
+def _describe(row: Figures) -> str:
+    when = "on new connections" if row["rest_s"] is None else "after {rest_s:.0f} s of rest"
+    return (
+        when + ": both relays {both_relays_s:.2f} s, either {either_relay_s:.2f} s,"
+        " written {written_s:.2f} s, {copies:.3f} copies; s/GB: a relay {relay_cpu_s_per_gb:.2f},"
+        " its loop {relay_loop_s_per_gb:.2f}, a store's loop {store_loop_s_per_gb:.2f};"
+        " a relay's peak {relay_peak_memory_mb} MB"
+    ).format(**row)
 
 
 async def _until_on_every_store(rig: Rig, version: int) -> None:
@@ -97,13 +174,6 @@ async def _until_on_every_store(rig: Rig, version: int) -> None:
     before = 0
     while before < (before := count()):
         await asyncio.sleep(0.3)
-
-
-def _quarters_crossed_at(rig: Rig, version: int) -> list[float]:
-    """When some relay had the first piece, a quarter of them, and so on."""
-    arrivals = (it for relay in rig.relays() for it in rig.arrivals(relay, version))
-    times = sorted({index: at for at, _, index in sorted(arrivals, reverse=True)}.values())
-    return [times[(len(times) - 1) * quarter // 4] for quarter in range(5)]
 
 
 def _sent_bytes(rig: Rig) -> int:
@@ -129,14 +199,17 @@ def main(
     pieces: int = 1143,
     piece_bytes: int = 1_400_000,
     queue_s: float = 0.025,
-    loss: float = 0.0,
+    loss: Annotated[float, typer.Option(help="The share of packets lost: 0.001 is 0.1%.")] = 0.0,
+    output: Path = Path("results/link-delta.json"),
 ) -> None:
     """One delta on new connections, and one more after each of RESTS_S: by default 3, 3 and 90.
 
     It needs root, and room for five copies of the delta.
     """
     with _rig(gbit_per_s * 1e9, queue_s, loss) as rig:
-        asyncio.run(_cross(rig, pieces, piece_bytes, rests_s or [3, 3, 90]))
+        rows = asyncio.run(_cross(rig, pieces, piece_bytes, rests_s or [3, 3, 90]))
+    output.parent.mkdir(parents=True, exist_ok=True)
+    output.write_text(json.dumps([{**row, "loss": loss} for row in rows], indent=2) + "\n")
 
 
 if __name__ == "__main__":
