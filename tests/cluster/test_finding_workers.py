@@ -232,7 +232,12 @@ def test_beside_a_publisher_its_last_version_is_the_minimum(launch: Launch) -> N
         first = publisher.publish({"w": np.zeros(4)})
         assert minimum_asked_for() == first.number
         on_its_way = publisher.submit({"w": np.ones(4)})
-        assert minimum_asked_for() == on_its_way.result().number > first.number
+        assert minimum_asked_for() == (second := on_its_way.result().number) > first.number
+        assert minimum_asked_for(min_weights_version=first.number) == first.number
+        assert minimum_asked_for(min_version=first.number, min_weights_version=second) == second
+        assert (
+            minimum_asked_for(min_version=0, extra_body={"min_weights_version": second}) == second
+        )
         with pytest.raises(BadWeights):
             publisher.publish({"w": np.ones(5)})
         with pytest.raises(Unavailable, match="last publish failed"):

@@ -76,10 +76,13 @@ class Workers:
         """`generate`, for a caller that has an event loop."""
         if isinstance(prompts, str):
             raise BadConfig("give a list of prompts, even of one")
+        extra = options.pop("extra_body", None) or {}
+        minimums = min_version, *(it.get("min_weights_version") for it in (extra, options))
+        min_version = max((it for it in minimums if it is not None), default=None)
         if min_version is None:
             min_version = await latest_number(self._published_to)
         cluster = load_cluster(self.config)
-        options = (options.pop("extra_body", None) or {}) | options
+        options = extra | options
         options.setdefault("model", cluster.engine.model if cluster.engine else "policy")
         options |= {"min_weights_version": min_version, "max_tokens": max_tokens}
         keys = Keyring.any_of(cluster, Role.TRAINER, Role.OPERATOR)
