@@ -60,6 +60,14 @@ RECORDING = [
     "seen.append(sum(it.numel() for it in args))",
     "walk([out, [out]])",
     "space.last = out; space.calls += 1",
+    "loss = torch.nn.functional.cross_entropy(out, torch.tensor([0, 1])); loss /= 2",
+    "size = torch.linalg.vector_norm(out.detach()); size /= 2",
+    "own = out.detach().gather(1, torch.tensor([[0], [1]])); own += 1",
+    "own = torch.sigmoid(out.detach()); own[0] = 0",
+    "loss = torch.nn.MSELoss()(out, out * 2); loss += 1",
+    "loss = criterion(out, out * 2); loss += 1",
+    "assert not out.isnan().any(), (layer.__class__.__name__, out)",
+    "if out.isnan().any():\n    raise DivergedError(out)",
 ]
 CHANGING = [
     "return out / 2",
@@ -118,6 +126,14 @@ CHANGING = [
     "with torch.no_grad():\n    out.div_(2)",
     "it = total\nfor _ in range(2):\n    it.mul_(2)\n    it = out",
     "layer.weight.data.mul_(2)",
+    "torch.nn.functional.dropout(out, 0.0).div_(2)",
+    "torch.einsum('ab->ba', out).div_(2)",
+    "out.type_as(out).contiguous().narrow(0, 0, 1).div_(2)",
+    "torch.atleast_1d(out).div_(2)",
+    "[out].copy()[0].div_(2)",
+    "np.flip(out.detach().numpy())[:] = 0",
+    "torch.nn.ReLU(True)(out)",
+    "rectifier(out)",
     "layer.bias = None",
     "linear.weight.data.mul_(2)",
     "for it in layer.parameters():\n    it.data.mul_(2)",
@@ -138,6 +154,9 @@ class Recorder:
     @torch.no_grad()
     def __call__(self, layer, args, out): self.note(out)
 
+class DivergedError(Exception): pass
+
+criterion, rectifier = torch.nn.MSELoss(), torch.nn.ReLU(inplace=True)
 recorder, actions = Recorder(), {"halve": halve}
 """
 

@@ -104,6 +104,8 @@ def _load(
                 variables[variable] = stack.pop()
     elif name in ("LOAD_CONST", "LOAD_SMALL_INT"):
         stack.append(operations.constant(step.argval))
+    elif name == "LOAD_ASSERTION_ERROR" or (name == "LOAD_COMMON_CONSTANT" and step.arg == 0):
+        stack.append(operations.constant(AssertionError))
     elif name in ("LOAD_GLOBAL", "LOAD_DEREF"):
         stack += [_NULL] * (effect - 1) + [operations.load(step.argval, name == "LOAD_GLOBAL")]
     elif name in ("LOAD_ATTR", "LOAD_METHOD"):

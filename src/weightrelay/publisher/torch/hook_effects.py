@@ -33,6 +33,7 @@ from typing import Any
 import torch
 
 from weightrelay.publisher.torch.bytecode import NOTHING, Value, run
+from weightrelay.publisher.torch.operators import is_harmless, is_pure_layer, makes_a_copy
 from weightrelay.publisher.torch.origins import cells_of, functions_in, home_of, is_library, is_own
 
 # These change their object, or their first argument. So does a name that ends in "_".
@@ -45,12 +46,6 @@ _FOR_GRADIENTS = {"requires_grad_", "retain_grad", "register_hook"}
 # These keep their arguments in a record, and return None.
 _APPENDS = {"append", "appendleft", "extend", "update", "__setitem__"}
 _LOGS = re.compile(r"add(_[a-z]+)?|put(_nowait)?|log|print|debug|info|warn(ing)?|error|setattr")
-# The results of these share no memory with their arguments.
-_COPIES = re.compile(
-    r"shape|dtype|device|ndim|size|numel|len|item|tolist|clone|deepcopy|int|bool|str|range"
-    r"|sum|mean|std|var|a?m(ax|in)|argm(ax|in)|norm|abs|pow|square|sqrt|exp|log|(log_)?softmax"
-    r"|logsumexp|topk|bincount|histc|any|all|is(nan|inf|finite|instance)|stack|cat|\w+_like|new_\w+"
-)
 _MOST_DEPTH = 12  # of calls within a hook
 _MOST_CALLS = 500  # that are followed for one hook
 _MOST_LINKS = 4  # in a chain of attributes and items, which a loop could lengthen for ever
@@ -103,6 +98,13 @@ class _Nested:
 
     code: CodeType
     outer: FunctionType
+
+
+@dataclass(frozen=True)
+class _Pure:
+    """One of torch's layers that the hook builds, and that writes to none of its arguments."""
+
+    kind: type
 
 
 class _MayChangeError(Exception):
@@ -203,6 +205,10 @@ class _Analysis:
         for thing in callee:
             if isinstance(thing, _Nested):
                 results |= self._run(thing.code, thing.outer, args, keywords, more, {})
+            elif (
+                isinstance(thing, _Known) and isinstance(thing.it, type) and is_pure_layer(thing.it)
+            ):
+                results |= {_Pure(thing.it)}
             elif isinstance(thing, _Known) and _can_be_read(thing.it):
                 results |= self.call_own(thing.it, args, keywords, more)
             else:
@@ -255,7 +261,7 @@ class _Analysis:
                 key = _text_of(args[1]) if len(args) > 1 else None
                 self.write(first, key, NOTHING.union(*args[2:]), is_item=key is None)
         elif takes_live and not (
-            is_a_library_s or is_of_live or _COPIES.fullmatch(name) or _LOGS.fullmatch(name)
+            is_a_library_s or is_of_live or is_harmless(name) or _LOGS.fullmatch(name)
         ):
             raise _MayChangeError
         for callback in given:  # A library may call a function that it is given, as `map` does.
@@ -266,7 +272,7 @@ class _Analysis:
         if _returns_none(name, thing, owner):
             return _NONE
         is_a_number = name == "float" and owner is None
-        if is_a_number or _COPIES.fullmatch(name):
+        if is_a_number or makes_a_copy(name):
             return Value({at})
         is_shared = is_of_live or self.holds_live([owner])
         if name in ("setdefault", "get") and not is_shared:
@@ -349,7 +355,7 @@ class _Operations:
         self._analysis.stored[self._outer, name] |= value
 
     def attribute(self, step: dis.Instruction, owner: Value) -> Value:
-        if step.argval in ("shape", "dtype", "device", "ndim"):
+        if step.argval in ("shape", "dtype", "device", "ndim", "__name__"):
             return self.new(step, [])
         return self._analysis.read(owner, step.argval, is_item=False)
 
@@ -444,9 +450,15 @@ def _describe(callee: Hashable) -> tuple[str, Hashable, bool]:
             return callee.name or "", None, is_library(home) and not home.startswith("torch.ops")
         is_known = isinstance(owner, _Known) and is_library(type(owner.it).__module__)
         return callee.name or "", owner, is_known and callee.name is not None
+    if isinstance(callee, _Pure):
+        return callee.kind.__name__, None, True
     if not isinstance(callee, _Known):
         return "", None, False
     it = callee.it
+    if isinstance(it, torch.nn.Module) and is_pure_layer(it):
+        return type(it).__name__, None, True
+    if isinstance(it, type) and issubclass(it, BaseException):
+        return it.__name__, None, not is_own(it.__init__)
     if isinstance(it, BuiltinFunctionType | MethodType):
         bound = it.__self__
         if bound is None or isinstance(bound, ModuleType | type):
