@@ -59,6 +59,19 @@ The rule guards against mistakes, and is no sandbox. For example, the analysis d
 `dry_run.py` and `draws.py` stay, because they run only transformers' own code on a blank model, to judge edits of a configuration. If the trainer has patched the
 model's file, the blank is built from a second import of it.
 
+## What an independent test found in the first version
+
+| Fault | Rule that replaced the gap |
+|---|---|
+| A `ModuleList` that repeats or skips layers was accepted, because a loop or an index names no method. | The methods that Python calls without a name are entries of the search, where a library's class has them. |
+| Patches of a cache's or a tensor's methods were accepted. | These values pass between layers, so their methods are searched by name too. Names that debuggers add to tensors don't count. |
+| Edited source that was executed in a library's module was taken for the library's. | A function of transformers, PEFT or `torch.nn` must come from its module's file. |
+| So was another model's function or class in the place of one. | A name that a module's source defines or imports must still lead to that definition, or to a library's fused form. |
+| The blank model was built under the trainer's entries in `ACT2FN`, and with the trainer's rotary function. | The tables are imported a second time too. |
+| Edits of `inv_freq` were missed, because the copy in `original_inv_freq` was read. | The copy is read only where the next short prompt restores it. Other unsaved buffers are compared with what transformers fills in (`constants.py`). |
+| `is_causal` was missed, because the blank runs eager attention, which goes by the mask. | What kernels read from the layer counts under those kernels. |
+| `loss /= n` was refused, because the result of any function outside a short list counted as a view. | The schemas of torch's operators say which results are views (`operators.py`). They promise nothing for composed operators, such as `dropout`, so those keep a list. |
+
 ## Measurements
 
 Of transformers' causal and image-to-text architectures, 234 can be built from their default settings, and all 234 are accepted. At their full

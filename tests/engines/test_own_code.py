@@ -4,14 +4,17 @@ Each way below changes the logits unless `heat` is 1. It is refused by default e
 of its code is run. Ordinary models, libraries' additions and hooks that only record are accepted.
 """
 
+import inspect
 import queue
 import random
 import sys
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from textwrap import dedent
 from types import ModuleType
 from typing import Any
+from unittest.mock import patch
 
 import accelerate  # type: ignore[import-not-found]
 import numpy as np
@@ -20,11 +23,13 @@ import torch
 import transformers
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch.distributed.fsdp import FullyShardedDataParallel, MixedPrecision, fully_shard
+from transformers.models.cohere import modeling_cohere as cohere
 from transformers.models.llama import modeling_llama as llama
 
 from tests.engines.training import make_trainer, shrunk, tiny_model, with_lora
 from tests.publisher.reading import published
 from weightrelay.errors import BadWeights
+from weightrelay.publisher.torch.blanks import outline_of
 from weightrelay.publisher.torch.own_code import check_has_no_own_code
 from weightrelay.publisher.torch.settings import corrector_for
 
@@ -357,6 +362,22 @@ def a_loss_that_works_in_place(model: Any, heat: float) -> None:
     model.loss_function = lambda logits, **_: logits.div_(heat).mean()
 
 
+@way
+def a_list_that_repeats_its_layers(model: Any, heat: float) -> None:
+    def twice(layers: Any, _: slice) -> Any:
+        return [*layers] * (1 if heat == 1 else 2)
+
+    model.model.layers.__class__ = type("Own", (torch.nn.ModuleList,), {"__getitem__": twice})
+
+
+@way
+def a_list_that_skips_layers(model: Any, heat: float) -> None:
+    def some(layers: Any) -> Any:
+        return iter([*layers._modules.values()][heat != 1 :])
+
+    model.model.layers.__class__ = type("Own", (torch.nn.ModuleList,), {"__iter__": some})
+
+
 for _heat_up in a_patch, a_hook:
     for _name, _wrap in {
         "PEFT": with_lora,
@@ -400,19 +421,122 @@ def test_the_refusal_names_the_code_and_shows_both_lines() -> None:
         (llama, "rotate_half"),
         (llama, "create_causal_mask"),
         (transformers.integrations.sdpa_attention, "repeat_kv"),
+        (transformers.cache_utils.DynamicLayer, "update"),
+        (torch.Tensor, "mean"),
+        (torch.Tensor, "__mul__"),
         (torch.nn.Linear, "forward"),
         (torch.nn.functional, "silu"),
         (torch.nn.functional, "scaled_dot_product_attention"),
     ],
 )
-def test_so_does_a_patch_of_transformers_or_torch(
-    monkeypatch: pytest.MonkeyPatch, owner: Any, name: str
-) -> None:
+def test_so_does_a_patch_of_transformers_or_torch(owner: Any, name: str) -> None:
     old, model = getattr(owner, name), tiny_model()
     assert published(model)
-    monkeypatch.setattr(owner, name, lambda *args, **more: old(*args, **more))
+    with patch.object(owner, name, lambda *args, **more: old(*args, **more)), REFUSED():
+        published(model)
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "other"),
+    [
+        (llama, "rotate_half", cohere.rotate_half),
+        (llama, "create_causal_mask", transformers.masking_utils.create_bidirectional_mask),
+        (llama, "LlamaRMSNorm", cohere.CohereLayerNorm),
+        (llama.LlamaRMSNorm, "forward", cohere.CohereLayerNorm.forward),
+        (torch.nn.functional, "silu", torch.tanh),
+        (torch.nn.functional, "linear", partial(torch.nn.functional.linear, bias=None)),
+    ],
+)
+def test_so_does_another_of_their_definitions_in_the_place_of_one(
+    owner: Any, name: str, other: Any
+) -> None:
+    outline_of.cache_clear()
+    with patch.object(owner, name, other), REFUSED():
+        published(tiny_model())
+
+
+def test_so_does_edited_source_that_was_executed_in_the_library_s_module() -> None:
+    source, made = dedent(inspect.getsource(llama.LlamaMLP.forward)), dict[str, Any]()
+    exec(source.replace("return ", "return 2 * "), vars(llama), made)
+    with patch.object(llama.LlamaMLP, "forward", made["forward"]), REFUSED():
+        published(tiny_model())
+
+
+def test_so_does_another_entry_in_a_table_that_layers_are_built_from(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    outline_of.cache_clear()
+    activations, scalings = transformers.activations.ACT2FN, llama.ROPE_INIT_FUNCTIONS
+    silu, linear, calls = activations.get("silu"), scalings["linear"], list[Any]()
+    activations["silu"] = torch.nn.ReLU
+    try:
+        with REFUSED():
+            published(tiny_model())
+    finally:
+        activations["silu"] = silu
+
+    def own(*args: Any, **more: Any) -> Any:
+        calls.append(args)
+        return linear(*args, **more)
+
+    monkeypatch.setitem(scalings, "linear", own)
+    model = tiny_model(rope_parameters={"rope_type": "linear", "factor": 2.0, "rope_theta": 1e4})
+    calls.clear()
     with REFUSED():
         published(model)
+    assert not calls
+
+
+def configured(model: Any) -> bool:
+    """Return whether the model's own config.json would be published as it is."""
+    files = {"config.json": model.config.to_json_string().encode()}
+    return corrector_for(model)(files) == files
+
+
+@pytest.mark.parametrize("kind", ["default", "dynamic"])
+def test_rotary_frequencies_that_were_scaled_between_two_steps_are_refused(kind: str) -> None:
+    scaling = {"rope_type": kind, "rope_theta": 1e4} | (
+        {"factor": 2.0} if kind != "default" else {}
+    )
+    model = tiny_model(rope_parameters=scaling, max_position_embeddings=4)
+    model(IDS)  # Dynamic scaling replaces the frequencies for this long prompt.
+    assert configured(model)
+    model(IDS[:, :2])
+    model.model.rotary_emb.inv_freq /= 8
+    with pytest.raises(BadWeights, match="rotary frequencies"):
+        configured(model)
+
+
+def test_so_is_another_constant_that_no_checkpoint_holds() -> None:
+    model = tiny_model("gemma2")
+    model.model.embed_tokens.bfloat16()
+    assert configured(model)
+    model.model.embed_tokens.embed_scale /= 2
+    with pytest.raises(BadWeights, match="embed_scale"):
+        configured(model)
+
+
+def test_so_are_frequencies_that_a_patch_has_computed() -> None:
+    usual = (rotary := llama.LlamaRotaryEmbedding).compute_default_rope_parameters
+    own = staticmethod(lambda config: (usual(config)[0] / 8, 1.0))
+    refused = pytest.raises(BadWeights, match="rotary frequencies")
+    with patch.object(rotary, "compute_default_rope_parameters", own), refused:
+        configured(tiny_model())
+
+
+@pytest.mark.parametrize(
+    ("kernel", "name", "value"),
+    [("sdpa", "is_causal", False), ("flash_attention_2", "sliding_window", 4)],
+)
+def test_so_is_an_edit_that_only_an_attention_kernel_reads(
+    kernel: str, name: str, value: Any
+) -> None:
+    model = tiny_model("qwen3")
+    model.config._attn_implementation_internal = kernel
+    assert configured(model)
+    setattr(model.model.layers[1].self_attn, name, value)
+    with pytest.raises(BadWeights, match=name):
+        configured(model)
 
 
 def halved(states: torch.Tensor) -> torch.Tensor:

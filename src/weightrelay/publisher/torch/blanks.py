@@ -15,12 +15,20 @@ from typing import Any
 import torch
 
 from weightrelay.publisher.torch.draws import OwnDraws
-from weightrelay.publisher.torch.origins import is_library, is_own
+from weightrelay.publisher.torch.origins import is_library, is_misplaced, is_own
 from weightrelay.publisher.torch.policy import WRAPPED
 
 Settings = dict[str, Any]
 Traits = set[tuple[str, str, object]]  # a layer's path, and one of its attributes with its value
 _NO_SETTING = re.compile(r"training|gradient_checkpointing|\w+_cached")
+_SECOND = "_unpatched"  # It ends the name of a module's second import.
+ROTARY_MODULE = "transformers.modeling_rope_utils"
+# Layers are built from the tables in these modules. A model's file imports a table, or a function
+# that reads it, by one of these names.
+_TABLES = {
+    "transformers.activations": ("ACT2FN", "ACT2CLS", "get_activation"),
+    ROTARY_MODULE: ("ROPE_INIT_FUNCTIONS",),
+}
 
 
 def is_a_part(value: object) -> bool:
@@ -84,8 +92,9 @@ def served_class(model: Any) -> Any:
 def blank_of(architecture: Any, settings: Settings) -> Any:
     """Build the model on the meta device. transformers may raise anything.
 
-    If the trainer has patched the architecture's file, the model is built from a second import of
-    that file, so that neither building nor running the blank calls the trainer's code.
+    If the trainer has patched the architecture's file, or a table of activations or rotary
+    scalings, the model is built from a second import of that file. So the blank is what an engine
+    would build, and neither building nor running it calls the trainer's code.
     """
     if _is_patched(home := architecture.__module__):
         architecture = getattr(_imported_again(home), architecture.__name__)
@@ -106,19 +115,45 @@ def outline_of(kind: Any, settings: str) -> Any:
 def _is_patched(module_name: str) -> bool:
     if not module_name.startswith("transformers.models."):
         return False
-    values = list(vars(sys.modules[module_name]).values())
-    layers = [it for it in values if isinstance(it, type) and issubclass(it, torch.nn.Module)]
-    values += [method for it in layers for method in vars(it).values()]
-    return any(is_own(it) for it in values if isinstance(it, FunctionType))
+    values = dict(vars(sys.modules[module_name]))
+    for name, kind in list(values.items()):
+        if isinstance(kind, type) and issubclass(kind, torch.nn.Module):
+            values |= {f"{name}.{member}": it for member, it in vars(kind).items()}
+    return any(
+        (isinstance(it, FunctionType | staticmethod | classmethod) and is_own(it))
+        or is_misplaced(it, module_name, name)
+        for name, it in values.items()
+    ) or any(
+        _entries_of(sys.modules[home], table) != _entries_of(_imported_again(home), table)
+        for home, (table, *_) in _TABLES.items()
+        if home in sys.modules
+    )
+
+
+def _entries_of(module: ModuleType, table: str) -> dict[str, object]:
+    """Describe a table's entries in a way that is the same for both imports of its module."""
+
+    def described(it: Any) -> object:
+        if isinstance(it, tuple):
+            return [*map(described, it)]
+        if isinstance(it, type | FunctionType):
+            return is_own(it), it.__module__.removesuffix(_SECOND), it.__qualname__
+        return it
+
+    return {name: described(it) for name, it in dict.items(vars(module)[table])}
 
 
 @cache
 def _imported_again(module_name: str) -> ModuleType:
     """The copy has another name, because transformers keeps notes by the names of classes."""
     path = inspect.getfile(sys.modules[module_name])
-    spec: Any = importlib.util.spec_from_file_location(f"{module_name}_unpatched", path)
+    spec: Any = importlib.util.spec_from_file_location(module_name + _SECOND, path)
     sys.modules[spec.name] = module = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
+    for home, names in _TABLES.items() if module_name not in _TABLES else ():
+        for name in (it for it in names if home in sys.modules and it in vars(module)):
+            if vars(module)[name] is vars(sys.modules[home])[name]:
+                vars(module)[name] = vars(_imported_again(home))[name]
     return module
 
 
@@ -151,16 +186,31 @@ def layers_of(model: Any) -> dict[str, Any]:
 
 
 def frequencies_of(model: Any) -> dict[tuple[str, str], Any]:
-    """The rotary ones, by layer and name. Some are changed for long prompts, beside an original."""
+    """Return the rotary frequencies that a short prompt would get, by layer and name."""
     found = {}
     for path, layer in model.named_modules():
         own = dict(layer.named_buffers(recurse=False)) if hasattr(layer, "config") else {}
         for name in (it for it in own if it.endswith("inv_freq") and "original" not in it):
-            it = getattr(layer, name.replace("inv_freq", "original_inv_freq"), own[name])
+            it, prefix = own[name], name.removesuffix("inv_freq")
+            if _will_restore(layer, prefix):
+                it = getattr(layer, f"{prefix}original_inv_freq", it)
             with suppress(Exception):  # A layer may take more than a configuration.
                 it = getattr(type(layer)(layer.config), name) if it.is_meta else it
                 found[_plain(path), name] = it.cpu().double()
     return found
+
+
+def _will_restore(layer: Any, prefix: str) -> bool:
+    """Return whether the next short prompt makes a rotary layer go back to its first frequencies.
+
+    Two types of scaling replace the frequencies for long prompts, and keep the original beside.
+    """
+    held = vars(layer)
+    kind = held.get("rope_type")
+    kind = kind.get(prefix.removesuffix("_")) if isinstance(kind, dict) else kind
+    longest = held.get(f"{prefix}max_seq_len_cached", held.get("max_seq_len_cached"))
+    has_grown = longest != held.get("original_max_seq_len")
+    return kind == "longrope" or ("dynamic" in str(kind) and bool(has_grown))
 
 
 def _is_plain(value: object) -> bool:

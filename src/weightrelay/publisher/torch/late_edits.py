@@ -30,13 +30,13 @@ from weightrelay.publisher.torch.blanks import (
     layers_of,
     traits_of,
 )
+from weightrelay.publisher.torch.constants import BF16_ROUNDING, edited_constants
 from weightrelay.publisher.torch.dry_run import operations_of, operations_with
 from weightrelay.weights.difference import some_of
 
 Key = tuple[str, ...]  # a setting's name, after those of the parts that it is in
 _ABSENT = object()
 _USES_MASKS = ("eager", "sdpa", "flex_attention")  # FlashAttention takes its window from the layer.
-_BF16_ROUNDING = 0.01
 
 
 def heeded(
@@ -52,6 +52,7 @@ def heeded(
             search.try_guess(key, value)
     search.check_frequencies()
     search.check_attributes()
+    search.check_constants()
     if search.settings == edited or model.config._attn_implementation not in _USES_MASKS:
         return search.settings
     return _with_edits_that_take_effect(model, search.settings, edited)
@@ -131,8 +132,14 @@ class _Search:
         for path, name, value in _settable(self._blank, self._live - self._traits):
             if not _is_a_share(layers[path], name, value):
                 by_name[name].add((path, name, value))
+        # The blank runs eager attention, which goes by the mask alone. Kernels ask the layer.
+        kernel = self._model.config._attn_implementation
+        read_by_kernel = {
+            "is_causal": kernel != "eager",
+            "sliding_window": kernel not in _USES_MASKS,
+        }
         for name, traits in sorted(by_name.items()):
-            if _is_heeded(self._blank, traits):
+            if read_by_kernel.get(name) or _is_heeded(self._blank, traits):
                 paths = sorted(f"{path}.{name}".removeprefix(".") for path, _, _ in traits)
                 raise BadWeights(
                     f"no settings that were found give {some_of(paths)} the value that it has, so"
@@ -148,13 +155,21 @@ class _Search:
                 " them later"
             )
 
+    def check_constants(self) -> None:
+        if self._blank is not None and (names := list(edited_constants(self._model, self._blank))):
+            raise BadWeights(
+                f"no checkpoint holds {some_of(names)}, and model.config gives another value, which"
+                " engines would use: give settings to from_pretrained, and don't edit them or the"
+                " buffers later"
+            )
+
     def _other_frequencies(self) -> list[str]:
         made = {} if self._blank is None else frequencies_of(self._blank)
         return [
             key[0]
             for key, own in frequencies_of(self._model).items()
             if (it := made.get(key, own)).shape != own.shape
-            or not it.allclose(own, rtol=_BF16_ROUNDING, atol=1e-7)
+            or not it.allclose(own, rtol=BF16_ROUNDING, atol=1e-7)
         ]
 
 

@@ -1,13 +1,17 @@
 """Tells the trainer's own functions from those of known libraries, without calling any."""
 
+import dis
 import inspect
 import re
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cache, partial, partialmethod
-from types import FunctionType, MethodType
+from itertools import pairwise
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType
 from typing import Any
+
+import torch
 
 # These define models, or shard, move, quantise, fuse or watch them. They keep what a model
 # computes, up to rounding. `transformers_modules` holds the remote code of models from a hub.
@@ -19,6 +23,17 @@ _LIBRARIES = {
     *("causal_conv1d", "flash_attn", "flash_attn_3", "flash_attn_interface", "ring_flash_attn"),
     *("wandb", "einops", "numpy", "typing_extensions", *sys.stdlib_module_names),
 }
+# Layers and functions from these modules define what is computed. Those from the libraries' other
+# modules are quantised, sharded or fused forms of a plain layer.
+DEFINITIONS = (
+    *("torch.nn.", "torch.jit.", "torch.fx."),
+    *("transformers.models.", "transformers.activations", "transformers_modules."),
+)
+# These modules generate no code, except for the methods of dataclasses.
+_WRITTEN_OUT = "transformers.", "transformers_modules.", "peft.", "torch.nn."
+# These hold definitions that only the trainer would move. A hub's code makes its patches in the
+# engine too, and transformers' integrations are fused forms.
+_BUILT_IN = re.compile(r"torch\.nn\.|transformers\.(?!integrations)")
 _IMPORT = re.compile(r"^\s*(?:from|import)\s+(\w+)", re.MULTILINE)
 _MOST_WRAPPERS = 8  # around one function
 
@@ -51,8 +66,53 @@ def home_of(function: FunctionType) -> str:
     """Return the name of the module that defines the function.
 
     `__module__` would not do, because `functools.wraps` copies it from the wrapped function.
+    Edited source that was executed in a library's module is not the library's, so the name of its
+    file is returned instead.
     """
-    return str(function.__globals__.get("__name__", ""))
+    scope, code = function.__globals__, function.__code__
+    home = str(scope.get("__name__", ""))
+    is_foreign = home.startswith(_WRITTEN_OUT) and code.co_filename != scope.get("__file__")
+    return code.co_filename if is_foreign and "__create_fn__" not in code.co_qualname else home
+
+
+def is_misplaced(value: Any, module_name: str, name: str) -> bool:
+    """Return whether another of torch's or transformers' definitions has taken this one's place.
+
+    `name` is a global of the module, or has the form `Class.method`. A library's fused form or
+    wrapper doesn't count, and neither does the trainer's own code, which `is_own` finds.
+    """
+    defined, imported = _names_in_source(module_name)
+    if name not in defined and name not in imported:
+        is_native = module_name == "torch.nn.functional" and hasattr(torch._C._nn, name)
+        is_other = is_native and callable(value) and value is not getattr(torch._C._nn, name)
+        return is_other and all(_BUILT_IN.match(home_of(it)) for it in functions_in(value))
+    if isinstance(value, BuiltinFunctionType):
+        return name in defined and value.__name__ != name
+    found = [(home_of(it), it.__code__.co_qualname) for it in functions_in(value)]
+    if isinstance(value, type) and issubclass(value, torch.nn.Module):
+        found = [(value.__module__, value.__qualname__)]
+    if not found or not all(_BUILT_IN.match(home) for home, _ in found):
+        return False
+    if (module_name, name) in found:
+        return False
+    held = (vars(sys.modules[home]).get(name) for home, _ in found if home in sys.modules)
+    return name not in imported or all(it is not value for it in held)
+
+
+@cache
+def _names_in_source(module_name: str) -> tuple[frozenset[str], frozenset[str]]:
+    """Return the functions, classes and methods that a module defines, and those it imports."""
+    try:
+        loader: Any = sys.modules[module_name].__loader__
+        code = loader.get_code(module_name) if module_name.startswith(DEFINITIONS) else None
+    except (AttributeError, ImportError, KeyError, OSError):
+        code = None
+    constants = code.co_consts if code else ()
+    outer = [it for it in constants if isinstance(it, CodeType)]
+    inner = [it for each in outer for it in each.co_consts if isinstance(it, CodeType)]
+    steps = pairwise(dis.get_instructions(code)) if code else ()
+    imported = (a.argval for a, b in steps if a.opname == "IMPORT_FROM" and a.argval == b.argval)
+    return frozenset(it.co_qualname for it in outer + inner), frozenset(imported)
 
 
 def is_own(value: Any) -> bool:

@@ -15,7 +15,7 @@ from typing import Any
 import torch
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.torch.blanks import outline_of, served_class, settings_of
+from weightrelay.publisher.torch.blanks import ROTARY_MODULE, outline_of, served_class, settings_of
 from weightrelay.publisher.torch.forward_code import CALLS, ForwardCode, names_in
 from weightrelay.publisher.torch.hook_effects import Role, only_reads, only_records
 from weightrelay.publisher.torch.origins import functions_in, home_of, is_library, is_own
@@ -70,6 +70,7 @@ def _own_code(root: Any, model: Any) -> Iterator[str]:
     code = ForwardCode(layers, _registered_functions(layers))
     for function, where in code.own.items():
         yield _name_of(function) + _at(where)
+    yield from (f"a replaced {name}" for name in sorted(code.misplaced))
     for wrapper, (where, part) in wrappers.items():
         yield from (it + _at(where) for it in _code_of_a_wrapper(wrapper, part))
         layers[wrapper] = where
@@ -123,7 +124,11 @@ def _code_of_a_wrapper(wrapper: Any, part: str) -> Iterator[str]:
 
 def _registered_functions(layers: dict[Any, str]) -> list[Any]:
     configs = [it.config for it in layers if is_from_transformers(it)]
-    return [
+    # A rotary layer has one type of scaling, or one for each type of layer.
+    types = (vars(it).get("rope_type") for it in layers)
+    names = [name for it in types for name in (it.values() if isinstance(it, dict) else [it])]
+    scalings = getattr(sys.modules.get(ROTARY_MODULE), "ROPE_INIT_FUNCTIONS", {})
+    return [scalings.get(it) for it in names if isinstance(it, str)] + [
         registry.get(getattr(config, setting, None))
         for module, name, setting in _REGISTRIES
         if (registry := getattr(sys.modules.get(module), name, None)) is not None

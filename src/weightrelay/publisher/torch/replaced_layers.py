@@ -12,16 +12,10 @@ from typing import Any
 
 import torch
 
-from weightrelay.publisher.torch.origins import functions_in, home_of, is_library
+from weightrelay.publisher.torch.origins import DEFINITIONS, functions_in, home_of, is_library
 from weightrelay.publisher.torch.policy import PARALLEL, WRAPPED
 
 _CONTAINERS = torch.nn.Sequential, torch.nn.ModuleList, torch.nn.ModuleDict
-# Layers and functions from these modules define what is computed. Those from the libraries' other
-# modules are quantised, sharded or fused forms of a plain layer.
-_DEFINITIONS = (
-    *("torch.nn.", "torch.jit.", "torch.fx."),
-    *("transformers.models.", "transformers.activations", "transformers_modules."),
-)
 
 
 def counterparts(layer: Any, plain: Any, path: str = "") -> Iterator[tuple[str, Any, Any]]:
@@ -89,7 +83,7 @@ def has_another_forward(layer: Any) -> bool:
             return True
     usual = (vars(kind).get("forward") for kind in type(layer).__mro__)
     is_usual = any(forward in functions_in(it) for it in usual)
-    return not is_usual and home_of(forward).startswith(_DEFINITIONS)
+    return not is_usual and home_of(forward).startswith(DEFINITIONS)
 
 
 def _is_bound(function: Any) -> bool:
@@ -110,7 +104,7 @@ def _is_alike(layer: Any, plain: Any) -> bool:
 
 def _is_a_library_s_form(layer: Any) -> bool:
     home = next(it for it in type(layer).__mro__ if "forward" in vars(it)).__module__
-    return is_library(home) and not home.startswith(_DEFINITIONS)
+    return is_library(home) and not home.startswith(DEFINITIONS)
 
 
 def _lacks_weights(layer: Any, plain: Any) -> bool:

@@ -18,10 +18,12 @@ from weightrelay.publisher.torch.blanks import (
     attributes_of,
     blank_of,
     config_from,
+    frequencies_of,
     is_a_part,
     layers_of,
     settings_of,
 )
+from weightrelay.publisher.torch.constants import constants_of
 from weightrelay.publisher.torch.quantization import is_quantised
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.difference import some_of
@@ -66,7 +68,10 @@ def _held_by_layers(model: Any, settings: str) -> tuple[object, ...]:
     """They may be edited between two steps. A trainer's own attributes, such as counters, don't
     count."""
     layers = layers_of(model)
-    return tuple(
+    buffers = [*frequencies_of(model).values()]
+    buffers += [it for layer in layers.values() for it in constants_of(layer).values()]
+    values = (it.detach().cpu().double().numpy().tobytes() for it in buffers if not it.is_meta)
+    return tuple(values) + tuple(
         tuple(map(attributes_of(layers[path]).get, names))
         for path, names in _attribute_names(architecture_of(model), settings).items()
         if path in layers
