@@ -195,7 +195,8 @@ static void prove_on_each(Chunk chunk, Reader coding, const byte *new) {
         assert(size == first_size && !memcmp(sealed, first_sealed, size));
         assert(size ? chunk.base != NULL : !chunk.base || limit_bytes < ROOM);
         if (!size) continue;
-        assert(collector.count == count_changes(&chunk, new));
+        size_t changes = count_changes(&chunk, new); /* Damage may give a step of zero. */
+        assert(collector.count == changes || (collector.masks && collector.count > changes));
         assert(size <= limit_bytes || collector.count == 0);
         byte *out = memcpy(place(out_room, size_bytes), chunk.base, size_bytes);
         Record record;

@@ -83,6 +83,8 @@ static bool rebuild(Rebuild it, const Reader *codings, size_t count, Digest *dig
         if ((*first == BY_CLASS || *first == BY_BAND) && i == count - 1) {
             if (*first == BY_CLASS && !read_by_class(&it.chunk, rest, NULL)) return false;
             if (*first == BY_BAND && !read_by_band(&it.chunk, rest)) return false;
+            if (it.collector && *first == BY_CLASS && it.chunk.base == it.old)
+                it.collector->masks = scratch->classes.masks;
             /* Decoding is quicker than memory, and the next chunk's base usually follows. */
             const byte *next = (const byte *)it.chunk.base + it.chunk.size_bytes;
             return digest_stretches(step_stretch, &it, next, digest), true;

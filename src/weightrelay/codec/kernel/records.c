@@ -123,12 +123,20 @@ FOR_AVX512 ALWAYS_INLINE void list_avx512(uint64_t mask, size_t first, uint16_t 
 
 /* Appends the listed changes of a part that begins at element `first`. */
 ALWAYS_INLINE void append(Collector *it, Scratch *scratch, const byte *old, const byte *new,
-                          size_t each, size_t first, const uint16_t *positions, size_t count) {
+                          size_t each, size_t first, uint16_t *positions, size_t count) {
     if (count == 0) return;
+    EACH_OF_BATCH(k) positions[count + k] = 0;
     byte *olds = scratch->words + it->count * each, *news = scratch->packed + it->count * each;
-    for (size_t i = 0; i < count; i++) {
-        size_t at = positions[i] * each;
-        memcpy(olds + i * each, old + at, each), memcpy(news + i * each, new + at, each);
+    /* A batch is loaded before any of it is stored, so that no load waits for a store. The last
+     * batch's rubbish fits, since a whole chunk's elements would. */
+    for (size_t i = 0; i < count; i += BATCH) {
+        uint64_t before[BATCH] = {0}, after[BATCH] = {0};
+        EACH_OF_BATCH(k) {
+            size_t at = positions[i + k] * each;
+            memcpy(before + k, old + at, each), memcpy(after + k, new + at, each);
+        }
+        EACH_OF_BATCH(k) memcpy(olds + (i + k) * each, before + k, each);
+        EACH_OF_BATCH(k) memcpy(news + (i + k) * each, after + k, each);
     }
     byte *restrict gaps = scratch->gaps + it->gap_bytes;
     size_t gap = first + positions[0] - it->next;
@@ -158,10 +166,12 @@ ALWAYS_INLINE void append(Collector *it, Scratch *scratch, const byte *old, cons
                                           size_t each) {                                           \
         uint64_t masks[PART_ELEMENTS / GROUP];                                                     \
         uint16_t positions[PART_ELEMENTS + GROUP];                                                 \
-        size_t groups = 0, listed = 0, at = 0;                                                     \
-        for (; groups < count / GROUP; at += GROUP * each)                                         \
-            masks[groups++] = mark_##ISA(old + at, new + at, each);                                \
-        if (count % GROUP) masks[groups++] = mark_some(old + at, new + at, each, count % GROUP);   \
+        size_t groups = count / GROUP, listed = 0, tail = groups * GROUP * each;                   \
+        if (it->masks) memcpy(masks, it->masks + first / GROUP, groups * sizeof *masks);           \
+        for (size_t g = 0; !it->masks && g < groups; g++)                                          \
+            masks[g] = mark_##ISA(old + g * GROUP * each, new + g * GROUP * each, each);           \
+        if (count % GROUP)                                                                         \
+            masks[groups++] = mark_some(old + tail, new + tail, each, count % GROUP);              \
         for (size_t g = 0; g < groups; g++) {                                                      \
             uint64_t mask = masks[g];                                                              \
             list_##ISA(mask, g * GROUP, positions + listed), listed += COUNT(mask);                \

@@ -22,6 +22,9 @@ typedef struct {
     size_t element_bytes; /* 1, 2, 4 or 8 */
     size_t limit_bytes;   /* Collecting stops once the record is larger than this. */
     uint64_t label;
+    /* Where set, these mark the elements that the decoder steps, which spares comparing them. A
+     * coding that no encoder writes may step by zero, and its record then lists equal bits. */
+    const uint64_t *masks;
     size_t count, gap_bytes, next; /* `next` is the element after the last changed one. */
     bool is_left_out;              /* The record passed its limit, or the chunk has no base. */
 } Collector;
