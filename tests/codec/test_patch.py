@@ -66,8 +66,8 @@ class Model:
             room_bytes = 3 * len(self.new) + RECORD_HEADER_BYTES * len(self.chunks)
         return bytearray(b"\xa5" * (least_bytes(self.layout) + room_bytes))
 
-    def write(self, memory: Buffer) -> PatchWriter:
-        writer = PatchWriter(memory, self.layout)
+    def write(self, memory: Buffer, record_limit_bytes: int = 4 * CHUNK_BYTES) -> PatchWriter:
+        writer = PatchWriter(memory, self.layout, record_limit_bytes)
         proved = writer.prove(self.chunks, self.links, self.places(self.base))
         self.assert_proves(proved)
         writer.publish(self.chunks, proved)
@@ -230,6 +230,19 @@ def test_what_does_not_fit_is_still_proved_and_can_be_decoded_in_place(room_byte
         own = part_of(out, rows)
         decode_rows([part_of(model.links[0], rows)], own, own, model.layout.chunk_dtypes[rows])
     assert buffer == model.new
+
+
+def test_a_dense_chunk_leaves_its_room_to_sparse_chunks_and_small_tensors() -> None:
+    dense, small = trained(CHUNK_BYTES // 2, rate=1e-2), trained(1000, rate=1e-2)
+    model = Model("BF16", dense, trained(CHUNK_BYTES // 2), small)
+    writer = PatchWriter(model.memory(), model.layout)
+    proved = writer.prove(model.chunks, model.links, model.places(model.base))
+    model.assert_proves(proved)
+    writer.publish(model.chunks, proved)
+    assert writer.left_out().tolist() == [0]
+    assert writer.used_bytes < CHUNK_BYTES // 4
+    model.assert_lists(writer, 1)
+    model.assert_lists(writer, 2)
 
 
 def test_a_chunk_without_a_base_is_proved_and_left_out() -> None:

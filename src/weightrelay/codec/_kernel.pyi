@@ -39,6 +39,7 @@ def run_table(
     labels: bytes = ...,
     patch: memoryview = ...,
     used_bytes: memoryview = ...,
+    record_limit_bytes: int = ...,
     /,
 ) -> bytes:
     """Fills `results`, and returns the codings that it made, end to end. A column is its buffers,

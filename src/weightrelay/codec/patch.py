@@ -29,7 +29,7 @@ from weightrelay.codec import _kernel, tables
 from weightrelay.codec.planes import scratch
 from weightrelay.codec.tables import ABSENT, LEFT_OUT, NO_CHANGES, Buffer, ByteRows, Places, Proved
 from weightrelay.errors import Corrupt
-from weightrelay.weights.layout import Column, Layout, as_column
+from weightrelay.weights.layout import CHUNK_BYTES, Column, Layout, as_column
 
 _MAGIC = b"WRPATCH1"
 _HEADER = struct.Struct("<8s32sQ")
@@ -138,15 +138,21 @@ class Patch:
 class PatchWriter(Patch):
     """Fills a patch, from any number of threads. The patch never grows beyond its memory."""
 
-    def __init__(self, memory: Buffer, layout: Layout) -> None:
-        """Begins an empty patch over whatever `memory` holds. No other writer may still use it."""
+    def __init__(
+        self, memory: Buffer, layout: Layout, record_limit_bytes: int = CHUNK_BYTES
+    ) -> None:
+        """Begins an empty patch over whatever `memory` holds. No other writer may still use it.
+
+        A chunk whose record would pass the limit is left out, so that a few dense tensors don't
+        take the room of many sparse ones. By default that is a BF16 chunk with 40% changed.
+        """
         view, start = _bytes_of(memory), least_bytes(layout)
         if len(view) < start:
             raise ValueError(f"a patch of this layout needs at least {start} bytes")
         np.frombuffer(view, np.int64, layout.chunk_count, _HEADER.size)[:] = _PENDING
         _HEADER.pack_into(view, 0, _MAGIC, _hash_of(layout), secrets.randbits(_IDENTITY_BITS))
         super().__init__(view, layout)
-        self._space = tables.RecordSpace(view, np.array([start], np.int64))
+        self._space = tables.RecordSpace(view, np.array([start], np.int64), record_limit_bytes)
 
     @property
     def used_bytes(self) -> int:

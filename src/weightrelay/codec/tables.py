@@ -78,6 +78,7 @@ class RecordSpace(NamedTuple):
 
     memory: memoryview
     used_bytes: Sizes  # one number, above zero, which the kernel raises atomically
+    record_limit_bytes: int  # for any one record
 
 
 class Coded(NamedTuple):
@@ -138,9 +139,8 @@ def prove_rows(
     """
     shapes = Places([_ANY_CHUNK], np.zeros(len(sizes), np.int64), sizes)
     columns = [shapes, base or _absent(shapes), *links]
-    _, made = _run(
-        _Verb.PROVE, columns, dtypes, _packed(labels), space.memory, space.used_bytes.data
-    )
+    room = space.memory, space.used_bytes.data, space.record_limit_bytes
+    _, made = _run(_Verb.PROVE, columns, dtypes, _packed(labels), *room)
     return Proved(*(made[field].copy() for field in ("is_ok", "hash", "check", "record_start")))
 
 

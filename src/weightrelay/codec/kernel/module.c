@@ -112,6 +112,7 @@ typedef struct {
     size_t body_bytes, room_bytes;
     Py_buffer labels;      /* of each row's record, for PROVE and APPLY */
     Py_buffer patch, used; /* for PROVE: where records go, and how many bytes of that are taken */
+    size_t record_limit_bytes;
 } Table;
 
 static size_t size_of(Reader place) { return place.at ? place.end - place.at : 0; }
@@ -237,8 +238,9 @@ static int64_t keep_record(Table *table, const Collector *collector) {
 
 static void prove_row(Table *table, size_t i, const Chunk *chunk, Result *result) {
     uint64_t used = __atomic_load_n((uint64_t *)table->used.buf, __ATOMIC_RELAXED);
+    size_t left = left_of(&table->patch, used), limit = table->record_limit_bytes;
     Collector collector = {.element_bytes = element_bytes(table, i),
-                           .limit_bytes = left_of(&table->patch, used),
+                           .limit_bytes = left < limit ? left : limit,
                            .label = label_of(table, i)};
     size_t link_count = table->column_count - 2;
     result->is_ok = prove_chunk(chunk, table->row + 2, link_count, &collector, &result->digest);
@@ -335,8 +337,9 @@ static PyObject *run_table(PyObject *Py_UNUSED(module), PyObject *args) {
     unsigned char verb;
     PyObject *columns, *widths, *body = NULL;
     Py_buffer results, scratch, labels = {0}, patch = {0}, used = {0};
-    if (!PyArg_ParseTuple(args, "bO!Sw*w*|y*w*w*", &verb, &PyTuple_Type, &columns, &widths, &results,
-                          &scratch, &labels, &patch, &used))
+    Py_ssize_t record_limit_bytes = 0;
+    if (!PyArg_ParseTuple(args, "bO!Sw*w*|y*w*w*n", &verb, &PyTuple_Type, &columns, &widths,
+                          &results, &scratch, &labels, &patch, &used, &record_limit_bytes))
         return NULL;
     Table table = {.verb = verb,
                    .row_count = results.len / sizeof(Result),
@@ -345,7 +348,8 @@ static PyObject *run_table(PyObject *Py_UNUSED(module), PyObject *args) {
                    .scratch = scratch.buf,
                    .labels = labels,
                    .patch = patch,
-                   .used = used};
+                   .used = used,
+                   .record_limit_bytes = record_limit_bytes};
     if (is_scratch(&scratch) && open_table(&table, columns, PyBytes_Size(widths)))
         body = run_rows(&table, results.buf);
     close_table(&table), PyBuffer_Release(&results), PyBuffer_Release(&scratch);
