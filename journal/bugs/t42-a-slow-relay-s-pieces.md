@@ -49,3 +49,6 @@ The simulated NIC of 0.8 had passed only by its seed: 7 of 9 seeds took 32 to 35
 
 **Still open.** A relay that *receives* at a crawl is not found slow, since it has nothing to send. Its connections back off, it takes its sibling for dead, and each store that it tries sends a burst that its NIC drops.
 On real processes that broke B13 in one run of two, with 1.2 and 1.3 copies. `test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link` makes the backoff certain, and replaces that script. No fix was tried.
+
+That test once passed by chance, after the log's messages had changed and so had the simulated schedule. Seeds 1 to 8 wasted 2.5 to 6.6 s at cd62d906, and 1.3 to 5.5 s afterwards, where 3 are allowed.
+The bug showed in six and in five of them. The test now requires the same limit of all eight.

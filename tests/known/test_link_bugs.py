@@ -24,7 +24,7 @@ from weightrelay.protocol.announcements import Announcement, Stalled
 from weightrelay.relay.node import Relay
 
 
-def _wasted_s_beside_a_crawling_relay() -> float:
+def _wasted_s_beside_a_crawling_relay(seed: int) -> float:
     """Its NIC's queue overflows, and TCP backs off on the connection that brings it its sibling's
     pieces and heartbeats. The sibling still hears it, and so sends no notes."""
     backed_off = set[Socket]()
@@ -34,7 +34,7 @@ def _wasted_s_beside_a_crawling_relay() -> float:
             backed_off.add(end)
         return [] if end in backed_off else [message]
 
-    with _started() as fleet:
+    with _started(seed=seed) as fleet:
         fleet.lie = hold_up
         for _ in range(6):
             fleet.publish(3 * _USUAL)
@@ -46,8 +46,10 @@ def _wasted_s_beside_a_crawling_relay() -> float:
 
 @pytest.mark.xfail(strict=True, raises=BugShows, reason="T14: it takes its sibling for dead")
 def test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link() -> None:
-    if (wasted_s := _apart(_wasted_s_beside_a_crawling_relay)) > _LOST_S:
-        raise BugShows(f"it wasted {wasted_s:.1f} s")
+    """About two schedules in three show it, and any change to the nodes alters which ones."""
+    for seed in range(1, 9):
+        if (wasted_s := _apart(_wasted_s_beside_a_crawling_relay, seed)) > _LOST_S:
+            raise BugShows(f"it wasted {wasted_s:.1f} s with seed {seed}")
 
 
 def _wasted_s_for_new_workers_of_parted_relays() -> float:

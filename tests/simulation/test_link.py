@@ -140,7 +140,7 @@ class Linked(Crowd):
 
 
 @contextlib.contextmanager
-def _started(shape: Shape = _SHAPE, range_tensors: int = 2) -> Iterator[Linked]:
+def _started(shape: Shape = _SHAPE, range_tensors: int = 2, seed: int = 1) -> Iterator[Linked]:
     send = Socket.send
 
     async def send_at_the_link_s_pace(end: Socket, batch: Any) -> None:
@@ -158,7 +158,7 @@ def _started(shape: Shape = _SHAPE, range_tensors: int = 2) -> Iterator[Linked]:
         await send(end, batch)
 
     with (
-        Linked.running(world := World(1), shape) as fleet,
+        Linked.running(world := World(seed), shape) as fleet,
         patch.object(Socket, "send", send_at_the_link_s_pace),
         patch("weightrelay.codec.placement._LEAST_RANGE_BYTES", 2 * range_tensors * _ELEMENTS),
         patch("weightrelay.codec.placement.MAX_SPAN_CHUNKS", range_tensors),
