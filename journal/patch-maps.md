@@ -37,7 +37,7 @@ A change that the sender neither sent nor counted shows only in `compare`, which
 
 ## Exactness
 
-Each model took 20 uneven patches of about 3%, and was compared with an engine that started on the result. The models are random, of 2 to 10 MB.
+Each model took 20 uneven patches of about 3%, and was compared with an engine that started on the result. The models are random, and of a few megabytes.
 
 | Loader | Models | Reloaded | Bits and logprobs |
 |---|---|---|---|
@@ -46,22 +46,34 @@ Each model took 20 uneven patches of about 3%, and was compared with an engine t
 | the same, outside CI | DeepSeek-V3, gpt-oss | nothing | equal |
 | the same, outside CI | Falcon-H1 | the layers with `A` | equal |
 | vLLM with AMX's tiles, outside CI | Qwen2 | nothing | equal |
+| vLLM on two ranks, outside CI | Qwen3-MoE | nothing | equal |
+| vLLM with FP8 in blocks and AMX, once, by a script that is not kept | tied Qwen3, with changed scales | nothing | equal |
 | vLLM with oneDNN's packing | Qwen2, and Qwen3 with only its tied head packed | | The trial fails, as it must. |
 
-FP8, padding, eight shards and storages that need 64-bit indices have run only in made-up loaders.
+The other cases of `tests/engines/vllm_patches.py` run as its first lines say. Eight shards, stages and storages that need 64-bit indices have run only in made-up loaders.
 
 ## Speed
 
-`.venv-engines/bin/python -m benchmarks.patches --threads 1 --repeats 2` gave these processor seconds for 1.59 GB, on a very busy Xeon VM. The experts' shares of the changes follow Zipf's law, and every byte was compared.
+These are medians of three from `.venv-engines/bin/python -m benchmarks.patches`, for a checkpoint of 1.59 GB on four cores of a busy Xeon VM. Each cell has the seconds at 1% and at 3%.
+The experts' shares of the changes follow Zipf's law, and every byte was compared. No run was more than a quarter slower than its median.
 
-| | 1% | 3% |
-|---|---|---|
-| Staging | 0.39 | 0.84 |
-| Exchange | 0.27 | 0.56 |
-| Check of all memory | 0.34 | 0.34 |
-| A bare copy | 0.39 | 0.39 |
+| | One thread | Four threads | One thread, as the first of eight ranks |
+|---|---|---|---|
+| Staging | 0.34, 0.75 | 0.37, 0.70 | 0.22, 0.34 |
+| Exchange | 0.23, 0.49 | 0.09, 0.21 | 0.03, 0.06 |
+| Check of all memory | 0.47, 0.46 | 0.13, 0.14 | 0.06, 0.05 |
+| A bare copy | 0.36 | 0.12 | 0.06 |
+| Learning, once | 14.6 | 7.5 | 4.8 |
 
-Learning took 16 processor seconds.
+**Both targets are missed on a CPU.**
+
+- The pause at 3% is 0.35 s on four threads, against a target of 0.15 s and the spike's 0.10 s in C on five. The check reads memory twice, at about 7 GB/s a thread. The exchange takes 21 ns a change, and should be bound by memory's latency.
+- Staging takes 32 ns a change, where the spike took about 9 core-nanoseconds. Its roofline is the 12 bytes that it reads and the 6 that it writes, or about 2 ns. It is about 20 passes of torch, of which the prediction of the checksum is 10 to 14 ns.
+  More threads don't shorten it, probably because each pass is too short to be worth giving up Python's lock for.
+
+Passes of torch can't come near that roofline. A CPU needs one fused kernel in C for each of staging, the exchange and the check, behind the same `Block`.
+On a GPU the host does only the validation, the selection and the upload, and the rest are kernels over a million changes each. That is untimed. The host's part took about 9 ns for each of the *model's* changes on each of eight ranks, which projects to 19 s at 140 GB and 3%.
+So the worker should send each rank only its own boxes, or the ranks should take the positions in 32 bits and trust their order.
 
 ## What failed, and wrong guesses
 
@@ -70,6 +82,8 @@ Learning took 16 processor seconds.
 - **Smaller blocks, to stay in the cache.** Blocks of 8,192 and 16,384 changes staged in 44 and 36 ns a change, against 31 ns. Blocks of 131,072 took 28 ns, but would use OpenMP. The exchange took about 21 ns with any.
 - **Summing a tile of 1 MiB for each thread at a time,** so that the check reads memory once. On one thread it took 0.21 processor seconds a GB against 0.28. On four busy threads, 0.42 GB took 1.9 to 4.8 s against 0.14 to 0.58 s, because every tile waits for all threads. The scrub shares these sums, so this was taken out again.
 - **Narrower arithmetic in the prediction.** Timings of single operations promised 4 ns a change. Together they gave nothing that the noise let us see.
+- **Selecting a sharded rank's changes on the host, by searching for each row's bounds,** was kept. It took staging for one of eight ranks from 17 to 20 ns for each of the model's changes to 14 to 16, and it uploads an eighth as much.
+- **Predicting the checksum outside the storage's lock** left staging on four threads at 0.74 s, against 0.70 s. **Summing columns in groups of 256 rows** was 1.4 times as fast alone, and no faster in the benchmark. Neither was kept.
 - **We expected packed weights to fall back.** With AMX they didn't: vLLM tiles small matrices into ordinary tensors, and the tables fitted the tiles. The test now forces oneDNN.
 - **oneDNN's handles count as derived,** since each load gives them another address. That refuses the patcher for the right cause by luck, so only the trial can be relied on.
 - **An anchor can miss.** Sixteen anchors reach any eighth of a matrix. A thinner share may get none, and then its storage is derived, which is slow but right.
