@@ -1,0 +1,106 @@
+# Packs
+
+## The problem
+
+A server spends about a millisecond of Python on a piece, whatever its size. A delta of 1 TB has 24,612 pieces of 440 kB, and the link leaves 0.37 ms for each.
+At 141 GB [the five servers were the bottleneck](where-the-time-goes.md), and a store spent 16 processor seconds on a delta. Pieces can't simply grow, since a host of a replica must fetch at most 1.2 times its part.
+So a piece stays what a host selects, and a *pack* becomes what a server handles.
+
+These spikes on cd62d906 decided that. Each is 4,096 pieces of 440 kB into one real store on 4 busy cores, twice.
+
+| | Seconds | The loop, ms a piece | All threads, ms a piece | 1 TB (projected), s |
+|---|---|---|---|---|
+| A message and a file for each piece | 6.5, 6.6 | 1.13 | 2.6 | 39 |
+| Only a segment file | 4.5, 5.0 | 0.61 | 2.0 | 28 |
+| Only 16 pieces in a message and a handover | 4.3, 4.4 | 0.12 | 2.2 | 26 |
+| 16, with one signature | 3.9, 4.0 | 0.11 | 2.0 | 24 |
+| 16, with one direct write and sync to a segment | 2.1, 2.3 | 0.06 | 0.9 | 13 |
+| 16, with both | 1.9, 2.1 | 0.06 | 0.7 | 12 |
+
+One signature gains only a tenth, and a host could then no longer check one piece alone, so pieces keep theirs. Relays need packs even more than stores do.
+Two took 3.6 to 4.0 s for 1,824 such pieces at 5 Gbit/s, 2.3 to 2.6 s when they served from memory, and 1.64 s when the same bytes also came in pieces of 7 MB.
+
+## The design of the whole
+
+**Format.** A pack is an index, which lists the position and size of some pieces of one series, and a body, which is those pieces end to end. It has at most 32 pieces and 8 MiB. A longer piece or a manifest is a pack by itself.
+The index is not signed and need not be: each piece says what it is under the trainer's signature, so a false index can only fail a check. Any subset of a pack is therefore a pack too.
+
+**Name.** A stored pack is named by its attempt and its first piece. No manifest, seal or log refers to a pack, so those formats don't change, and two nodes may hold the same pieces in different packs.
+Everything that must be right is still said of pieces: what is held, announced, missing, damaged or garbage.
+
+**Closing.** A pack closes when it is full, or 2 ms after its first piece. While four of a rank's packs are unconfirmed, the next stays open until it is full or one of them is confirmed, as in a group commit.
+A timer alone would not do: at 141 GB a rank makes a piece every 20 ms, so any timer short enough for a small model would send each piece alone, just when the stores are behind.
+
+**One bulk protocol.** A subscription's request and reply each name a bitmap of pieces where they now name one. A reply is a pack. An upload is the same reply in the other direction, after the store has said that it has room,
+and a read by `export` or a resuming trainer is the same request without a subscription. `storage/requests.py` and `storage/items.py` then go.
+
+**Announcement and the link.** Announcements stay bitmaps of pieces, and change once for each pack. Standing requests now deal pieces among stores and relays by their index, which would split every pack six ways.
+They must deal whole packs, by the `turn` of the first piece. The three stores agree on that, since the trainer sent them the same packs. A relay asks for whatever is overdue by bitmap, so a store that holds other packs costs time and nothing else.
+The scheduler counts one request for each pack, and its deadlines go by bytes.
+
+**From a relay to a host.** A relay checks a pack in one job, keeps its one buffer in memory, and forwards that buffer to the other relay. For a host it intersects the pack with the host's bitmap, and sends those views in one message, with one gathered write.
+A rank's pack holds neighbouring experts of one layer, so a host gets long runs or nothing. The host still receives only pieces that touch its part.
+
+| | How it fits |
+|---|---|
+| Power cuts | A pack is written under a temporary name, fsynced and renamed. The commit syncs its folder, as it does today. |
+| Rot | Each piece is checked against its own checksum, so a bad sector costs one piece. A marker sets that piece aside, and the rest of the pack still counts. |
+| Repair | A store asks for a bitmap of what it lacks, and stores each reply as a new pack. A piece that comes alone is a file, and hides the packed copy. With no room it is written over the damaged bytes. |
+| Room | A pack's room is claimed whole before the write, and counted as its file's size. Garbage goes an attempt at a time, so no pack is ever partly garbage. |
+| Compaction | A compacted piece has about 11 MB, and so stays a file of its own, with its reservations unchanged. It reads packed deltas through the same reader as everything else. |
+| The bucket | A pack is one object, uploaded by the store whose turn it is, and a piece is a ranged read. The indexes are cached, since a listing no longer shows the pieces. |
+| Earlier releases | Their files `pN` and `kN` are packs of one piece with no index. They are read in place, with no migration. |
+
+## The steps
+
+Each can land alone.
+
+1. The publisher uploads packs, and a store checks and keeps each in one job. This is built, in [a patch](../benchmarks/alternatives/pack_uploads.patch), and [not yet in the package](#why-step-1-is-not-in-the-package-yet).
+2. A store keeps a pack as one file. [A second patch](../benchmarks/alternatives/pack_files.patch) has [most of it](#what-step-2-still-lacks).
+3. A reply of the subscription protocol is a pack, and the fetcher hands it to one thread. This serves repair and a relay's copy to the other relay first.
+4. Standing requests deal whole packs, so that they cross the link whole.
+5. The pump sends several views as one body, and a relay sends a host its own pieces of a pack. The same call spares the publisher its copy.
+6. Relays write packs behind, in step 2's files.
+7. The bucket stores packs.
+8. Uploads and single reads move to the subscription's messages, and the second protocol is deleted.
+
+## What steps 1 and 2 gained
+
+`python -m benchmarks.intake --size 0.6GB --piece 440kB`, twice each, with every byte compared. The sender and two stores shared 4 cores and one disk of **a busy machine** (load 120 to 140), so trust the processor seconds.
+The first row sends 16 pieces at once, as the publisher did, and the others 128, as it would at 1 TB. "s/GB" is one store's processor seconds.
+
+| | 440 kB: seconds | s/GB | Its loop's | 1.4 MB: seconds | s/GB | Its loop's |
+|---|---|---|---|---|---|---|
+| A message and a file for each piece | 3.55, 3.25 | 6.7, 6.6 | 2.83, 2.77 | 1.86, 2.22 | 3.5, 3.9 | 0.70, 0.84 |
+| Step 1: packs, and a file for each piece | 2.55, 2.33 | 4.1, 3.7 | 0.26, 0.22 | 1.84, 2.25 | 2.8, 3.4 | 0.25, 0.31 |
+| **A file for each pack** | 1.85, 1.68 | **2.8, 2.5** | 0.23, 0.22 | 1.64, 2.02 | **2.4, 2.8** | 0.22, 0.27 |
+| A segment file for each version | 1.86, 1.85 | 2.8, 2.6 | 0.22, 0.21 | 1.73, 1.87 | 2.4, 2.8 | 0.23, 0.26 |
+| A file for each pack, with `O_DIRECT` | 2.40, 2.35 | 2.7, 2.7 | 0.24, 0.23 | 1.87, 1.99 | 2.2, 2.4 | 0.22, 0.26 |
+| A segment, with `O_DIRECT` | 2.19, 2.24 | 2.6, 2.7 | 0.22, 0.27 | 1.61, 2.12 | 2.1, 2.1 | 0.22 (first run) |
+| Step 2 as built, once | 2.09 | 2.8 | 0.26 | 1.47 | 2.3 | 0.23 |
+
+**A file for each pack wins.** A segment is no quicker, and would need recovery of a torn tail, preallocation in the count of room, and a second way to survive a rotten folder.
+The four middle rows only write, by [a spike](../benchmarks/alternatives/pack_layouts.patch) on top of step 1. Their direct writes first copy the pack to aligned memory, which the earlier spike's patched pump did not need.
+We had expected direct writes to halve the cost, as they did there. Here they gained a tenth at most, so they are left out.
+
+Step 1 starts the writing of all of a pack's files with `sync_file_range` before it fsyncs any. In one run that took 3.9 s/GB against 4.5 without.
+At step 2's rate a store would spend about 29 processor seconds on a delta of 1 TB, 2.5 of them on its loop, against 72 and 30 (projected).
+The closing rule was not compared with a plain timer, and no fleet was timed.
+
+## Why step 1 is not in the package yet
+
+Packs change how many jobs the simulation's threads get, and so every later draw of its one random stream. Of its 412 tests, about 180 were run on this step, and three of those failed.
+
+- `test_a_node_that_fails_as_a_publish_begins_costs_two_seconds_at_most` took 2.51 s where 2.5 are allowed, with a frozen store. A relay's allowance for a router's queue follows the median of 16 replies, and most of those dated from when the link was slow.
+  The patch also limits it by the longest of the last four. Over 13 seeds the worst lag then fell from 2.51 s to 1.98 s, and that test passes. Without packs the worst of 12 seeds was 1.76 s.
+  Part of the remaining difference may be that the lag counts from the return of `publish`, which came 0.4 s sooner in the one run that we traced.
+- `test_a_new_worker_finishes_its_copy_while_a_long_version_crosses[True]` and `test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly` still fail, and we have not traced them.
+  Both also fail without packs under most other seeds, so they probably show faults that the present seed hides. Those must be fixed first. Tuning the 2 ms until the tests pass would only choose another seed.
+
+## What step 2 still lacks
+
+It has its reader, the count of room, scrubbing, repair with and without room, and the recovery of pieces behind a rotten header. Their unit tests pass, as does one of power cuts.
+
+- About a hundred places in the tests and benchmarks damage, delete or count files named `pN`, the simulation's count of durable copies among them. They must learn of packs without becoming weaker, and none has been run.
+- The pieces of a pack whose header gives a read error at the start are reported as missing. They should be unreadable, as a single file is, since "missing" from every store ends a chain.
+- Every packed piece has an entry in memory, which at 1 TB and 40 versions would be about a million.
