@@ -62,8 +62,21 @@ At a version every 90 s, that is about 25 MB of links a year on each store.
 - `tests/store/test_forks.py` has the two cases that were expected to fail, and the damaged mark and the lost keep from the list of five.
 - `tests/simulation/test_branches.py` and `tests/cluster/test_set_aside.py` run the real stores and commands.
 
+## What an independent test then broke
+
+It ran real stores on old copies, and found five faults. In four of them, a number or a guess still stood in for the proof or came before it.
+
+| Fault | The wrong guess | The fix |
+|---|---|---|
+| A store deleted a version that was kept, let go, backed up and kept again. | The same head and keeps mean the same place. But the first keep's link had that place too, and the backup had that link. The model shared the guess, as it counted any letting go, however early. | A place also covers the number of changes to the keeps. So a matching link is either the store's own, or comes after the fork, and then an operator let the version go on that branch. A restore now carries that number over. |
+| One store signed reads on the word of two that refused its branch. | Numbers are enough to check a second store's mark. | A second opinion counts only from the same branch. An empty store makes the same proof for both other marks. |
+| A plain `restore` passed over a version that two stores had confirmed. | A branch of one commit was never confirmed. | That is believed only if two machines that remember the log lack the commit. |
+| A store on a branch with more keeps or fences was not set aside, failed publishes and couldn't rejoin. | It does no harm to compare numbers first. But they called every such branch a log that had gone back, for which one store's word is enough. | `Ancestors.check` is the one rule for all callers. A log has gone back only if the mark descends from it, and after a merge the mark's numbers are ignored. Raising the log's numbers in the merge was ruled out, as a new fence would stop the trainer. |
+| `restore` took a lagging store for another log, and a store that had missed the upgrade and a restore stayed out. | Each caller can have its own sources of proof. `restore` lacked the bucket's links, and the stores lacked the manifests. | Both have both. The manifests also stand in for lost links, if the log has all of the store's keeps. |
+
 ## What is left
 
 - A store that alone saw the commit of a keyframe, and was silent during a restore that passed over that keyframe, stays out until `branches --rejoin`. It used to delete that commit.
-- A store that was down from before a restore until after the upgrade to this format can't prove its head, and also needs `--rejoin`.
+- A store that was down from before a restore until after the upgrade to this format can't prove its head once the manifests between have been released, and also needs `--rejoin`.
+- `restore --accept-loss` goes on from the highest head, even if two stores have another branch. That branch is set aside.
 - Workers and relays hold no links, and still judge a log by its numbers and origin. They delete nothing that can't be fetched again.

@@ -18,8 +18,9 @@ from unittest.mock import AsyncMock, Mock, patch
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Missing, Unavailable
+from weightrelay.errors import BadLog, Missing, OtherLog, Unavailable
 from weightrelay.log.ancestors import Ancestors, Source
+from weightrelay.operations.branches import _needs_merging
 from weightrelay.operations.restore import _merged_places, _set_aside
 from weightrelay.operations.restore_plan import _find_forks
 from weightrelay.operations.restore_survey import Survey
@@ -27,14 +28,15 @@ from weightrelay.protocol import ancestry
 from weightrelay.protocol.committing import commit, take_fence
 from weightrelay.protocol.compacting import expire_ended_chains
 from weightrelay.protocol.keeps import add_keep, remove_keep
-from weightrelay.protocol.log import Branch, Chain, Link, LogState, check_follows
+from weightrelay.protocol.log import Branch, Chain, Link, LogState
 from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.messages import Inventory
 from weightrelay.protocol.restoring import begin_restore, finish_restore
 from weightrelay.protocol.retention import is_garbage
 
 _EMPTY, _NO_OLD_COMMITS = LogState("test"), AsyncMock(return_value=False)
 # What a state descends from: an earlier state, a commit, a keep that was let go, or a release.
-Event = tuple[str, LogState | Entry | Branch]
+Event = tuple[str, LogState | Entry | Branch | tuple[int, Entry]]
 
 
 @dataclass
@@ -76,7 +78,8 @@ class _Model:
         """The versions that `mark` has or keeps, and of which `state` has never known that."""
         past, kept = self.past[state], {it.head for it in state.keeps}
         lost = {it for it in self.versions(mark) if ("commit", it) not in past}
-        let_go = {it for kind, it in past if kind == "let go"}
+        # A version that was let go before the mark's keep of it has been kept again since.
+        let_go = {it[1] for kind, it in past - self.past[mark] if isinstance(it, tuple)}
         return lost | ({it.head for it in mark.keeps} - kept - let_go)
 
     def is_released(self, version: Entry, state: LogState) -> bool:
@@ -95,11 +98,12 @@ class _Model:
         if (state := self.etcd.state) is (mark := store.state):
             return True
         try:
-            check_follows(state, mark)
-        except BadLog:
-            return False
-        if not await self.ancestors().descends(state, mark):
+            await self.ancestors().check(state, mark)
+        except BadLog as error:
             assert self.has_lost_links or ("state", mark) not in self.past[state], "it is stuck"
+            if not isinstance(error, OtherLog) and state.head and mark.head:
+                # This refusal stops every publish, so it is only for a log that has gone back.
+                assert ("commit", state.head) in self.past[mark], "a fork is not set aside"
             self.counts["refusals"] += 1
             return False
         store.orphans |= self.left_behind(mark, state)
@@ -158,24 +162,43 @@ class _Model:
     async def keep(self) -> None:
         if await self.has_quorum() and (state := self.etcd.state).head:
             if state.keeps and self.rng.random() < 0.4:
-                gone = self.rng.choice(state.keeps).head
-                self.change(partial(remove_keep, version=gone.version), ("let go", gone))
+                self.let_go(self.rng.choice(state.keeps).head)
             else:
                 keep = Chain(state.keyframes, state.head)
                 self.change(partial(add_keep, keep=keep))
             await self.follows(self.stores[self.rng.choice(self.up)])
 
+    def let_go(self, kept: Entry) -> None:
+        event = "let go", (self.rng.getrandbits(60), kept)
+        self.change(partial(remove_keep, version=kept.version), event)
+
+    async def keep_and_let_go(self) -> None:
+        if await self.has_quorum() and (state := self.etcd.state).head:
+            self.change(partial(add_keep, keep=Chain(state.keyframes, state.head)))
+            self.let_go(state.head)
+            await self.has_quorum()
+
     async def restore(self) -> None:
         marks = [self.stores[it].state for it in self.up]
-        survey, stores = Survey(Mock(), marks), Mock(link_sources=lambda but: self.sources()[1:])
+        survey, stores = Survey(Mock(), marks), Mock(link_sources=lambda **_: self.sources()[1:])
         if len(marks) < 2 or not survey.last.head:
             return
+        for index, mark in zip(self.up, marks, strict=True):
+            inventory = Mock(Inventory, seen=mark, caught_up=True, marked_origin=None)
+            survey.inventories[Mock(failure_domain=index)] = inventory
         try:
-            await _find_forks(Mock(), stores, survey, accept_loss=self.rng.random() < 0.7)
+            accept_loss = self.rng.random() < 0.7
+            with patch("weightrelay.storage.descent.is_in_a_chain", _NO_OLD_COMMITS):
+                await _find_forks(Mock(), stores, survey, accept_loss)
         except Unavailable:
             self.counts["refused restores"] += 1
             return
         last, old, token = survey.last, self.etcd.state, self.rng.getrandbits(60)
+        heads = Counter(it.state.head for it in self.stores if it.state.head)
+        for head in (it for it, stores in heads.items() if stores >= 2 and not accept_loss):
+            if any(it.head == head for it in marks):
+                pasts = (self.past[it] for it in marks if it.links == last.links)
+                assert ("commit", head) in next(pasts), "a confirmed version is passed over"
         fence = max(it.fence for it in marks)
         begun = begin_restore(old, token, fence, fence, 1.0)
         entry = self.upload(max(it.version for it in [old, *marks]) + 1, begun.fence, last.head)
@@ -194,12 +217,13 @@ class _Model:
         self.counts["restores"] += 1
 
     async def rejoin(self) -> None:
-        mark = self.stores[self.rng.choice(self.up)].state
-        if await self.has_quorum() and not await self.ancestors().descends(self.etcd.state, mark):
-            with suppress(BadLog):
-                check_follows(self.etcd.state, mark)
-                shared = await self.ancestors().shared_version(self.etcd.state, mark)
+        mark = (store := self.stores[self.rng.choice(self.up)]).state
+        with suppress(BadLog):
+            ancestors, state = self.ancestors(), self.etcd.state
+            if await self.has_quorum() and await _needs_merging(ancestors, state, mark):
+                shared = await ancestors.shared_version(state, mark)
                 self.change(partial(ancestry.merge, mark=mark, shared_version=shared))
+                assert await self.follows(store), "it is left out after a rejoin"
                 self.counts["rejoins"] += 1
 
     async def release(self) -> None:
@@ -252,7 +276,7 @@ class _Model:
 
     async def play(self, steps: int, *, is_sound: bool) -> None:
         usual = [*[self.publish] * 4, self.stop_or_start, self.stop_or_start, self.restore]
-        usual += [self.keep, self.lose_the_history, self.lose_the_log]
+        usual += [self.keep, self.keep_and_let_go, self.lose_the_history, self.lose_the_log]
         rare = [self.back_up, self.put_back, *[self.run_on_an_old_copy] * 2, self.empty_a_store]
         rare += [self.rejoin, self.rejoin, self.release]
         for _ in range(steps):

@@ -1,10 +1,12 @@
 """A store follows only a log that provably descends from its mark."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -13,15 +15,20 @@ from tests.protocol.test_log import entry, log_of
 from tests.store.branching import Branches
 from tests.store.test_other_logs import save_mark
 from weightrelay.config import Settings
-from weightrelay.errors import OtherLog, Unavailable
+from weightrelay.errors import Missing, OtherLog, Unavailable
 from weightrelay.log.ancestors import Source
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.link_files import LinkFiles
+from weightrelay.protocol import messages
 from weightrelay.protocol.ancestry import RECENT_LINKS, SEGMENT_LINKS, merge, release_branch
+from weightrelay.protocol.keeps import remove_keep
 from weightrelay.protocol.log import Link, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark
 from weightrelay.protocol.retention import is_garbage
+from weightrelay.storage.descent import ancestors_at
+from weightrelay.storage.stores import Stores
+from weightrelay.store.descent import Descent
 from weightrelay.store.reader import Reader
 
 
@@ -44,6 +51,7 @@ class _Scene(Branches):
             doubt=lambda: None,
             links=self.in_etcd,
             committed=AsyncMock(side_effect=self.history.get),
+            supply=SimpleNamespace(manifest=AsyncMock(side_effect=Missing("no manifest"))),
             link_sources=lambda but: [self.in_a_store],
             marks_in_reach=AsyncMock(return_value=[Mark("other", state, caught_up=True)]),
             all_marks=AsyncMock(return_value=[Mark("other", state, caught_up=True)]),
@@ -74,6 +82,13 @@ async def _silent(_: int) -> list[Link]:
     raise Unavailable("no answer in time")
 
 
+def _stores(ask: Callable[..., Awaitable[bytes]]) -> Stores:
+    """Returns the real client of two other stores, which answer through `ask`."""
+    cluster = Mock(cluster="test", settings=Settings())
+    cluster.stores = [Mock(address="second"), Mock(address="third")]
+    return Stores(cluster, MagicMock(cluster=cluster, ask=ask, is_suspect=lambda _: False))
+
+
 @pytest.fixture
 def scene(tmp_path: Path) -> _Scene:
     return _Scene(tmp_path)
@@ -102,6 +117,87 @@ def test_it_refuses_a_log_that_lacks_only_a_keep(scene: _Scene) -> None:
     restored = scene.restore(scene.real, 8)
     assert scene.head_after(restored, scene.keep_the_head(scene.real)) == 4
     assert [(it.first, it.last) for it in scene.last_reader.descent.set_aside] == [(4, 4)]
+
+
+def test_a_keep_that_was_let_go_does_not_stand_in_for_a_later_one(scene: _Scene) -> None:
+    copy = scene.change(scene.keep_the_head(scene.real), partial(remove_keep, version=4))
+    assert scene.head_after(scene.restore(copy, 8), scene.keep_the_head(copy)) == 4
+    assert [(it.first, it.last) for it in scene.last_reader.descent.set_aside] == [(4, 4)]
+
+
+@pytest.mark.parametrize("rival_head", [4, 8])
+@pytest.mark.parametrize("change", [Branches.keep_the_head, Branches.fence])
+def test_a_branch_with_more_keeps_or_fences_is_set_aside_and_merged_like_any_other(
+    scene: _Scene, change: Callable[[Branches, LogState], LogState], rival_head: int
+) -> None:
+    own, rival = scene.real, scene.publish(scene.copy, rival_head)
+    for _ in range(12):
+        own = change(scene, own)
+    assert scene.head_after(rival, own) == 4
+    assert scene.last_reader.descent.set_aside[0].first == 3
+    scene.head_after(merged := merge(rival, own, shared_version=2))
+    assert scene.last_reader.seen == merged
+    assert scene.head_after(scene.publish(merged, 9)) == 9
+
+
+@pytest.mark.parametrize("is_third_sound", [True, False])
+def test_only_a_store_on_the_same_branch_gives_a_second_opinion(
+    scene: _Scene, is_third_sound: bool
+) -> None:
+    async def ask(address: str, *_: object, **__: object) -> bytes:
+        seen = scene.copy if address == "third" and is_third_sound else scene.real
+        return messages.encode(Mark(address, seen, caught_up=True))
+
+    async def vouch() -> LogState:
+        with patch.object(reader._stores, "second_mark", _stores(ask).second_mark, create=True):
+            return await reader.vouch()
+
+    save_mark(scene.folder, rival := scene.publish(scene.copy, 8))
+    reader = scene.reader(rival)
+    if is_third_sound:
+        assert asyncio.run(vouch()) == rival
+    else:
+        with (
+            patch("weightrelay.store.reader._SECOND_TIMEOUT_S", 0.1),
+            pytest.raises(Unavailable, match="another branch"),
+        ):
+            asyncio.run(vouch())
+
+
+def test_an_empty_store_takes_no_side_between_two_branches(scene: _Scene) -> None:
+    reader = scene.reader(scene.publish(scene.copy, 8))
+    marks = AsyncMock(return_value=[Mark("other", scene.real, caught_up=True)])
+    with patch.object(reader._stores, "all_marks", marks), pytest.raises(OtherLog):
+        asyncio.run(reader.catch_up())
+    assert not reader.has_caught_up
+
+
+def test_a_restore_gets_the_links_that_only_the_bucket_has(scene: _Scene) -> None:
+    async def ask(_: str, __: str, path: str, **___: object) -> bytes:
+        request = Mock(match_info={"segment": "0"}, query=path.partition("?")[2])
+        body = (await empty_store.get_links(request)).body
+        assert isinstance(body, bytes)
+        return body
+
+    mark = HighWaterMark("test", scene.folder, of_store=True)
+    empty_store = Descent("store", Mock(), mark, Mock(), in_bucket=[scene.links])
+    ancestors = ancestors_at(_stores(ask), Mock())
+    assert asyncio.run(ancestors.descends(scene.publish(scene.real, 30), scene.real))
+
+
+@pytest.mark.parametrize("has_links", [True, False])
+@pytest.mark.parametrize("has_a_keep", [True, False])
+def test_the_manifests_prove_a_head_that_no_link_reaches(
+    scene: _Scene, has_links: bool, has_a_keep: bool
+) -> None:
+    """The mark is from before the first link, or the links between are lost."""
+    real = scene.keep_the_head(scene.real) if has_a_keep else scene.real
+    restored = scene.restore(scene.publish(scene.real, 30), 40)
+    scene.in_etcd = scene.in_a_store = _no_links
+    manifests = AsyncMock(return_value=[Mock(entry=real.head)])
+    with patch("weightrelay.storage.descent.manifests_of", manifests):
+        head = scene.head_after(restored, real if has_links else replace(real, links=()))
+    assert head == (4 if has_a_keep else 40)
 
 
 def test_it_refuses_a_fork_though_its_mark_is_damaged(scene: _Scene) -> None:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tests.protocol.test_log import entry, log_of
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog
+from weightrelay.errors import BadLog, Missing
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol import messages
 from weightrelay.protocol.committing import take_fence
@@ -32,7 +32,8 @@ def _follow(folder: Path, state: LogState, *, of_store: bool = True) -> None:
     mark = HighWaterMark("test", folder, of_store=of_store)
     if of_store:
         log = Mock(committed=AsyncMock(side_effect=entry))
-        asyncio.run(Descent("store", log, mark, Mock()).check(state, mark.seen))
+        stores = Mock(supply=Mock(manifest=AsyncMock(side_effect=Missing("no manifest"))))
+        asyncio.run(Descent("store", log, mark, stores).check(state, mark.seen))
     mark.expect()(state)
 
 

@@ -74,8 +74,9 @@ class HighWaterMark:
             with contextlib.suppress(BadLog):
                 self._move_to(mark)
 
-    def _move_to(self, state: LogState) -> None:
-        check_follows(state, self.seen)
+    def _move_to(self, state: LogState, *, is_merged: bool = False) -> None:
+        if not is_merged:
+            check_follows(state, self.seen)
         if self._copy_path:
             self.links.note(it for it in state.links if it not in self.seen.links)
         self.seen = state
@@ -112,19 +113,24 @@ class HighWaterMark:
         ):
             raise Unavailable("this store is new, and the bucket hasn't said how far the log went")
 
-    def expect(self) -> Callable[[LogState], LogState]:
+    def expect(self) -> Callable[..., LogState]:
         """Call it as a read of the log is issued, and pass the answer through what it returns.
 
         Reads overtake each other, so each must follow only from what had been seen by its start.
+        With `is_merged`, that was another branch, whose numbers say nothing of this one.
         """
         before, mark, marked_version = self.seen, self._bucket_mark, self._marked_version
 
-        def accept(state: LogState) -> LogState:
-            check_follows(state, before)
-            check_follows(state, mark or before)
+        def accept(state: LogState, *, is_merged: bool = False) -> LogState:
+            if not is_merged:
+                check_follows(state, before)
+            if mark:
+                check_follows(state, mark)
             if state.decided_version < marked_version:
                 raise gone_backwards(state, marked_version)
-            if state.is_after(self.seen):
+            if is_merged and self.seen is before:
+                self._move_to(state, is_merged=True)
+            elif state.is_after(self.seen):
                 self._move_to(state)
             return state
 

@@ -3,21 +3,20 @@
 None of them takes the fence, so the trainer publishes on meanwhile.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from functools import partial
 
 from weightrelay.config import Cluster, find_node
-from weightrelay.errors import Corrupt, Missing, Unavailable
-from weightrelay.log.ancestors import Ancestors, Source
+from weightrelay.errors import BadLog, Missing, OtherLog
+from weightrelay.log.ancestors import Ancestors
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.ancestry import find_branch, merge, release_branch
-from weightrelay.protocol.log import Branch, LogState, another_log, check_follows
-from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.log import Branch, LogState, check_follows
 from weightrelay.runtime.retries import retry
-from weightrelay.storage.chain import Supply, manifests_of
+from weightrelay.storage.descent import ancestors_at
 from weightrelay.storage.stores import Stores
 
 
@@ -29,12 +28,9 @@ async def rejoin(cluster: Cluster, store: str) -> list[Branch]:
         stack.push_async_callback(stores.close)
         mark = (await stores.ask_mark(address)).seen
         seen = await stores.quorum_read(cluster.settings.publish_timeout_s)
-        check_follows(seen, mark)  # If the log is behind that store, only a restore can help.
-        ancestors = ancestors_at(stores.link_sources, stores.supply)
-        if await ancestors.descends(seen, mark):
+        ancestors = ancestors_at(stores, stores.supply)
+        if not await _needs_merging(ancestors, seen, mark):
             return []
-        if mark.head is None:  # Only its origin is left, so nothing says what to set aside.
-            raise another_log()
         shared = await ancestors.shared_version(seen, mark)
         change = partial(merge, mark=mark, shared_version=shared)
         state = await _change(cluster, log, stores, seen, change)
@@ -56,19 +52,22 @@ async def release(cluster: Cluster, name: str) -> Branch:
         return branch
 
 
-def ancestors_at(sources: Callable[[], Sequence[Source]], supply: Supply) -> Ancestors:
-    """Proves descent from the stores' links alone, so that it works without etcd."""
-
-    async def has_old_commit(state: LogState, entry: Entry) -> bool:
-        for chain in state.chains:
-            if chain.floor <= entry.version <= chain.head.version:
-                try:
-                    return any(it.entry == entry for it in await manifests_of(supply, chain))
-                except (Missing, Corrupt, Unavailable):
-                    break
-        return False
-
-    return Ancestors(sources, has_old_commit)
+async def _needs_merging(ancestors: Ancestors, state: LogState, mark: LogState) -> bool:
+    """Says whether the store refuses the log as another branch. Raises if a merge can't help."""
+    try:
+        await ancestors.check(state, mark)
+    except OtherLog:
+        # Of a damaged mark only the origin may be left, and then nothing says what to set aside.
+        if mark.head is None or state.is_another_log(mark):
+            raise
+        if state.version < mark.version:
+            raise BadLog(
+                f"that store has seen version {mark.version}, and the log's head is only"
+                f" {state.version}: let it rejoin once the log has reached that number, or run"
+                " `weightrelay restore`"
+            ) from None
+        return True
+    return False
 
 
 def _client(cluster: Cluster) -> Client:

@@ -6,14 +6,12 @@ seen different branches of the log, the restore goes on from the one with the hi
 
 import contextlib
 from dataclasses import replace
-from functools import partial
 
 import msgspec
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Missing, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
-from weightrelay.operations.branches import ancestors_at
 from weightrelay.operations.restore_survey import Choice, Survey, take_survey
 from weightrelay.protocol.log import (
     Keyframe,
@@ -24,6 +22,7 @@ from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.restoring import best_to_restore, last_seen
 from weightrelay.protocol.retention import is_garbage, is_superseded
 from weightrelay.storage.chain import Supply, named_manifest
+from weightrelay.storage.descent import ancestors_at
 from weightrelay.storage.stores import Stores
 
 
@@ -83,12 +82,13 @@ async def plan(
 async def _find_forks(client: Client, stores: Stores, survey: Survey, accept_loss: bool) -> None:
     """Notes the marks that are on other branches, whose versions the restore then sets aside.
 
-    A log that went back can leave one commit on a branch that was never confirmed. A longer branch,
-    or one from before another restore, was published on: then the operator has to choose.
+    A log that went back can leave one commit on a branch that was never confirmed, as two other
+    machines show by lacking it. Any other branch was or may have been published on, and then the
+    operator has to choose.
     """
     last = msgspec.structs.replace(survey.last, origin=survey.origin)
     silent = [store.name for store in survey.silences]
-    ancestors = ancestors_at(partial(stores.link_sources, but=silent), survey.supply(client))
+    ancestors = ancestors_at(stores, survey.supply(client), silent)
     for mark in dict.fromkeys(survey.seen):
         if await ancestors.descends(last, mark):
             continue
@@ -99,7 +99,10 @@ async def _find_forks(client: Client, stores: Stores, survey: Survey, accept_los
         count = mark.count_between(shared, mark.version)
         has_own_keep = any(it > shared for it in mark.keep_versions)
         is_fork = mark.links or mark.version >= last.oldest_kept  # An old mark may only lag.
-        is_published = count > 1 or has_own_keep or (count and mark.epoch != last.epoch)
+        is_unconfirmed = (
+            count == 1 and mark.epoch == last.epoch and survey.do_two_lack_head_of(mark)
+        )
+        is_published = has_own_keep or (count and not is_unconfirmed)
         if is_another_log or (is_fork and is_published):
             survey.rivals.append(mark)
             if not accept_loss:

@@ -114,6 +114,15 @@ class Survey:
         lacking = {store.failure_domain for store in [*self.silences, *self.emptied]}
         return len({store.failure_domain for store in self.inventories} - lacking) >= COPIES
 
+    def do_two_lack_head_of(self, mark: LogState) -> bool:
+        """Says whether two machines that remember the log are at another head than this mark."""
+        others = (
+            store.failure_domain
+            for store, it in self.inventories.items()
+            if it.caught_up and it.seen.head != mark.head
+        )
+        return len(set(others)) >= COPIES
+
     @property
     def marked_version(self) -> int:
         return max((each.marked_version for each in self.inventories.values()), default=0)

@@ -40,8 +40,11 @@ def segment_of(link: Link) -> int:
 
 
 def place_of(state: LogState) -> Place:
+    """Returns the state's place. That covers how often the keeps have changed, or else a version
+    that was kept, let go and kept again would seem to be back at the first keep's place."""
     kept = [it.head.attempt for it in (*state.keeps, *(each.chain for each in state.set_aside))]
-    return Place(state.head.attempt if state.head else None, _digest(kept) if kept else b"")
+    digest = _digest((state.keeps_revision, kept)) if kept else b""
+    return Place(state.head.attempt if state.head else None, digest)
 
 
 def recent_links(state: LogState) -> tuple[Link, ...]:
@@ -126,11 +129,12 @@ def find_branch(branches: Iterable[Branch], name: str) -> Branch:
     return min(named, key=lambda it: it.first)
 
 
-def other_branch(mark: LogState) -> OtherLog:
+def other_branch(mark: LogState, has_gone_back: bool = False) -> OtherLog:
     return OtherLog(
-        f"the log does not descend from this store's version {mark.version}, so the store sets its"
-        " versions aside and stays out: if they are right, give every store its right --data-root"
-        " and run `weightrelay restore`; if not, see `weightrelay branches`"
+        f"the log {'has gone backwards and ' if has_gone_back else ''}does not descend from this"
+        f" store's version {mark.version}, so the store sets its versions aside and stays out: if"
+        " they are right, give every store its right --data-root and run `weightrelay restore`; if"
+        " not, see `weightrelay branches`"
     )
 
 

@@ -88,7 +88,7 @@ def finish_restore(
         skipped=carried.skipped,
         earlier_gaps=carried.earlier_gaps,
         keeps=carried.keeps,
-        keeps_revision=state.keeps_revision + 1,
+        keeps_revision=carried.keeps_revision,
         hold=carried.hold,
         last_hold=carried.last_hold,
         pinned=carried.pinned,

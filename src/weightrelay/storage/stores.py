@@ -267,7 +267,9 @@ class Stores:
         )
         return marks
 
-    async def second_mark(self, *, but: str, own: LogState) -> Mark:
+    async def second_mark(
+        self, *, but: str, own: LogState, counts: Callable[[LogState], Awaitable[bool]]
+    ) -> Mark:
         """Of any store that has caught up with the asker's `own` log, but the one of that name."""
 
         async def ask(address: str) -> Mark:
@@ -279,6 +281,8 @@ class Stores:
                 raise Unavailable(str(error)) from None
             if mark.store == but or not mark.caught_up or mark.seen.is_another_log(own):
                 raise Unavailable(f"{address}: it can give no second opinion")
+            if not await counts(mark.seen):
+                raise Unavailable(f"{address}: it is on another branch of the log")
             return mark
 
         return await self._seconds.hedged(ask, hedge_s=_MARK_HEDGE_S)
@@ -291,12 +295,16 @@ class Stores:
         found = dict.fromkeys(it for mark in marks for it in mark.set_aside)
         return {it: [mark.store for mark in marks if it in mark.set_aside] for it in found}
 
-    def link_sources(self, *, but: Collection[str] = ()) -> list[Source]:
-        """Each store but those of these names. Those that have lately been silent come last."""
+    def link_sources(self, *, but: Collection[str] = (), bucket: bool = False) -> list[Source]:
+        """Each store but those of these names. Those that have lately been silent come last.
+
+        With `bucket`, each answers with its bucket's links in place of its disk's.
+        """
+        query, timeout_s = ("?bucket", self._timeout_s) if bucket else ("", _MARK_TIMEOUT_S)
 
         async def ask(address: str, segment: int) -> list[Link]:
-            path = f"/links/{segment}"
-            reply = await self._client.ask(address, "GET", path, timeout_s=_MARK_TIMEOUT_S)
+            path = f"/links/{segment}{query}"
+            reply = await self._client.ask(address, "GET", path, timeout_s=timeout_s)
             return messages.decode(reply, list[Link])
 
         others = (it.address for it in self._client.cluster.stores if it.name not in but)

@@ -12,24 +12,18 @@ from contextlib import aclosing, suppress
 
 from aiohttp import web
 
-from weightrelay.errors import Missing, OtherLog, Unavailable
+from weightrelay.errors import BadLog, Missing, OtherLog, Unavailable
 from weightrelay.log.ancestors import Ancestors, Source
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol import messages
-from weightrelay.protocol.ancestry import branches_of, other_branch, segment_of
-from weightrelay.protocol.log import (
-    Branch,
-    Link,
-    LogState,
-    another_log,
-    check_follows,
-    gone_backwards,
-)
+from weightrelay.protocol.ancestry import branches_of, segment_of
+from weightrelay.protocol.log import Branch, Link, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.descent import is_in_a_chain
 from weightrelay.storage.stores import Stores
 
 _KEEP_EVERY_S = 5.0
@@ -46,6 +40,7 @@ class Descent:
         in_bucket: Sequence[Source] = (),
     ) -> None:
         self._log, self._high_water, self._files = log, high_water, high_water.links
+        self._stores, self._in_bucket = stores, in_bucket
         self._ancestors = Ancestors(
             lambda: [log.links, *stores.link_sources(but=[name]), *in_bucket],
             self._has_old_commit,
@@ -64,20 +59,43 @@ class Descent:
         own = refused[1] if refused and refused[0] is seen else ()
         return list(dict.fromkeys([*seen.set_aside, *own]))
 
-    async def check(self, state: LogState, before: LogState) -> None:
+    async def check(self, state: LogState, before: LogState) -> bool:
         """Raises unless a read of the log descends from the mark as it was `before` that read, and
-        from the mark as it is now. The caller must move the mark before it awaits anything else."""
+        from the mark as it is now. The caller must move the mark before it awaits anything else.
+
+        Returns whether it descends from `before` only by an operator's merge.
+        """
         mark = before
         try:
-            await self._check(state, mark)
+            is_merged = await self._ancestors.check(state, mark)
             while state.is_after(seen := self._high_water.seen) and seen is not mark:
-                await self._check(state, mark := seen)
+                await self._ancestors.check(state, mark := seen)
         except OtherLog:
             if self._refused_for is None or self._refused_for[0] is not mark:
                 shared = await self._ancestors.shared_version(state, mark)
                 self._refused_for = mark, branches_of(mark, shared, state)
             raise
         self._refused_for = None
+        return is_merged
+
+    async def check_other(self, state: LogState, mark: LogState) -> None:
+        """Raises unless the store that has this `mark` could follow `state` too."""
+        try:
+            await self._ancestors.check(state, mark)
+        except OtherLog:
+            if state.is_another_log(mark):
+                raise
+            raise OtherLog(
+                f"the log has gone backwards from another store's version {mark.version}, or is on"
+                " another branch: see `weightrelay branches`, or run `weightrelay restore`"
+            ) from None
+
+    async def shares_the_branch(self, mark: LogState) -> bool:
+        """Says whether another store's mark is before or after this store's, on one branch."""
+        try:
+            return not await self._ancestors.check(self._high_water.seen, mark)
+        except BadLog as error:
+            return not isinstance(error, OtherLog)
 
     async def adopt(self, other: LogState) -> None:
         """Moves the mark on to another store's, if that is further along the same branch."""
@@ -91,21 +109,17 @@ class Descent:
     async def descends(self, state: LogState, mark: LogState) -> bool:
         return await self._ancestors.descends(state, mark)
 
-    async def _check(self, state: LogState, mark: LogState) -> None:
-        check_follows(state, mark)
-        if mark.origin and not state.origin:
-            raise gone_backwards(state, mark.origin.version)
-        if not await self._ancestors.descends(state, mark):
-            raise another_log() if state.is_another_log(mark) else other_branch(mark)
-
     async def _has_old_commit(self, state: LogState, entry: Entry) -> bool:
-        """Looks in etcd's history, which tells of a state only if it has that state's head too. A
-        restore leaves the history as it was, so before the last one it may be another branch's."""
+        """Looks in etcd's history, and then in the manifests.
+
+        The history tells of a state only if it has that state's head too. A restore leaves it as
+        it was, so before the last one it may be another branch's.
+        """
         return (
             state.restored <= entry.version <= state.version
             and await self._log.committed(entry.version) == entry
             and await self._log.committed(state.version) == state.head
-        )
+        ) or await is_in_a_chain(self._stores.supply, state, entry)
 
     async def keep_links(self) -> None:
         """Fetches and saves whichever links of the mark's ancestry this store still lacks."""
@@ -129,5 +143,9 @@ class Descent:
         await in_thread(None, self._files.save)
 
     async def get_links(self, request: web.Request) -> web.Response:
-        links = await in_thread(None, self._files.read, int(request.match_info["segment"]))
+        segment = int(request.match_info["segment"])
+        if "bucket" in request.query:
+            links = [it for read in self._in_bucket for it in await read(segment)]
+        else:
+            links = await in_thread(None, self._files.read, segment)
         return web.Response(body=messages.encode(links))

@@ -2,8 +2,8 @@
 
 etcd can lose commits, and a store may have missed them, however briefly it looked away. But one of
 any two stores has seen each confirmed commit (`store/witness.py`). So every read that is signed for
-workers is checked against a second store's mark. A lone store signs no such read, because etcd's
-members can be resumed from a snapshot without any sign of it in their answers.
+workers is checked against the mark of a second store on the same branch. A lone store signs no such
+read, because etcd's members can be resumed from a snapshot without any sign of it in their answers.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.slow_members import PROMPT_S, SlowMembers
 from weightrelay.protocol.committing import commit_prepared
 from weightrelay.protocol.freshness import read_period_s
-from weightrelay.protocol.log import LogState, check_follows
+from weightrelay.protocol.log import LogState
 from weightrelay.protocol.messages import Mark
 from weightrelay.protocol.reports import LONE_STORE, OPEN_VERSIONS
 from weightrelay.runtime.clock import now_s
@@ -113,7 +113,7 @@ class Reader:
         if mark.is_after(state):  # The log may just have moved on.
             self._log.doubt()
             state = await self._read()
-        check_follows(state, mark)
+        await self.descent.check_other(state, mark)
         # A slow read was checked only against what had been seen when it was issued.
         return state.or_later(self._high_water.seen)
 
@@ -192,7 +192,7 @@ class Reader:
             marks = await self._marks_of_the_others()
             state = await self._read_past_the_mark()
             for mark in marks:
-                check_follows(state, mark.seen)
+                await self.descent.check_other(state, mark.seen)
         except WeightRelayError as error:
             self._lack = str(error)
             raise
@@ -210,7 +210,9 @@ class Reader:
 
     async def _ask_a_second(self) -> LogState:
         def ask() -> Awaitable[Mark]:
-            return self._stores.second_mark(but=self._name, own=self._high_water.seen)
+            return self._stores.second_mark(
+                but=self._name, own=self._high_water.seen, counts=self.descent.shares_the_branch
+            )
 
         try:
             mark = await retry(ask, _SECOND_TIMEOUT_S)
@@ -231,14 +233,13 @@ class Reader:
             if now_s() - asked_at_s < PROMPT_S:
                 self._prompt_at_s = now_s()
             try:
-                await self.descent.check(state, before)
-                accept(state)
+                accept(state, is_merged=await self.descent.check(state, before))
             except BadLog:
                 if state.restoring:
                     raise
                 self._log.doubt()  # It may have been one member's word alone.
-                await self.descent.check(state := await self._log.read(), before)
-                accept(state)
+                state = await self._log.read()
+                accept(state, is_merged=await self.descent.check(state, before))
         except WeightRelayError as error:
             self._trouble = str(error)
             raise
