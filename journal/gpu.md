@@ -26,3 +26,5 @@ They would be judged by how long `submit` blocks, beside the same weights in the
 
 It found no fault, on a CPU. `torch_tensors` gave the right bits in 20 dtypes, scalars and empty tensors included. A write reached no other pin, and 2,000 pins leaked no mapping of a buffer and no descriptor.
 Tensors could be read and written after their pin had ended, or had been revoked for a smaller model. 6,000 small tensors of mixed dtypes and strides were cast to the bits that torch gives.
+
+Later we asked for an H200 twice more, with `tests/cuda` and a timing of a patch's exchange and checksum at 17.5 GB ready. Again none could be had.

@@ -75,6 +75,16 @@ Passes of torch can't come near that roofline. A CPU needs one fused kernel in C
 On a GPU the host does only the validation, the selection and the upload, and the rest are kernels over a million changes each. That is untimed. The host's part took about 9 ns for each of the *model's* changes on each of eight ranks, which projects to 19 s at 140 GB and 3%.
 So the worker should send each rank only its own boxes, or the ranks should take the positions in 32 bits and trust their order.
 
+On an idle 32-core EPYC VM with AVX2 it was slower still. These are three runs of `python -m benchmarks.patches --threads 8 --repeats 1 --seed 5521`, on 1.59 GB, and every byte was right.
+
+| Seconds | 1% changed | 3% changed |
+|---|---|---|
+| Staging | 0.69, 0.71, 0.71 | 1.12, 0.95, 0.97 |
+| Exchange | 0.20, 0.22, 0.23 | 0.59, 0.42, 0.49 |
+| Check | 0.11, 0.09, 0.08 | 0.10, 0.10, 0.10 |
+
+A bare copy took 0.09 to 0.11 s, and learning 5.7 to 6.6 s. So the pause at 3% is 0.53 to 0.68 s, where the target is 0.15. The exchange kept only two of the eight threads busy, and staging fewer.
+
 ## What failed, and wrong guesses
 
 - **Letting torch use its threads.** On busy cores, `take` and `put_` on four OpenMP threads cost 550 to 1,560 ns for each change, against 18 to 23 ns for `index_select` and `scatter_` on one. Staging runs beside a serving engine, so its cores are always busy.

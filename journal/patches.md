@@ -79,6 +79,27 @@ We had guessed that hashing a record of 7.5% would be too cheap to matter. It wa
 **One record may take 1 MiB by default.** At first only the patch's total was bounded. With uneven changes, a few dense tensors then filled it, and 260 of 973 chunks were left out. With the limit, 26 were.
 The limit is not a share of the chunk, because small tensors such as FP8's scales change everywhere and should still be patched.
 
+## On an idle machine
+
+`python -m benchmarks.codec.passes --size 500MB --copies 24 --threads 16 --usual-only --rounds 2 --seed 90217` ran on 12 GB, on a 32-core EPYC VM with AVX2. It ran three times at cd62d906 and three times with patches, in turn. Every hash was compared.
+
+| GB/s of weights, on 16 threads | cd62d906 | With patches in the kernel |
+|---|---|---|
+| Today's first pass | 20.4, 21.7, 22.4 | 18.1, 21.5, 20.7 |
+| Today's second pass | 48.6, 49.5, 57.0 | 43.0, 47.9, 46.0 |
+| The publisher's pass | 18.7, 19.5, 19.7 | 17.2, 19.1, 16.7 |
+| Proving into a patch | | 15.8, 18.8, 13.6 |
+| Expanding it for ranks | | 9.6, 10.1, 8.2 |
+| Applying it, and reading back | | 14.7, 17.4, 13.1 |
+| 140 GB by today's two passes (projected), s | 9.8, 9.3, 8.7 | 11.0, 9.4, 9.8 |
+| **140 GB into a patch (projected), s** | | **8.9, 7.5, 10.3** |
+
+The target is about 7 s for a whole worker, so the bare proof already misses it. It takes 0.80 to 0.83 processor seconds for each GB, against 0.69 to 0.75 for today's first pass.
+Expanding takes only 0.15 to 0.18, and yet is the slowest, since it kept fewer than two of the 16 threads busy.
+
+The old passes were slower in the new code, in every pair of runs. In its first and third runs the VM waited 6 and 7 s for its host's cores, against 0.3 to 2 s in the old code's, and in the quiet second pair they differ by 1 to 3%.
+So these runs neither show nor rule out that sharing the loops with the proof has cost them a few percent.
+
 ## The steps to one copy in a worker
 
 1. **Give a worker with engines one buffer and one patch.** In `worker/buffers.py`, the standby buffer becomes a file beside the active one, of 12% of the weights, and `Room` counts that in its place.
