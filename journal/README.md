@@ -51,6 +51,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [disks](disks.md): sharing a small disk between publishing and compaction
 - [groups](groups.md): why there are three stores, at any size
 - [bucket](bucket.md): a bucket behind the stores
+- [bucket-latency](bucket-latency.md): stalled requests, rate limits on a key, and long listings
 - [security](security.md): what a relay or worker in the wrong hands can do
 
 **Getting it there**

@@ -130,6 +130,18 @@ def test_more_pieces_than_fit_a_page_are_listed_and_removed(place: Place) -> Non
     assert (blobs.attempts(), blobs.items(FIRST)) == ([], [])
 
 
+def test_pages_that_are_requested_at_once_show_what_a_listing_does(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("weightrelay.storage.bucket._PAGE_KEYS", 4)
+    bucket, leaves = Bucket(cluster), ["manifest", *(f"p{index}" for index in range(12))]
+    for leaf in leaves:
+        bucket.put(f"attempts/{FIRST}/{leaf}", leaf.encode())
+    listed = bucket.stamps_in(f"attempts/{FIRST}")
+    monkeypatch.setattr(bucket, "stamps_in", Mock(side_effect=AssertionError))
+    assert bucket.stamps_of(f"attempts/{FIRST}", leaves) == listed
+
+
 def test_removing_an_attempt_touches_nothing_else(place: Place) -> None:
     blobs, alike = place.open(), Attempt(1, 1, 8)
     for item in (TENTH, alike, FIRST, PIECE):

@@ -45,7 +45,7 @@ class _Scene:
         self.objects: dict[str, bytes] = {}
         self.server = Mock(
             cluster_name="lab",
-            put=self.objects.__setitem__,
+            put=lambda key, data, *_: self.objects.update({key: data}),
             get=self.objects.__getitem__,
             sizes_in=lambda _: [key.removeprefix("seen/") for key in self.objects],
         )

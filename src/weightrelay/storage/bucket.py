@@ -10,11 +10,15 @@ called from any thread.
 """
 
 import contextlib
+import random
 import re
 import secrets
+import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from typing import Any, NamedTuple
+from functools import partial
+from typing import Any, NamedTuple, TypeVar
 
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item, attempt_of, is_compacted
@@ -26,12 +30,20 @@ from weightrelay.protocol.log import LogState
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
 from weightrelay.storage.blobs import MANIFEST, BlobStore, items_named, key_of
+from weightrelay.storage.bucket_hedging import Hedger
 from weightrelay.storage.bucket_options import client_options, s3_config
 from weightrelay.storage.checks import is_misnamed
+
+T = TypeVar("T")
 
 # A request that hangs must leave `publish` the time to try it again.
 _TIMEOUT_SHARE = 1 / 3
 _SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
+_THROTTLED = re.compile(r"status code: 429|<Code>SlowDown<")
+_THROTTLED_PAUSE_S = (1.0, 1.5)  # Some buckets take one write a second to a key.
+_MAX_REQUESTS = 256  # at once, including those that have lost to a hedge
+_PAGE_KEYS = 1000  # S3 lists no more in one reply.
+_PAGES_AT_ONCE = 32
 _MARKS_KEPT = 8
 _MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})-([0-9]{19})(-prepared)?")
 
@@ -70,25 +82,49 @@ class Bucket:
                 client_options=client_options(cluster.bucket) | {"timeout": timeout},
                 retry_config={"max_retries": 2, "retry_timeout": timeout / 2},
             )
+        self._requests = ThreadPoolExecutor(_MAX_REQUESTS, "bucket-request")
+        self._hedgers: dict[tuple[str, str], Hedger] = {}
 
     def get(self, key: str) -> bytes:
         return self.get_stamped(key)[0]
 
     def get_stamped(self, key: str) -> tuple[bytes, Stamp]:
-        with self._asking(Missing):
+        def get() -> tuple[bytes, Stamp]:
             stamp = Stamp.of((reply := self._store.get(key)).meta)
             return bytes(reply.bytes()), stamp
+
+        with self._asking(Missing):
+            return self._hedged("GET", key, get)
 
     def size_bytes(self, key: str) -> int:
         """An answer to HEAD has no body, so a bucket that has gone is Missing too. The upload that
         follows tells the two apart."""
         with self._asking(Missing):
-            return self._store.head(key)["size"]
+            return self._hedged("HEAD", key, partial(self._store.head, key))["size"]
 
-    def put(self, key: str, data: bytes) -> None:
-        """In one part, since the parts of an upload that is cut short stay, unseen."""
-        with self._asking():
-            self._store.put(key, data, use_multipart=False)
+    def put(self, key: str, data: bytes, is_there: Callable[[], bool] = lambda: False) -> None:
+        """Uploads an object in one part, since the parts of an upload that is cut short stay.
+
+        A write that meets the bucket's rate limit is retried after a pause, unless `is_there` finds
+        that another writer has stored the same thing.
+        """
+        from obstore.exceptions import BaseError
+
+        put = partial(self._store.put, key, data, use_multipart=False)
+        # An object of links grows, so a request that lost to a hedge could undo a later write.
+        send = put if key.startswith("links/") else partial(self._hedged, "PUT", key, put)
+        deadline_s = time.monotonic() + self.timeout_s / 2
+        while True:
+            with self._asking():
+                try:
+                    send()
+                    return
+                except BaseError as error:
+                    if not _THROTTLED.search(str(error)) or time.monotonic() > deadline_s:
+                        raise
+            if is_there():
+                return
+            time.sleep(random.uniform(*_THROTTLED_PAUSE_S))
 
     def delete(self, keys: list[str]) -> None:
         with self._asking():
@@ -98,20 +134,54 @@ class Bucket:
         return {leaf: stamp.size_bytes for leaf, stamp in self.stamps_in(folder).items()}
 
     def stamps_in(self, folder: str) -> dict[str, Stamp]:
-        with self._asking():
-            objects = self._store.list_with_delimiter(folder)["objects"]
+        objects = self._list(folder)["objects"]
         return {each["path"].rpartition("/")[2]: Stamp.of(each) for each in objects}
 
+    def stamps_of(self, folder: str, leaves: list[str]) -> dict[str, Stamp]:
+        """Lists a folder that is expected to hold `leaves`, and returns at least those that it has.
+
+        Each page of a listing normally waits for the one before. The names tell where each page
+        starts, so the pages are requested at once. If they don't show every name, the ordinary
+        listing decides, since other objects or an unsorted listing may have displaced some.
+        """
+        if len(leaves) <= _PAGE_KEYS:
+            return self.stamps_in(folder)
+        leaves = sorted(leaves)
+
+        def list_page(start: int) -> list[Any]:
+            after = f"{folder}/{leaves[start - 1] if start else leaves[0][:-1]}"
+            count = min(_PAGE_KEYS, len(leaves) - start)
+            pages = partial(self._store.list, folder, offset=after, chunk_size=count)
+            with self._asking():
+                return self._hedged("PAGE", folder, lambda: list(next(iter(pages()), [])))
+
+        with ThreadPoolExecutor(_PAGES_AT_ONCE, "bucket-page") as pool:
+            stamps = {
+                each["path"].removeprefix(f"{folder}/"): Stamp.of(each)
+                for page in pool.map(list_page, range(0, len(leaves), _PAGE_KEYS))
+                for each in page
+            }
+        return stamps if stamps.keys() >= set(leaves) else self.stamps_in(folder)
+
     def folders_in(self, folder: str) -> list[str]:
-        with self._asking():
-            paths = self._store.list_with_delimiter(folder)["common_prefixes"]
-        return [path.rpartition("/")[2] for path in paths]
+        return [path.rpartition("/")[2] for path in self._list(folder)["common_prefixes"]]
 
     def probe(self) -> None:
         """Raises unless it can be written, listed and read. A server may manage only some."""
         self.put("trials/probe", bytes(1))
         self.sizes_in("trials")
         self.get("trials/probe")
+
+    def _list(self, folder: str) -> Any:
+        with self._asking():
+            return self._hedged("LIST", folder, partial(self._store.list_with_delimiter, folder))
+
+    def _hedged(self, method: str, key: str, request: Callable[[], T]) -> T:
+        """Keeps a hedger for each method and top folder, since their latencies differ. A delete is
+        never hedged: the request that lost could remove an object that was uploaded since."""
+        kind = method, key.partition("/")[0]
+        hedger = self._hedgers.get(kind) or self._hedgers.setdefault(kind, Hedger(self._requests))
+        return hedger.call(request)
 
     @contextlib.contextmanager
     def _asking(self, if_not_found: type[Exception] = Unavailable) -> Iterator[None]:
@@ -158,14 +228,14 @@ class BucketBlobStore(BlobStore):
     def unproven_items(self, step: Step) -> list[Item]:
         """Those that are missing, or have not been read intact since they last changed."""
         attempt = step.manifest.attempt
-        stamps = self._bucket.stamps_in(f"attempts/{attempt}")
+        items: list[Item] = [attempt, *step.pieces()]
+        stamps = self._bucket.stamps_of(f"attempts/{attempt}", list(map(_leaf_of, items)))
         intact = self.intact.get(str(attempt), {})
 
         def is_proven(leaf: str) -> bool:
             read = intact.get(leaf)
             return read is not None and stamps.get(leaf) in (read, Stamp(read.size_bytes, ""))
 
-        items: list[Item] = [attempt, *step.pieces()]
         return [item for item in items if not is_proven(_leaf_of(item))]
 
     def proven_items(self, is_wanted: Callable[[int], bool]) -> Iterator[Item]:
@@ -320,12 +390,23 @@ class BucketHighWaterMarks:
         return None
 
     def add(self, state: LogState) -> None:
-        self._bucket.put(_mark_key(state), envelope.seal([messages.encode(state)], self._sign))
+        self._put(state, envelope.seal([messages.encode(state)], self._sign))
 
     def add_epoch(self, epoch: int, origin: Attempt | None = None) -> None:
         """A restore's, which ends every earlier log. It tells of no commit, so it is not signed."""
         state = LogState(self._bucket.cluster_name, epoch, origin=origin)
-        self._bucket.put(_mark_key(state), messages.seal(state))
+        self._put(state, messages.seal(state))
+
+    def _put(self, state: LogState, data: bytes) -> None:
+        """Writes a mark. All stores write it under one key, and any one's copy is enough."""
+        key = _mark_key(state)
+
+        def is_there() -> bool:
+            with contextlib.suppress(Missing, Corrupt, Unavailable):
+                return messages.unseal(self._bucket.get(key), LogState, key) == state
+            return False
+
+        self._bucket.put(key, data, is_there)
 
     def prune(self) -> None:
         self._bucket.delete(self._keys()[_MARKS_KEPT:])

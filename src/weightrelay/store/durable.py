@@ -29,7 +29,7 @@ from weightrelay.protocol.log import (
     foreign_bucket,
     gone_backwards,
 )
-from weightrelay.protocol.messages import Inventory
+from weightrelay.protocol.messages import Inventory, encode
 from weightrelay.protocol.retention import is_superseded
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
@@ -117,6 +117,7 @@ class DurableBucket(DurableStore):
         self._high_water = high_water
         self._log, self._keys = log, keys
         self._proving = SingleFlight[Item, None]()
+        self._marking = SingleFlight[bytes, None]()  # by the encoded state
         self._thinned: set[Attempt] = set()  # those of keeps that have no compacted keyframe left
         self._is_own = False  # as far as is known
         self._refusal: str | None = None  # if it has been found to be another cluster's
@@ -181,7 +182,8 @@ class DurableBucket(DurableStore):
         # Until it has caught up, it can't tell that this log is not one that has gone back.
         is_news = state.is_after(mark) or state.prepared != mark.prepared
         if self._high_water.caught_up and (is_news or self._has_old_mark()):
-            await self._bucket.ask(self._bucket.marks.add, state)
+            add = partial(self._bucket.ask, self._bucket.marks.add, state)
+            await self._marking.join(encode(state), add)
         return state
 
     async def mark_epoch(self, epoch: int, origin: Attempt | None) -> None:
