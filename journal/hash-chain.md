@@ -80,3 +80,15 @@ It ran real stores on old copies, and found five faults. In four of them, a numb
 - A store that was down from before a restore until after the upgrade to this format can't prove its head once the manifests between have been released, and also needs `--rejoin`.
 - `restore --accept-loss` goes on from the highest head, even if two stores have another branch. That branch is set aside.
 - Workers and relays hold no links, and still judge a log by its numbers and origin. They delete nothing that can't be fetched again.
+
+## What it costs a version
+
+`python -m benchmarks.fleet --profile standin --versions 4 --seed 480913 --compare none --rest 5` ran three times each at cd62d906 and at d983f3a4, in turn, on an idle 32-core EPYC VM.
+The later commit has the chain and every other fix since. Every version was exact, and the difference is within the noise.
+
+| | cd62d906 | d983f3a4 |
+|---|---|---|
+| Time-to-fleet, median, s | 3.52, 3.54, 2.92 | 3.18, 3.55, 3.05 |
+| Time-to-fleet, worst, s | 3.58, 3.57, 3.14 | 3.49, 3.78, 3.54 |
+| `publish`, median, s | 2.03, 2.51, 2.08 | 2.03, 2.07, 2.11 |
+| Copies over the link | 1.060 to 1.062 | 1.059 to 1.060 |

@@ -60,7 +60,20 @@ and stops the clock when both have announced every piece. That includes up to 20
 | Written behind | 1.48, 1.44; 1.58, 1.53 | 3.16; 3.07 | 2.84 to 3.08 | 406; 454 |
 
 That is a tenth of the time, and no processor time that we can tell from noise. The second relay still has everything about 0.45 s after one relay or the other does, and we did not trace that.
-The five nodes and the link's emulation shared those cores, and so small a delta builds little backlog. It has not run at full size, or with loss.
+The five nodes and the link's emulation shared those cores, and so small a delta builds little backlog.
+
+At full size it gains much more. `python -m benchmarks.link.delta 3 3` sends 1.6 GB. It ran three times each with and without the patch, in turn, on an idle 32-core EPYC VM, and every byte was right.
+
+| | Written first | Written behind | Target |
+|---|---|---|---|
+| Both relays offer it after 3 s of rest, s | 3.88, 3.73; 4.03, 4.18; 3.76, 4.26 | **2.57, 2.18; 2.31, 2.36; 2.68, 2.65** | 1.8 |
+| One relay or the other does, s | 1.84 to 2.25 | 1.66 to 2.15 | |
+| Those of the six deltas that cost 1.32 or 1.33 copies, and not 1.05 | 1 | **3** | none over 1.1 |
+| On new connections, s | 7.08, 4.94, 5.20 | 4.03, 4.02, 3.79 | 2.5 |
+| A relay's processor seconds for each GB, after a rest | 4.1 to 4.8 | 3.9 to 4.6 | |
+| Its peak memory, MB | 461 to 476 | 1,250 to 1,423 | |
+
+The three deltas that cost extra copies were also the slowest three. They were probably still unpaced, but we did not trace them, and six deltas can't tell whether the patch makes that more common. It has not run with loss, or after a rest of 90 s.
 
 ## Tests that depend on their seed
 
