@@ -1,12 +1,15 @@
 """Brings a rank's base to the head: after a restart, a failed publish or a resume, or from rot."""
 
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
+from typing import TypeVar
 
 import numpy as np
 
 from weightrelay.codec.tables import ABSENT, check_rows
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.protocol.catchup import Route, newest_keyframe
+from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.ranks.ownership import runs_alike
@@ -21,6 +24,8 @@ from weightrelay.storage.rebuild import Held, Rebuilder
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Column
 
+T = TypeVar("T")
+
 
 class Recovery:
     def __init__(self, stores: Stores, pool: Executor, threads: int, timeout_s: float) -> None:
@@ -33,14 +38,18 @@ class Recovery:
         if not len(rows):
             return
         supply = self._stores.supply.narrowed_to(head.layout, chunks)
-        state = await self._stores.quorum_read(self._timeout_s)
-        starts = await find_starts(supply, state, head, chunks, base.hashes[rows])
         spans = numbers_of(head.spans, chunks)
+
+        async def plan(state: LogState) -> tuple[dict[int, Manifest], dict[Manifest | None, Route]]:
+            starts = await find_starts(supply, state, head, chunks, base.hashes[rows])
+            routes: dict[Manifest | None, Route] = {}  # from each start, and from the keyframe
+            for start in dict.fromkeys(map(starts.get, np.unique(spans).tolist())):
+                origin = start or newest_keyframe(state, head.version)
+                routes[start] = await find_route(supply, origin, head)
+            return starts, routes
+
+        starts, routes = await self._on_the_latest_chain(plan)
         _report(head, starts, base.extents[rows[~np.isin(spans, list(starts))]].size_bytes)
-        routes: dict[Manifest | None, Route] = {}  # from each start, and from the keyframe
-        for start in dict.fromkeys(map(starts.get, np.unique(spans).tolist())):
-            origin = start or newest_keyframe(state, head.version)
-            routes[start] = await find_route(supply, origin, head)
         rebuilder = Rebuilder(supply, self._pool, self._threads)
         stage = progress.begin("fetching the base", base.extents[rows].size_bytes)
 
@@ -88,8 +97,22 @@ class Recovery:
             raise Unavailable(f"can't repair the publisher's base: {error}") from None
 
     async def _route_from_keyframe(self, head: Manifest) -> Route:
+        return await self._on_the_latest_chain(
+            lambda state: find_route(
+                self._stores.supply, newest_keyframe(state, head.version), head
+            )
+        )
+
+    async def _on_the_latest_chain(self, plan: Callable[[LogState], Awaitable[T]]) -> T:
+        """Makes a plan from the log, and again if a compaction released its manifests meanwhile."""
         state = await self._stores.quorum_read(self._timeout_s)
-        return await find_route(self._stores.supply, newest_keyframe(state, head.version), head)
+        while True:
+            try:
+                return await plan(state)
+            except Missing:
+                before, state = state, await self._stores.quorum_read(self._timeout_s)
+                if state.keyframes == before.keyframes:
+                    raise
 
 
 def _stale_rows(head: Manifest, base: Base) -> tuple[Column, Column]:
