@@ -66,3 +66,33 @@ makes the same writes at the same times, and nothing else has seen the folder. S
 
 **What is refused though it is sound.** A copy that leaves unchanged shards untouched makes the same writes as one that was interrupted, so it needs `--hash` or `touch`. `rsync -a` is not such a copy, since it sets
 their times. We considered excusing shards that had not changed in the step before. But a layer may begin to change at any step, and a wrong version is worse than a refusal that one command lifts.
+
+## Rings of any size
+
+**Problem.** The label kept four folders. In a ring of five, each folder had dropped out by its next turn, and a copy of only the last shards and the index was published.
+
+**The observation.** A folder's own time is not needed. Its old files came before every later checkpoint, and its new files after them. So the time of any folder that has dropped out since falls between its files too.
+
+| Option | Result |
+|---|---|
+| Note every folder | The label grows by 29 bytes at each step of a trainer that saves into new folders. Not built. |
+| A Bloom filter of the folders | It fills up and then matches every folder, or it is rotated and then limits the ring again. Not built. |
+| Refuse any folder whose files lie on both sides of the last published time | It refuses two saves that overlap, which is ordinary. Not built. |
+| Refuse only if a whole checkpoint came between two files | It misses a ring whose folders are all copied at once. Not built. |
+| Hold an unknown folder to the time of the last one that dropped out | It covers each folder at its turn. But a half copy that is left lying passes once 17 later folders have been published. |
+| The same, and keep earlier such times at doubling distances (chosen) | Rings of 16, 17, 18, 33 and 300 folders refuse every mixture and no save, with up to 16 saves at once. The label had 799 to 847 bytes. |
+
+The recent folders went from 4 to 16. That number now bounds only how many sound saves may overlap.
+
+With made-up times and 22 different histories for each size, a half copy that was left lying stayed refused while this many further folders were published:
+
+| Folders in the ring | 5 | 17 | 40 | 100 | 300 |
+|---|---|---|---|---|---|
+| Fewest | 21 | 34 | 51 | 81 | 421 |
+| Most | 143 | 143 | 144 | 270 | 484 |
+
+**A sibling.** A ring may rename its oldest folder before it copies over it, and a recent folder was known only by its path. It is now also known by the inode and ctime of its first shard. Every mixture that passes the check of order still has that shard.
+
+**What no bounded label can tell.** Take N folders, in each of which the first shard came a while before the rest. Each is a mixture if a checkpoint was published from it in that pause, and otherwise a sound save that paused.
+The files look the same either way, so telling all 2^N histories apart takes N bits. A bounded label must therefore err on some old folders.
+This one passes a half copy that has lain for long. It refuses a sound folder that was written at the same time as one that has dropped out, until `touch` or `--hash` is given.

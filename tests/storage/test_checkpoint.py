@@ -323,20 +323,32 @@ def test_folders_that_are_published_in_turn_are_each_remembered(tmp_path: Path) 
     for name in "abcdefg":
         labels = publish(save(tmp_path / name, A, B, index=INDEX), labels)
     labels = publish(save(tmp_path / "single", "model.safetensors"), labels)
-    assert len(labels["folders"].split()) == 4
+    assert len(labels["folders"].split()) == 7
     (link := tmp_path / "latest").symlink_to("d")
     with pytest.raises(Corrupt, match="half copied"):
         publish(copy(tmp_path / "g", [B, INDEX], link, keeps_times=False), labels)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the label has four folders")
-def test_a_half_copy_is_refused_in_a_ring_of_five_folders(tmp_path: Path) -> None:
+@pytest.mark.parametrize("size", [5, 17, 24])
+def test_a_half_copy_is_refused_in_a_ring_of_folders(tmp_path: Path, size: int) -> None:
     labels: dict[str, str] = {}
-    for name in "abcde":
-        labels = publish(save(tmp_path / name, A, B, index=INDEX), labels)
+    for number in range(size):
+        labels = publish(save(tmp_path / str(number), A, B, index=INDEX), labels)
+    new = save(tmp_path / "new", A, B, index=INDEX, step=2)
+    with pytest.raises(Corrupt, match="half copied") as refusal:
+        publish(copy(new, [B, INDEX], tmp_path / "0", keeps_times=False), labels)
+    subprocess.run(str(refusal.value).split("`")[1], shell=True, check=True)
+    assert publish(tmp_path / "0", labels)
+
+
+def test_a_half_copy_is_refused_in_a_folder_that_is_reused_under_a_new_name(tmp_path: Path) -> None:
+    labels = publish(save(tmp_path / "1", A, B, index=INDEX), {})
+    folder = (tmp_path / "1").rename(tmp_path / "2")
+    assert publish(folder, labels)
     new = save(tmp_path / "new", A, B, index=INDEX, step=2)
     with pytest.raises(Corrupt, match="half copied"):
-        publish(copy(new, [B, INDEX], tmp_path / "a", keeps_times=False), labels)
+        publish(copy(new, [B, INDEX], folder, keeps_times=False), labels)
+    assert publish(copy(new, [A, B, INDEX], folder, keeps_times=False), labels)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W9: it looks like a save")

@@ -3,10 +3,13 @@
 A save or a copy over an older checkpoint replaces the shards one by one, and all the while the
 folder looks whole. A finished checkpoint has replaced every file of the one before, so each version
 notes when its folder's last file came, and the next publish requires that no file is that old
-unless all are. Where the older checkpoint was never published, only the order of the files is left:
-a save writes the shards in order and then the index, while an interrupted `cp -r` or `tar` may have
-brought the index and only some shards. A copy can set a file's mtime, but no tool can set its
-ctime. See journal/folders.md.
+unless all are. A folder whose own time is no longer noted is held to the times of other old
+folders.
+
+Where the older checkpoint was never published, only the order of the files is left: a save writes
+the shards in order and then the index, while an interrupted `cp -r` or `tar` may have brought the
+index and only some shards. A copy can set a file's mtime, but no tool can set its ctime. See
+journal/folders.md.
 """
 
 import os
@@ -22,10 +25,15 @@ from weightrelay.weights.hashing import hash_chunk
 Statuses = Mapping[Path, os.stat_result]
 
 _SHARD = re.compile(r"model-[0-9]+-of-[0-9]+\.safetensors")
-# The label FOLDERS_LABEL has a `FOLDER:TIME` for each recent folder, with the latest last.
+# The label FOLDERS_LABEL has a `FOLDER:TIME:SHARD` for each recent folder, with the latest last.
 # FOLDER is a digest of the path, and TIME the ctime in nanoseconds of the last file that came.
-_ENTRY = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})")
-_FOLDERS_NOTED = 4  # A trainer may save into a few folders in turn.
+# SHARD is a digest of the first shard's inode and ctime, which outlast a renaming of the folder.
+# It also has a `NUMBER@TIME` for some of the earlier folders, which it numbers as they drop out.
+_RECENT = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})(:[0-9a-f]{8})?")
+_EARLIER = re.compile(r"([0-9]{1,20})@([0-9]{1,20})")
+# This many checkpoints may be written at once. It does not limit how many folders are reused.
+_MOST_RECENT = 16
+_MOST_EARLIER = 16
 
 
 class Arrivals:
@@ -39,28 +47,60 @@ class Arrivals:
         self._key = hash_chunk(os.fsencode(folder.resolve())).hex()[:8]
         self._files = files
         self._came_ns = {path: _came_ns(path, status) for path, status in files.items()}
+        first = [(status.st_ino, self._came_ns[path]) for path, status in files.items()][:1]
+        self._first_shard = f":{hash_chunk(repr(first).encode()).hex()[:8]}"
 
     def half_replaced(self, last_labels: Mapping[str, str]) -> str | None:
-        """Return a reason if only some files have been replaced since the folder was published."""
-        published_ns = _times_ns_in(last_labels).get(self._key, 0)
-        old = [path for path, came_ns in self._came_ns.items() if came_ns <= published_ns]
-        if not 0 < len(old) < len(self._files) or _is_one_download(self._files):
-            return None
-        new = next(path for path in self._files if path not in old)
-        return f"{new.name} is new since it was last published, and {old[0].name} is not"
+        """Return a reason if a published checkpoint ended between two of these files.
+
+        For a recent folder, under whatever name, only its own last checkpoint counts. Any other
+        may have dropped out of the label, so the times of the earlier folders stand in for its own.
+        Those are too old to fall within a sound save, even one that overlapped the last few.
+        """
+        recent, earlier_ns = _entries_in(last_labels)
+        since = "it was last published"
+        times_ns = [
+            time_ns
+            for key, (time_ns, first_shard) in recent.items()
+            if key == self._key or first_shard == self._first_shard
+        ]
+        if not times_ns:
+            times_ns, since = [*earlier_ns.values()], "a checkpoint that was published long ago"
+        for time_ns in times_ns:
+            old = [path for path, came_ns in self._came_ns.items() if came_ns <= time_ns]
+            if 0 < len(old) < len(self._files) and not _is_one_download(self._files):
+                new = next(path for path in self._files if path not in old)
+                return f"{new.name} is new since {since}, and {old[0].name} is not"
+        return None
 
     def labels_after(self, last_labels: Mapping[str, str]) -> dict[str, str]:
         """Return the label for a version of these files, which also keeps other folders' times."""
-        times_ns = _times_ns_in(last_labels)
+        recent, earlier_ns = _entries_in(last_labels)
         if self._came_ns:
-            times_ns.pop(self._key, None)
-            times_ns[self._key] = max(self._came_ns.values())
-        entries = [f"{key}:{it}" for key, it in times_ns.items()][-_FOLDERS_NOTED:]
+            recent.pop(self._key, None)
+            recent[self._key] = max(self._came_ns.values()), self._first_shard
+        for key in list(recent)[:-_MOST_RECENT]:
+            earlier_ns[max(earlier_ns, default=0) + 1] = recent.pop(key)[0]
+        entries = [f"{number}@{earlier_ns[number]}" for number in _thinned(earlier_ns)]
+        entries += [f"{key}:{time_ns}{shard}" for key, (time_ns, shard) in recent.items()]
         return {FOLDERS_LABEL: " ".join(entries)} if entries else {}
 
 
-def _times_ns_in(labels: Mapping[str, str]) -> dict[str, int]:
-    return {key: int(it) for key, it in _ENTRY.findall(labels.get(FOLDERS_LABEL, ""))}
+def _entries_in(labels: Mapping[str, str]) -> tuple[dict[str, tuple[int, str]], dict[int, int]]:
+    """Return each recent folder's time and first shard by its key, and earlier times by number."""
+    label = labels.get(FOLDERS_LABEL, "")
+    recent = {key: (int(time_ns), shard) for key, time_ns, shard in _RECENT.findall(label)}
+    return recent, {int(number): int(it) for number, it in _EARLIER.findall(label)}
+
+
+def _thinned(numbers: Iterable[int]) -> list[int]:
+    """Keep the latest number for each count of trailing zero bits, as backups are rotated.
+
+    The very latest always stays, and it alone exposes a half copy at its turn in a ring. The others
+    are ever further apart, and expose one that has been lying while other folders were published.
+    """
+    latest = {min((it & -it).bit_length(), _MOST_EARLIER): it for it in sorted(numbers)}
+    return sorted(latest.values())
 
 
 def out_of_order(index: Path, indexed: os.stat_result, shards: Statuses) -> str | None:

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 ROLLED_BACK_TO = "rolled_back_to"  # Its value is the version whose weights a rollback repeats.
 RESTORED_FROM = "restored_from"  # Its value is the version whose weights a restore repeats.
-FOLDERS_LABEL = "folders"  # It notes when each lately published folder got its files.
+FOLDERS_LABEL = "folders"  # It notes when the published folders got their files.
 
 
 def inherited(head_labels: Mapping[str, str]) -> dict[str, str]:
