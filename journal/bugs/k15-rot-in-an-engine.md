@@ -24,6 +24,7 @@ A parameter that changes at once after two loads in a row is taken for one that 
 | The transformers engine's copies | They are hashed, and rot has the model built again. | `test_rot_in_a_converted_copy_is_found_and_loaded_over` |
 | vLLM's buffers, and copies in closures and kernel objects | The first two loads show which of them a load writes, and so can repair. Each is watched once it has stayed the same while the engine generated. | "rot in buffers" in `test_odd_layers_are_reloaded_like_a_fresh_models_or_refused`; `test_memory_beside_the_parameters_is_scrubbed_once_it_has_outlasted_a_step` |
 | vLLM's rotary tables | They are watched too. No load renews one, so the next load ends the server. A copy on the host would repair it, but Llama 4's table has 2.7 GB. | The first of those |
+| SGLang's copies of an adapter, which its own checker leaves out | A hook adds the copy on the host and the slot on the device. SGLang fills a slot only when a request needs it, so a checksum from after the load would miss it, or take an eviction for rot. The scheduler therefore takes one whenever it fills a slot, and reports whether it still holds. | `test_rot_in_its_copy_of_an_adapter_is_found_and_loaded_over` |
 
 Summing every buffer at once was not taken. Some are scratch space that changes only under load, which would pass for rot and fail running requests.
 The sums are now over words of 64 bits, so that they are linear for any dtype (`integrations/weight_memory.py`). On one core, 134 MB took 43, 43 and 39 ms, against 38, 37 and 41 for the earlier sums.
@@ -38,5 +39,3 @@ Some memory can't be scrubbed at all:
 - What a library keeps behind its own pointers, such as oneDNN's INT8 matrices, can't be read.
 - Memory that no load writes, and that is no rotary table, can't be told from scratch space that only some batches use. The same holds for a kernel's integers outside the parameters and buffers.
 - The cache of keys and values changes at each step.
-
-SGLang's slots for an adapter are not scrubbed either, since its own checker leaves them out.

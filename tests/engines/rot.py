@@ -43,6 +43,30 @@ def assert_rot_is_found(driver: Driver, load: Load, pid: int) -> None:
         driver.ask(load)
 
 
+def assert_one_flip_is_found(driver: Driver, load: Load, pid: int, data: bytes, said: str) -> None:
+    """Flips a bit in each copy of `data` once the version has answered. The error has `said`."""
+
+    async def watch() -> None:
+        for _ in range(600):
+            await driver.engine.holds(load.token)
+            await asyncio.sleep(0.1)
+
+    with (
+        patch.multiple(scrub, _LEAST_REST_S=0.1, _REST_PER_PASS=1),
+        Path(f"/proc/{pid}/mem").open("r+b", 0) as memory,
+    ):
+        driver.run(driver.engine.load(load))
+        driver.ask(load)
+        for place in _places_of(data, pid, memory.fileno()):
+            with contextlib.suppress(OSError):  # It may have been a passing copy.
+                if os.pread(memory.fileno(), len(data), place) == data:
+                    os.pwrite(memory.fileno(), bytes([data[-1] ^ 1]), place + len(data) - 1)
+        with pytest.raises(Unavailable, match=f"{said}.* on rank 0 was damaged"):
+            driver.run(watch())
+    with pytest.raises(Unavailable, match="damaged"):
+        driver.ask(load)
+
+
 def _places_of(start: bytes, pid: int, memory: int) -> list[int]:
     found = []
     for low, high in _PRIVATE.findall(Path(f"/proc/{pid}/maps").read_text()):

@@ -40,7 +40,7 @@ from tests.engines.contract import (
     told_ids,
 )
 from tests.engines.models import EOS, edited, greedy, save, tiny_model
-from tests.engines.rot import assert_rot_is_found
+from tests.engines.rot import assert_one_flip_is_found, assert_rot_is_found
 from tests.engines.sglang_server import API_KEY, Server
 from tests.waiting import wait_until
 from weightrelay import segments
@@ -354,6 +354,17 @@ class TestSglang(Contract):
     ) -> None:
         model, version = adapted(driver.subject.versions[0], tmp_path, target_modules=["q_proj"])
         assert_rot_is_found(driver, driver.load(version), server.process("scheduler").pid)
+        assert_has_logprobs_of(model, driver, driver.load(version))
+
+    def test_rot_in_its_copy_of_an_adapter_is_found_and_loaded_over(
+        self, driver: Driver, server: Server, tmp_path: Path
+    ) -> None:
+        model, version = adapted(driver.subject.versions[0], tmp_path, 7, target_modules=["o_proj"])
+        factor = model.base_model.model.model.layers[1].self_attn.o_proj.lora_B["default"].weight
+        # Only a slot has the factor's rows padded to the server's largest rank.
+        rows = torch.nn.functional.pad(factor.detach()[:4], (0, 4)).flatten()[:-4]
+        in_slot, pid = rows.numpy().tobytes(), server.process("scheduler").pid
+        assert_one_flip_is_found(driver, driver.load(version), pid, in_slot, "the slot of adapter")
         assert_has_logprobs_of(model, driver, driver.load(version))
 
     def test_an_empty_prompt_is_rejected_and_harms_nothing(self, driver: Driver) -> None:

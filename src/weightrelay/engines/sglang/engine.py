@@ -40,7 +40,7 @@ from weightrelay.integrations.reference import (
     Reference,
     reference_in,
 )
-from weightrelay.integrations.scrub import Checksums, Scrub
+from weightrelay.integrations.scrub import OF_ONE_LOAD, Checksums, Scrub
 from weightrelay.integrations.sglang.wire import (
     BEFORE_HASH,
     RESUMED,
@@ -349,12 +349,14 @@ class SglangEngine:
         self._comparisons.judge(setup, load, scores, reference)
 
     async def _checksums(self, held: _Held, findings: Findings) -> Checksums:
-        """Of the parameters that a load writes."""
+        """Returns the checksums of the parameters that a load writes, and of the adapter."""
         written = set[str]().union(*findings.writes.values())
         found = (await checksums_of(self._server)).items()
         _check_label(await self._server.label(), held)  # Another load is no rot.
         return {
-            f"{name} on rank {rank}": it for (rank, name), it in found if kind_of(name) in written
+            f"{name} on rank {rank}": it
+            for (rank, name), it in found
+            if kind_of(name) in written or OF_ONE_LOAD in name
         }
 
     # Answering.

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from weightrelay.engines.sglang.scratch import scratch_in, write_tensors
 from weightrelay.engines.sglang.server import Server
 from weightrelay.errors import Unavailable
+from weightrelay.integrations.scrub import OF_ONE_LOAD
 from weightrelay.integrations.sglang.wire import public_name
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.arrays import numpy_dtype
@@ -107,7 +108,7 @@ class Probe:
         checksums = await checksums_of(self.server)
         if await self.server.label() != public_name(label):
             raise Unavailable("SGLang has been restarted")
-        return checksums
+        return {place: it for place, it in checksums.items() if OF_ONE_LOAD not in place[1]}
 
 
 async def checksums_of(server: Server) -> _Checksums:

@@ -16,6 +16,7 @@ from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 from sglang.utils import TypeBasedDispatcher
 
 from weightrelay.integrations.sglang import (
+    adapter_checksums,
     corrections,
     door,
     draws,
@@ -56,6 +57,7 @@ def _pass_on_states(make_dispatcher: Callable[[Any], None], detokenizer: Any) ->
 _HOOKS: dict[str, Callable[..., Any]] = {
     "managers.scheduler.Scheduler.send_control_output": _tell_state,
     "managers.detokenizer_manager.DetokenizerManager.init_request_dispatcher": _pass_on_states,
+    **adapter_checksums.HOOKS,
     **corrections.HOOKS,
     **door.HOOKS,
     **draws.HOOKS,

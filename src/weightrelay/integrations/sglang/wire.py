@@ -3,7 +3,7 @@
 import hashlib
 
 # A scheduler that `launch` has started tells this. A server may outlive an upgrade of its worker.
-PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 8
+PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 9
 CHANGED_KEY = "weightrelay_changed"  # It also names the settings that aren't at their defaults.
 WOULD_ROUND = "SGLang would round the weights"  # in its refusal of a load
 
