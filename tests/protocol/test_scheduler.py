@@ -195,6 +195,50 @@ def test_an_overdue_source_gets_its_share_again_as_soon_as_it_replies() -> None:
     assert node.requests() == [("slow", 2), ("slow", 3)]
 
 
+def _reply_after_silences(node: Node, name: str, silence_s: float, count: int) -> None:
+    for _ in range(count):
+        node.want(bits(9), V3)
+        assert node.requests() == [(name, 9)]
+        node.wait(silence_s)
+        node.scheduler.received(name, MB, node.now_s)
+        node.deliver(name, 9, V3)
+
+
+@pytest.mark.parametrize(
+    ("silence_s", "count", "allowed_s"), [(1.25, 9, 3.75), (1.25, 8, 1), (10, 9, TIMING.stall_s)]
+)
+def test_a_source_may_be_silent_for_longer_if_most_replies_follow_a_silence(
+    silence_s: float, count: int, allowed_s: float
+) -> None:
+    node = Node()
+    node.connect("peer", PEER)
+    _reply_after_silences(node, "peer", silence_s, count)
+    node.want(bits(1))
+    node.requests()
+    node.wait(allowed_s)
+    assert node.scheduler.state_of("peer") is State.SENDING
+    node.wait(TIMING.tick_s)
+    assert node.scheduler.state_of("peer") is State.OVERDUE
+
+
+def test_a_reply_that_is_queued_behind_earlier_ones_is_not_requested_again() -> None:
+    node = Node()
+    node.connect("relay", SERVER)
+    _reply_after_silences(node, "relay", 1.25, 9)
+    node.want(bits(1, 2, 3, 4, 5))
+    assert len(node.requests()) == 5
+    node.wait(TIMING.tick_s)
+    node.connect("peer", PEER, held=bits(6))
+    node.want(bits(1, 2, 3, 4, 5, 6))
+    assert node.requests() == [("peer", 6)]
+    for position in range(1, 6):
+        node.wait(1.25)
+        node.deliver("relay", position)
+        assert node.requests() == []
+    node.wait(TIMING.stall_s)
+    assert node.requests() == [("relay", 6)]
+
+
 @pytest.mark.parametrize(("bytes_per_s", "state"), [(MB, State.SENDING), (1000, State.OVERDUE)])
 def test_a_large_piece_may_take_long_but_a_trickle_may_not(bytes_per_s: int, state: State) -> None:
     node = Node()

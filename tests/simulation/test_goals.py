@@ -36,11 +36,11 @@ def test_a_keyframe_is_not_given_up_for_the_next(crossed_share: float) -> None:
     assert second_s < 2 * _KEYFRAME_S + 10
 
 
-def _join_s(next_is_keyframe: bool, workers: int = 2) -> float:
+def _join_s(next_is_keyframe: bool, workers: int = 2, seed: int = 1) -> float:
     """Its NIC needs about 40 s. Half way, a version is published that needs 80 s of the link."""
     with (
         patch("weightrelay.codec.placement._LEAST_SPAN_BYTES", 2 * _ELEMENTS),
-        _started(replace(_SHAPE, workers=workers)) as fleet,
+        _started(replace(_SHAPE, workers=workers), seed=seed) as fleet,
     ):
         world, active, joiner = fleet.world, fleet.ledger.active, fleet.workers[-1]
         fleet.kill(joiner)
@@ -66,6 +66,11 @@ def test_a_new_worker_finishes_its_copy_while_a_long_version_crosses(
 ) -> None:
     """Its NIC also carries what has crossed of a delta, so it needs 60 s. Waiting takes 100."""
     assert _apart(_join_s, next_is_keyframe) < 70
+
+
+def test_a_worker_s_slow_nic_is_not_filled_with_second_copies() -> None:
+    """Under this seed, the version after the join was once 12.7 s later than it need be."""
+    assert _apart(_join_s, True, 2, 701) < 70
 
 
 def _join_as_a_later_host_s() -> float:

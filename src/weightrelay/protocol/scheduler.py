@@ -8,6 +8,7 @@ clock: events and the time go in, and requests come out. journal/mesh.md says wh
 3. A source that owes replies must keep sending. If it misses its deadline it is *overdue*: others
    are asked for what it owes, and it gets no new request until it replies. If it never does, it is
    disconnected. Bytes may be mere padding, so in the region no request is waited on for ever.
+   If all of the region's sources are often silent, their replies are queued, and they get longer.
 4. A store across the link is asked only for what `crossing.py` allows, the oldest version first.
    Only a relay has such sources.
 5. A series is *awaited* once a node needs it, which is after its commit. If no item of its version
@@ -31,6 +32,7 @@ from weightrelay.protocol.sources import (
     TELLING_BYTES,
     Kind,
     Pace,
+    Silences,
     Source,
     State,
     Table,
@@ -62,7 +64,7 @@ class Scheduler:
         self._timing, self._is_needed = timing, is_needed
         self._table = Table()
         self._sources, self._wants = self._table.sources, self._table.wants
-        self._region_pace = Pace()
+        self._region_pace, self._silences = Pace(), Silences()
         self.preferred = ItemSet()  # These are requested before the others of their series.
         self._from_peers = deque[tuple[float, int]]()  # in the last `stall_s`: when, and the bytes
         self.is_keyframe: Callable[[Series], bool] = lambda _: False  # A relay knows by the log.
@@ -119,6 +121,8 @@ class Scheduler:
         if isinstance(source, Store) and source.tick_bytes:
             source.tick_bytes[-1] += size_bytes
         if size_bytes:
+            source.longest_silence_s = max(source.longest_silence_s, now_s - source.heard_at_s)
+            source.heard_at_s = now_s
             is_far, deadline_s = source.kind.is_across_link, self._deadline_for(source, now_s)
             earned_s = math.inf if is_far else self._region_pace.allowance_s(size_bytes)
             source.deadline_s = min(deadline_s, source.deadline_s + earned_s)
@@ -126,7 +130,7 @@ class Scheduler:
     def checking(self, name: str, now_s: float) -> None:
         """This node is still busy with the source's last reply, which is not the source's fault."""
         source = self._sources[name]
-        source.deadline_s = self._deadline_for(source, now_s)
+        source.deadline_s, source.heard_at_s = self._deadline_for(source, now_s), now_s
 
     def delivered(
         self,
@@ -144,6 +148,8 @@ class Scheduler:
         took_s = now_s - min(source.reply_began_s, max(since_s, source.replied_at_s), arrived_s)
         if not isinstance(source, Store):
             self._region_pace.add(size_bytes, took_s)
+            self._silences.add(source.longest_silence_s)
+            self._excuse_those_behind(source.requested_at_s[item], now_s)
             is_telling = size_bytes >= TELLING_BYTES and took_s > self._timing.tick_s
             source.last_bytes_per_s = size_bytes / took_s if is_telling else math.inf
         elif position:
@@ -379,6 +385,15 @@ class Scheduler:
     def _await_reply(self, source: Source, now_s: float) -> None:
         source.state, source.deadline_s = State.SENDING, self._deadline_for(source, now_s)
         source.reply_began_s, source.reply_bytes = now_s, 0
+        source.heard_at_s, source.longest_silence_s = now_s, 0.0
+
+    def _excuse_those_behind(self, requested_at_s: float, now_s: float) -> None:
+        """While replies queue at this node's NIC, the reply to an earlier request shows that the
+        queue has yet to reach the later ones. So their sources get a new deadline."""
+        if self._silences.allowance_s > self._timing.deadline_s:
+            for source in self._table.in_region():
+                if next(iter(source.requested_at_s.values()), -math.inf) > requested_at_s:
+                    source.deadline_s = self._deadline_for(source, now_s)
 
     def _check_deadlines(self, now_s: float) -> list[str]:
         """An overdue store is disconnected at once, or what it owes could cross the link twice. So
@@ -398,7 +413,8 @@ class Scheduler:
     def _deadline_for(self, source: Source, now_s: float) -> float:
         if source.kind.is_across_link:
             return now_s + self.link.deadline_s()
-        return now_s + self._timing.deadline_s
+        queue_s = min(self._silences.allowance_s, self._timing.stall_s)
+        return now_s + max(self._timing.deadline_s, queue_s)
 
     def _pace_of(self, source: Source) -> Pace:
         return self.link.pace if source.kind.is_across_link else self._region_pace

@@ -14,6 +14,7 @@ from enum import Enum
 from functools import reduce
 from itertools import accumulate
 from operator import or_
+from statistics import median_low
 from typing import NamedTuple
 
 from weightrelay.codec.piece import Item
@@ -24,6 +25,9 @@ SLOWDOWN = 6
 # The usual pace is that of this many recent replies.
 _PACE_REPLIES = 16
 _PIPELINED_SAMPLES = 4
+# A source in the region may be silent for this many times as long as is usual. Bytes are counted
+# only at each tick, and this many ticks are still within `deadline_s`.
+_SILENCE_MARGIN = 3
 TELLING_BYTES = 16 << 10
 # Reading or coding a piece, sending it and checking it overlap only if several are owed. So a fast
 # source in the region may owe more than its kind's depth: what it has sent in this time, up to a
@@ -94,6 +98,23 @@ class Pace:
         return SLOWDOWN * self.usual_s(size_bytes)
 
 
+class Silences:
+    """Tracks how long the region's sources have lately been silent while they owed a reply.
+
+    If all of them are silent for long, the replies are queued in front of this node's own NIC.
+    Asking a second source would then only lengthen that queue. It takes the median of the recent
+    replies, so that one source that has been frozen does not earn time for the others.
+    """
+
+    def __init__(self) -> None:
+        self._longest_s = deque([0.0] * _PACE_REPLIES, maxlen=_PACE_REPLIES)
+        self.allowance_s = 0.0
+
+    def add(self, longest_s: float) -> None:
+        self._longest_s.append(longest_s)
+        self.allowance_s = _SILENCE_MARGIN * median_low(self._longest_s)
+
+
 class Window:
     """The replies that a source has sent in the last `length_s`."""
 
@@ -129,6 +150,8 @@ class Source:
     replied_at_s: float = -math.inf
     reply_began_s: float = 0.0
     reply_bytes: int = 0  # that have arrived since then
+    heard_at_s: float = 0.0  # when that reply last made progress
+    longest_silence_s: float = 0.0  # during that reply
     last_bytes_per_s: float = math.inf  # of its last reply, unless that was old, small or brief
     sent: Window = field(default_factory=lambda: Window(_REGION_QUEUE_S))
     # These are of a relay, as another relay sees it.
