@@ -870,3 +870,19 @@ def test_a_source_cannot_offer_a_manifest_among_snapshot_pieces() -> None:
     node.connect("peer", PEER, held=bits(0, 1))
     node.want(ALL, SNAPSHOT)
     assert node.requests() == [("peer", 1)]
+
+
+def test_a_silent_store_gets_less_time_after_a_few_quick_replies() -> None:
+    link = Scheduler().link
+    for took_s in [0.15] * 12 + [0.01] * 3:
+        link.pace.add(1000, took_s)
+    assert link.deadline_s() == pytest.approx(1.9)
+    link.pace.add(1000, 0.01)
+    assert link.deadline_s() == pytest.approx(1.06)
+
+
+def test_a_few_small_replies_do_not_make_a_slow_link_seem_fast() -> None:
+    link = Scheduler().link
+    for size_bytes in [1000] * 12 + [10] * 4:
+        link.pace.add(size_bytes, 0.15 * size_bytes / 1000)
+    assert link.deadline_s() == pytest.approx(1.9)

@@ -415,7 +415,8 @@ class Crossing:
         slow link or on busy machines, so it is short only where this relay sees neither."""
         if self.pace.usual_reply_s == math.inf:
             return self._timing.link_deadline_s
-        doubt_s = self.queue_s() + _DOUBT * max(self.late_ticks_s)
+        queue_s = min(self.queue_s(), SLOWDOWN * self.pace.recent_reply_s)
+        doubt_s = queue_s + _DOUBT * max(self.late_ticks_s)
         return min(self._timing.deadline_s + doubt_s, self._timing.link_deadline_s)
 
     # Stalls.

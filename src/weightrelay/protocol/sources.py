@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import reduce
-from itertools import accumulate
+from itertools import accumulate, islice
 from operator import or_
 from statistics import median_low
 from typing import NamedTuple
@@ -23,7 +23,7 @@ from weightrelay.protocol.announcements import ItemSet, Series, without
 # A source is making progress as long as it is at most this many times slower than is usual.
 SLOWDOWN = 6
 # The usual pace is that of this many recent replies.
-_PACE_REPLIES = 16
+_PACE_REPLIES, _RECENT_REPLIES = 16, 4
 _PIPELINED_SAMPLES = 4
 # A source in the region may be silent for this many times as long as is usual. Bytes are counted
 # only at each tick, and this many ticks are still within `deadline_s`.
@@ -89,6 +89,18 @@ class Pace:
     @property
     def usual_reply_s(self) -> float:
         return self._reply_bytes * self._s_per_byte
+
+    @property
+    def recent_reply_s(self) -> float:
+        """Returns how long a usual reply takes at the slowest pace of the last few replies.
+
+        This shows sooner than the median that a link has become fast. It goes by their pace and
+        not by their duration, or a few small replies would make a slow link seem fast.
+        """
+        if len(self._replies) < _RECENT_REPLIES:
+            return math.inf
+        recent = islice(reversed(self._replies), _RECENT_REPLIES)
+        return max(s_per_byte for s_per_byte, _ in recent) * self._reply_bytes
 
     def usual_s(self, size_bytes: int) -> float:
         """How long this many bytes take. Before any have been timed, it is infinite."""
