@@ -464,3 +464,4 @@
 - [x-a-lagging-store-refuses-a-restore](x-a-lagging-store-refuses-a-restore.md): A store that was behind refuses the log restored from its own branch
 - [x-a-smaller-model-killed-a-child](x-a-smaller-model-killed-a-child.md): A smaller model killed a forked child
 - [x-the-trial-s-stand-ins](x-the-trial-s-stand-ins.md): The trial's stand-ins hid temperatures, and refused sound code
+- [x-a-slow-nic-filled-with-copies](x-a-slow-nic-filled-with-copies.md): A worker's slow NIC filled with second copies
