@@ -31,8 +31,8 @@ Batch = tuple[str, Any, Any, Any]
 class Model:
     """The checkpoint, and the memory of the first of `ranks` ranks that hold it."""
 
-    def __init__(self, layers: int, ranks: int, seed: int) -> None:
-        self._random = np.random.default_rng(seed)
+    def __init__(self, layers: int, ranks: int, seed: int, device: str) -> None:
+        self._random, self._device = np.random.default_rng(seed), device
         self.checkpoint: dict[str, Any] = {}
         self.memory: list[Any] = []
         self._places: dict[str, tuple[Any, tuple[slice, ...]]] = {}
@@ -61,7 +61,7 @@ class Model:
 
     def is_exact(self) -> bool:
         return all(
-            place.view(torch.int16).equal(self.checkpoint[name][share].view(torch.int16))
+            place.cpu().view(torch.int16).equal(self.checkpoint[name][share].view(torch.int16))
             for name, (place, share) in self._places.items()
         )
 
@@ -81,7 +81,7 @@ class Model:
         return batches
 
     def _room(self, *shape: int) -> Any:
-        self.memory.append(torch.empty(shape, dtype=torch.bfloat16))
+        self.memory.append(torch.empty(shape, dtype=torch.bfloat16, device=self._device))
         return self.memory[-1]
 
     def _add(self, name: str, shape: tuple[int, int], place: Any) -> None:
@@ -100,7 +100,7 @@ def _stage(patcher: Patcher, batches: list[Batch], threads: int) -> None:
 def measure(options: argparse.Namespace) -> dict[str, Any]:
     torch.set_num_threads(options.threads)
     layers = max(1, round(options.gb * 1e9 / _LAYER_BYTES))
-    model = Model(layers, options.ranks, options.seed)
+    model = Model(layers, options.ranks, options.seed, options.device)
     size_bytes = sum(it.nbytes for it in model.memory)
     times = defaultdict(list)
 
@@ -108,13 +108,14 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     def timed(name: str) -> Iterator[None]:
         began = time.perf_counter(), time.process_time()
         yield
+        torch.get_device_module(options.device).synchronize()
         times[name].append((time.perf_counter() - began[0], time.process_time() - began[1]))
 
     engine = Engine(model.storages, model.load)
     with timed("learning"):
         learned = learn(engine, model.checkpoint)
     # The other ranks, which would cover the rest of each tensor, are not here.
-    patcher = Patcher(engine, learned, reserve(size_bytes // 7, "cpu"), learned.unplaced)
+    patcher = Patcher(engine, learned, reserve(size_bytes // 7, options.device), learned.unplaced)
     patcher.anchor()
     is_exact = True
     for _ in range(options.repeats):
@@ -152,6 +153,7 @@ def main() -> None:
         "--ranks", type=int, choices=(1, 2, 4, 8), default=1, help="times the first"
     )
     parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--device", default="cpu", help="where the rank's memory is")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     found = measure(parser.parse_args())

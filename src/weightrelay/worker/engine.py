@@ -43,6 +43,19 @@ async def _ask_nobody(_: Json) -> dict[str, Json]:
 
 
 @dataclass(frozen=True, slots=True)
+class PatchFile:
+    """A `codec.patch.Patch` in shared memory, which says how a version differs from an older one.
+
+    Its memory is reused for later patches. A reader that comes too late gets Corrupt.
+    """
+
+    path: Path
+    identity: int  # as in `Patch.identity`. An engine must ignore a file that has another.
+    layout: Layout  # of both versions' weights on this host
+    base_hash: str  # of the older version. Only an engine that holds that one may take the patch.
+
+
+@dataclass(frozen=True, slots=True)
 class Load:
     """One version, or this host's part of it, verified, in shared memory."""
 
@@ -56,6 +69,8 @@ class Load:
     file_names: tuple[str, ...]  # of those. A cleaner may delete them, so don't list the folder.
     undo_writes: Callable[[], None] = lambda: None  # to `data`. It blocks, so call it on a thread.
     chunk_hashes: bytes | memoryview = b""  # the manifest's, for `weights.adapter.base_hash`
+    # It is complete, and gives exactly `data`. An engine may take it instead of a full load.
+    patch: PatchFile | None = None
     # For the tag.
     step: int | None = None
     run: int = 0
@@ -246,6 +261,24 @@ def spans_of(makers: list[str]) -> list[Json]:
         start, end = end, end + len(list(run))
         spans.append({"token": token, "start": start, "end": end})
     return spans
+
+
+@runtime_checkable
+class PatchingEngine(Protocol):
+    """An engine that takes `Load.patch` may have these too, to prepare while the delta arrives."""
+
+    @property
+    def last_load(self) -> str:
+        """Says for `status` whether the last load was a patch or a full load, and why."""
+
+    async def stage(self, patch: PatchFile) -> None:
+        """Reads the patch as it grows, and returns once the engine has all of it or can't use it.
+
+        Requests go on meanwhile, and nothing that serves them may be written, because the version
+        may never be committed. The engine may use what it has staged only for a load whose patch
+        has the same identity. The worker may cancel the call, or may never make it. If it raises,
+        the load is left to cope.
+        """
 
 
 @runtime_checkable
