@@ -70,6 +70,12 @@ def architecture_of(model: Any) -> Any:
     return next(kinds, None)
 
 
+def remote_class(model: Any) -> Any:
+    """Return its class in a hub's remote code, or None."""
+    kinds = (it for it in type(model).__mro__ if it.__module__.startswith("transformers_modules."))
+    return next(kinds, None)
+
+
 def served_class(model: Any) -> Any:
     """Return the class that engines know the model by, and not a trainer's subclass of it.
 
@@ -80,8 +86,8 @@ def served_class(model: Any) -> Any:
 
     base = architecture_of(model)
     own = next(it for it in type(model).__mro__ if not it.__name__.startswith("FSDP"))
-    if remote := [it for it in own.__mro__ if it.__module__.startswith("transformers_modules.")]:
-        return remote[0]
+    if remote := remote_class(model):
+        return remote
     if base is None or base.config_class.model_type != model.config.model_type:
         return own
     if model.can_generate() and not base.can_generate():  # as from `LlamaPreTrainedModel`
@@ -89,8 +95,8 @@ def served_class(model: Any) -> Any:
     return own if base.forward is torch.nn.Module.forward else base
 
 
-def blank_of(architecture: Any, settings: Settings) -> Any:
-    """Build the model on the meta device. transformers may raise anything.
+def blank_of(architecture: Any, settings: Settings, placement: Any = None) -> Any:
+    """Build the model on the meta device, or within `placement`. transformers may raise anything.
 
     If the trainer has patched the architecture's file, or a table of activations or rotary
     scalings, the model is built from a second import of that file. So the blank is what an engine
@@ -98,7 +104,7 @@ def blank_of(architecture: Any, settings: Settings) -> Any:
     """
     if _is_patched(home := architecture.__module__):
         architecture = getattr(_imported_again(home), architecture.__name__)
-    with OwnDraws(), torch.device("meta"):
+    with OwnDraws(), placement or torch.device("meta"):
         return architecture(config_from(settings, architecture.config_class))
 
 

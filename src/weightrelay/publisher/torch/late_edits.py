@@ -28,9 +28,10 @@ from weightrelay.publisher.torch.blanks import (
     frequencies_of,
     is_a_part,
     layers_of,
+    remote_class,
     traits_of,
 )
-from weightrelay.publisher.torch.constants import BF16_ROUNDING, edited_constants
+from weightrelay.publisher.torch.constants import edited_constants, is_same
 from weightrelay.publisher.torch.dry_run import operations_of, operations_with
 from weightrelay.weights.difference import some_of
 
@@ -156,20 +157,28 @@ class _Search:
             )
 
     def check_constants(self) -> None:
-        if self._blank is not None and (names := list(edited_constants(self._model, self._blank))):
+        if (blank := self._fresh()) is None:
+            return
+        if names := edited_constants(self._model, blank, self.settings):
             raise BadWeights(
                 f"no checkpoint holds {some_of(names)}, and model.config gives another value, which"
                 " engines would use: give settings to from_pretrained, and don't edit them or the"
                 " buffers later"
             )
 
+    def _fresh(self) -> Any:
+        """Return the blank model whose buffers an engine would have, or None."""
+        if kind := remote_class(self._model):
+            with suppress(Exception):  # Remote code may raise anything.
+                return blank_of(kind, self.settings)
+        return self._blank
+
     def _other_frequencies(self) -> list[str]:
-        made = {} if self._blank is None else frequencies_of(self._blank)
+        made = {} if (blank := self._fresh()) is None else frequencies_of(blank)
         return [
             key[0]
             for key, own in frequencies_of(self._model).items()
-            if (it := made.get(key, own)).shape != own.shape
-            or not it.allclose(own, rtol=BF16_ROUNDING, atol=1e-7)
+            if not is_same(own, made.get(key, own))
         ]
 
 

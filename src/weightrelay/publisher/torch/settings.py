@@ -21,9 +21,10 @@ from weightrelay.publisher.torch.blanks import (
     frequencies_of,
     is_a_part,
     layers_of,
+    remote_class,
     settings_of,
 )
-from weightrelay.publisher.torch.constants import constants_of
+from weightrelay.publisher.torch.constants import constant_names, digest_of
 from weightrelay.publisher.torch.quantization import is_quantised
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.difference import some_of
@@ -69,22 +70,23 @@ def _held_by_layers(model: Any, settings: str) -> tuple[object, ...]:
     count."""
     layers = layers_of(model)
     buffers = [*frequencies_of(model).values()]
-    buffers += [it for layer in layers.values() for it in constants_of(layer).values()]
-    values = (it.detach().cpu().double().numpy().tobytes() for it in buffers if not it.is_meta)
-    return tuple(values) + tuple(
-        tuple(map(attributes_of(layers[path]).get, names))
-        for path, names in _attribute_names(architecture_of(model), settings).items()
-        if path in layers
-    )
+    attributes: list[object] = []
+    kind = remote_class(model) or architecture_of(model)
+    for path, (plain, constants) in _names_by_layer(kind, settings).items():
+        if path in layers:
+            attributes += map(attributes_of(layers[path]).get, plain)
+            buffers += (getattr(layers[path], name, None) for name in constants)
+    return (*map(digest_of, buffers), *attributes)
 
 
 @lru_cache(maxsize=2)
-def _attribute_names(kind: Any, settings: str) -> dict[str, list[str]]:
+def _names_by_layer(kind: Any, settings: str) -> dict[str, tuple[list[str], list[str]]]:
+    """Return the names of each layer's plain attributes and of its unsaved buffers."""
     try:
         layers = layers_of(blank_of(kind, json.loads(settings)))
     except Exception:  # transformers may raise anything.
         return {}
-    return {path: list(attributes_of(layer)) for path, layer in layers.items()}
+    return {path: (list(attributes_of(it)), constant_names(it)) for path, it in layers.items()}
 
 
 @lru_cache(maxsize=2)  # Each step has the same, unless what the layers hold has changed.
