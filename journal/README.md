@@ -38,6 +38,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [trainers](trainers.md): taking weights as trainers have them
 - [task-pages](task-pages.md): publishers that name each other, and rollouts for a trainer
 - [lower-bounds](lower-bounds.md): what failed at the oldest releases that the package allowed
+- [head-precision](head-precision.md): how the callback sees that a loss computes the head in FP32
+- [unsaved-buffers](unsaved-buffers.md): how an edit of a buffer that no checkpoint holds is found
 - [own-code](own-code.md): why a trainer's own code in a model needs its word, in place of a trial that ran it
 - [policy](policy.md): which module is the policy, new steps from ranks, and a resumed trainer's rollouts
 - [logprob-check](logprob-check.md): comparing the trainer's logprobs with the workers'

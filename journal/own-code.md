@@ -83,5 +83,5 @@ Liger and DeepSpeed are tested only through a stand-in or not at all, and nothin
 
 The callback also guessed whether a trainer computes its head in FP32, by calling the head and by watching torch's calls during the first step. A kernel that widens
 its inputs and one that rounds the weight look the same from outside ([W39](bugs/w39-a-compiled-loss.md)), so that guess is gone too. The head stays in FP32 under TRL's
-`cast_lm_head_to_fp32`, or if `dtype=` says so. An FP32 head with code of its own needs `dtype=` either way. Keeping every FP32 head was the other option, but
+`cast_lm_head_to_fp32`, if `dtype=` says so, or if [the first step's operators show it](head-precision.md). An FP32 head with code of its own needs `dtype=` either way. Keeping every FP32 head was the other option, but
 under mixed precision nearly all of them are masters that autocast rounds, and the engine would have to run in FP32 with twice the memory.

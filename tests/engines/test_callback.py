@@ -534,7 +534,6 @@ def test_a_head_with_code_of_its_own_needs_the_caller_s_word_and_its_dtype(
     train(dtype=dtype, engines_compute_the_same=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W39: no setting shows it")
 def test_a_head_that_the_loss_takes_in_fp32_is_not_rounded(launch: Launch, tmp_path: Path) -> None:
     local, model = launch(), tiny_model(tie_word_embeddings=False)
 
@@ -543,6 +542,33 @@ def test_a_head_that_the_loss_takes_in_fp32_is_not_rounded(launch: Launch, tmp_p
 
     callback = PublishCallback(local.config_path)
     trainer = make_trainer(model, tmp_path, [callback], max_steps=1, bf16=True)
+    trainer.compute_loss = compute_loss
+    trainer.train()
+    assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})
+
+    def check_first_version() -> None:
+        assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})
+
+    # The next run begins with the head as it was, and then goes by its own loss.
+    callback = PublishCallback(local.config_path)
+    callbacks = [callback, AtSteps({0: check_first_version})]
+    make_trainer(model, tmp_path, callbacks, max_steps=1, bf16=True).train()
+    assert not wide_tensors(local, callback)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first step is observed")
+def test_a_head_that_the_loss_widens_in_a_later_step_is_not_rounded(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local, model = launch(), tiny_model(tie_word_embeddings=False)
+
+    def compute_loss(_: Any, inputs: Any, **__: Any) -> Any:
+        if not trainer.state.global_step:
+            return model(inputs["input_ids"]).logits.logsumexp(-1).mean()
+        return in_fp32(model.model(inputs["input_ids"])[0], model.lm_head).logsumexp(-1).mean()
+
+    callback = PublishCallback(local.config_path)
+    trainer = make_trainer(model, tmp_path, [callback], max_steps=2, bf16=True)
     trainer.compute_loss = compute_loss
     trainer.train()
     assert wide_tensors(local, callback) == bits_of({"lm_head.weight": model.lm_head.weight})

@@ -5,6 +5,7 @@ import logging
 import tempfile
 from collections.abc import Callable, Mapping, Set
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,7 @@ from transformers import TrainerCallback
 
 from weightrelay.errors import (
     BadConfig,
+    BadWeights,
     Fenced,
     Unavailable,
     Uncertain,
@@ -29,6 +31,7 @@ from weightrelay.publisher.torch.own_code import has_own_code
 from weightrelay.publisher.torch.policy import Policy, find_policy
 from weightrelay.publisher.torch.state import head_names
 from weightrelay.runtime.logging import logger
+from weightrelay.trainers.head_precision import HeadObserver
 
 
 class PublishCallback(TrainerCallback):  # type: ignore[misc]
@@ -89,6 +92,9 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._step: int | None = None  # of the last publish, unless it failed
         self._failures = 0  # in a row
         self._device: Any = None  # for collectives, if there are other ranks
+        self._observer: HeadObserver | None = None  # until a step has shown the head's precision
+        self._head_dtypes: dict[bool, Any] = {}  # `dtype`, by whether the head stays in FP32
+        self._may_retype = False  # until a version is published with the head's new dtype
 
     @property
     def version(self) -> Version | None:
@@ -131,6 +137,20 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             self._submit(model, state.global_step, self._publish_first)
             self._settle(self._max_failures)
 
+    def on_step_begin(self, *_: Any, **__: Any) -> None:
+        if self._observer:
+            self._observer.start()
+
+    def on_pre_optimizer_step(self, *_: Any, **__: Any) -> None:
+        """Give later versions' head the precision in which the first step computed it."""
+        if (observer := self._observer) is None:
+            return
+        observer.stop()
+        self._observer, in_fp32 = None, self._on_any_rank(observer.is_in_fp32)
+        if (dtype := self._head_dtypes[in_fp32]) != self._options["dtype"]:
+            logger.info("the loss has shown the head's precision: publishing with dtype=%s", dtype)
+            self._options["dtype"], self._may_retype = dtype, True
+
     def on_step_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
         is_due = state.global_step % self._every == 0
         if (is_due and not self._skip_if_busy) or not self._is_busy():
@@ -159,6 +179,9 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
 
     def close(self) -> None:
         """Waits for the version on its way. Needed only if `train` raised for another reason."""
+        if self._observer:
+            self._observer.stop()
+        self._observer, self._may_retype = None, False
         if self._publisher:
             self._publisher.close()
         self._version = self.version
@@ -178,7 +201,11 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         if (rules := _default_dtype(policy, args)) is None:
             logger.info("publishing each weight in the dtype that it has")
             return None
-        return _with_the_head(rules, policy.model, args)
+        chosen = _with_the_head(rules, policy.model, args)
+        if chosen == rules and (head := _fp32_head(policy.model)) is not None:
+            self._observer = HeadObserver(head)
+            self._head_dtypes = {False: rules, True: _keeping_head(rules, policy.model)}
+        return chosen
 
     def _submit(
         self, model: Any, step: int, submit: Callable[..., Future[Version]] = Publisher.submit
@@ -186,13 +213,14 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         if (publisher := self._publisher) is None:  # as after a signal's handler
             raise BadConfig("this callback has been closed: call train again")
         self._await_ranks()
-        self._pending = submit(publisher, self._chosen(model), step=step, **self._options)
+        options = self._options | ({"new_layout": True} if self._may_retype else {})
+        self._pending = submit(publisher, self._chosen(model), step=step, **options)
         self._step = step
 
     def _publish_first(self, publisher: Publisher, model: Any, **options: Any) -> Future[Version]:
         outcome = Future[Version]()
         try:
-            outcome.set_result(publisher.publish(model, begins_run=True, **options))
+            outcome.set_result(self._begin_run(publisher, model, options))
         except WeightRelayError as error:  # Ranks may differ in this, and go by rank 0's.
             logger.error("a publish failed: %s", error)
             if isinstance(error, BadConfig):  # The ranks may be unable to meet again.
@@ -200,12 +228,25 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             outcome.set_exception(error)
         return outcome
 
+    def _begin_run(self, publisher: Publisher, model: Any, options: dict[str, Any]) -> Version:
+        """Publish the first version, with the head in FP32 if the run before this one had it so."""
+        try:
+            return publisher.publish(model, begins_run=True, **options)
+        except BadWeights:
+            if self._observer:
+                wide = {"dtype": self._head_dtypes[True]}
+                with suppress(BadWeights):
+                    version = publisher.publish(model, begins_run=True, **options | wide)
+                    self._options |= wide
+                    return version
+            raise
+
     def _settle(self, max_failures: int) -> None:
         if (pending := self._pending) is None:
             return
         outcome, self._pending = self._as_on_rank_0(pending.exception() or pending.result()), None
         if isinstance(outcome, Version):
-            self._version, self._failures = outcome, 0
+            self._version, self._failures, self._may_retype = outcome, 0, False
             logger.info("step %d is version %d", self._step, outcome.number)
             return
         self._step, self._failures = None, self._failures + 1
@@ -268,17 +309,26 @@ def _default_dtype(policy: Policy, args: Any) -> Any:
     return {"*": dtype} if has_dora else {"*lora_*": dtype, "*": dtype}
 
 
+def _fp32_head(model: Any) -> Any:
+    head = model.get_output_embeddings() if model else None
+    return head if getattr(getattr(head, "weight", None), "dtype", None) == torch.float32 else None
+
+
+def _keeping_head(rules: dict[str, Any], model: Any) -> dict[str, Any]:
+    return dict.fromkeys(head_names(model)) | rules
+
+
 def _with_the_head(rules: dict[str, Any], model: Any, args: Any) -> dict[str, Any]:
-    """Add the head to the rules if TRL computes it in FP32. Only `dtype=` says so otherwise.
+    """Add the head to the rules if TRL computes it in FP32. This is before any step has run.
 
     Autocast rounds an FP32 head like any other master weight, unless the trainer's code turns
-    autocast off for it, which no setting shows. See journal/own-code.md.
+    autocast off for it, which `HeadObserver` sees in the first step.
     """
-    head, dtype = model.get_output_embeddings() if model else None, rules["*"]
-    if getattr(getattr(head, "weight", None), "dtype", None) != torch.float32:
+    head, dtype = _fp32_head(model), rules["*"]
+    if head is None:
         logger.info("publishing FP32 weights as %s, in which the trainer computes", dtype)
         return rules
-    with_fp32_head = dict.fromkeys(head_names(model)) | rules
+    with_fp32_head = _keeping_head(rules, model)
     if getattr(args, "cast_lm_head_to_fp32", False):
         logger.info("publishing as %s, with the head in FP32 for cast_lm_head_to_fp32", dtype)
         return with_fp32_head
@@ -292,8 +342,8 @@ def _with_the_head(rules: dict[str, Any], model: Any, args: Any) -> dict[str, An
     is_widened = any(it.dim() > 1 and it.itemsize < 4 for it in model.parameters())
     logger.log(
         logging.WARNING if is_widened else logging.INFO,
-        "publishing FP32 weights as %s, the head too. If your loss computes the head in FP32, give"
-        " PublishCallback dtype=%s",
+        "publishing FP32 weights as %s, the head too, unless the first step computes it in FP32. To"
+        " keep it in FP32 from the first version on, give PublishCallback dtype=%s",
         dtype,
         with_fp32_head,
     )

@@ -1,0 +1,31 @@
+# The first step shows the head's precision
+
+## The problem
+
+Under mixed precision the callback publishes FP32 master weights in 16 bits, as autocast computes with them. A loss of the user's own may turn autocast off for
+the head. The callback then rounded a head that the trainer doesn't round. An earlier check had caught that, but it [called the user's head](own-code.md#the-heads-precision), and was deleted.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Keep every FP32 head | Nearly all are masters, and the engine would run in FP32 with twice the memory. |
+| Refuse any loss of the user's own | Every trainer of TRL's has its own loss, and a callback is not given the trainer. |
+| Read the low bits of the head's gradient | A frozen head has none, and a tied embedding or a fused loss fills them anyway. |
+| Observe the operators of the first step | **Chosen.** One dispatch mode sees what is really multiplied, and calls none of the user's code. |
+
+The head stays in FP32 if its unrounded weight, or something derived from that alone, is multiplied by another tensor in a product that may be learnt from.
+The ranks agree on that, and the next version has the new layout. A later run starts with the FP32 head if the last version has it.
+
+## Measurements
+
+A tiny Llama's forward and backward pass took 103, 95 and 90 ms when observed, and 38, 39 and 39 ms when not, on busy cores. The gradients had the same bits.
+Under Inductor on a CPU, an FP32 loss was seen, a BF16 one was not, and both stayed compiled. Nothing has run on a GPU.
+
+## What the first step cannot show
+
+- **A job's first version.** Rollouts need it before any loss has run, and two trainers that differ only in their loss look the same until then.
+- **A kernel that multiplies outside torch's operators,** as one in Triton may. One that rounds the weight in its registers and one that doesn't get the same arguments.
+  The deleted check guessed from the dtype of the states.
+
+A loss that changes its precision in a later step could be seen, but only by paying the cost above at every step. That stays an open bug.
