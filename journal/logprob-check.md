@@ -37,9 +37,39 @@ We drew 2,000 samples of 1 to 8,192 tokens from each sound pair to see how near 
 
 - **That rounding has no slope.** Experts have +0.011 in BF16, and +0.023 in FP8. The first limit of 0.02 would have stopped sound runs.
 - **That the version tells the precision.** We first set 0.18 for versions in 16 bits, and twice that for FP8. Then vLLM with `--kv-cache-dtype fp8` gave 0.182 on a BF16 version, and tripped it at 1.11.
-  The trainer can't see that setting on a server that the user starts, so the limit is 0.27 for all, and 1.5 times that for a version in FP8. That loses logits x 0.95 and YaRN by default, which `tolerance=0.5` gets back for a dense model.
-  If workers told their cache's precision, the narrower limit could be the default.
+  The trainer can't see that setting on a server that the user starts, so for a while the limit was 0.27 for all, and 1.5 times that for a version in FP8. That lost logits x 0.95 and YaRN. Workers now tell their cache's precision.
 - **That a version with any tensor of bytes is quantised.** An adapter's configuration is such a tensor, so only matrices count.
+
+## Limits that follow the pair
+
+One limit for all passed YaRN on one side (0.216, or 0.79 of the limit), though the sound pair has 0.033. The sound pairs differ by three things that can be known: experts, quantized weights and a quantized cache.
+
+| Option | Verdict |
+|---|---|
+| Take a run's first gap as its noise | The usual fault is there from the first step, and would become the baseline. Not built. |
+| Put the cache's precision in each reply | A trainer's own client would have to carry it into each `Segment`. Not built. |
+| Ask a worker, only when the answer could change the verdict | Chosen. A sound run with plain caches sends no request, and a worker that doesn't answer keeps the old limits. |
+| A dense model's slope limit of 0.02 at every size | The worst of 2,000 small sound samples came to 0.73 of it, on 32 tokens. With 0.12 / sqrt(n) more, it is 0.45. That is kept. |
+
+We sampled the dense model and the one with experts again, with transformers. The sound pairs came to 0.26 and 0.21 of their new limits, and to 0.45 and 0.53 in the worst small sample. The second had no rollout over 256 tokens. vLLM at a temperature of 2, the noisiest dense pair, came to 0.44 and 0.46.
+The dense limits are at least 1 / 2.25 of the old ones at every size, so no other recorded dense pair can exceed 2.25 x 0.34 = 0.77. The limits for a quantized cache and for quantized weights are unchanged.
+
+| Fault | Share of the old limit | Of the new |
+|---|---|---|
+| YaRN x 4 | 0.79 | 1.77 |
+| One MLP of 30 left out | 1.01 | 2.27 |
+| Logits x 0.95 | 0.63 | 1.08 |
+| Logits x 0.8 after 1,984 tokens | 0.71 | 1.31 |
+| RoPE's base / 2 | 0.39 | 0.88 |
+
+A limit of 0.09 would see the last of these too. But sampling at a temperature of 2 gives 0.056, and no large model or GPU has been measured, so we kept the margin.
+
+## Images and sounds
+
+The trainer already has the processed inputs, so `step` takes them by index, and fetches no URL itself. Under FSDP an encoder's collectives must run on every rank, so samples with the same names of inputs are scored together,
+and a rank that has none borrows another's inputs. No sound pair of a real engine with images has been measured, and an engine may resize otherwise, so these rollouts have the wider limits.
+
+Workers score by token ids, which hold no image, so an asynchronous trainer's older rollouts are still left out. The check could ask for a new rollout of the present version, but training would then wait until a worker has loaded it. That is not built.
 
 ## Who is at fault
 

@@ -45,8 +45,8 @@ def show_sound_pairs(out: Path) -> None:
     )
     for setup in pairs.SETUPS:
         for trainer in "bfloat16", "float32":
-            gap = measure(np.concatenate(rows := rows_of(setup, trainer, out)), setup.tolerance)
-            worst = max(measure(it, setup.tolerance).excess for it in small_samples(rows))
+            gap = measure(np.concatenate(rows := rows_of(setup, trainer, out)), 1, setup.limits)
+            worst = max(measure(it, 1, setup.limits).excess for it in small_samples(rows))
             print(f"| {setup.name} | {trainer} | {gap.mean:.3f} | {gap.excess:.2f} | {worst:.2f} |")
 
 
@@ -56,7 +56,7 @@ def show_faults(out: Path) -> None:
         rows, quantized = (rows_of(it, fault, out) for it in (pairs.PLAIN, pairs.QUANTIZED))
         samples = rows[:8], rows[2:], [it[:32] for it in rows[2:]]
         gaps = [measure(np.concatenate(it)) for it in samples]
-        gaps.append(measure(np.concatenate(quantized[:8]), pairs.QUANTIZED.tolerance))
+        gaps.append(measure(np.concatenate(quantized[:8]), 1, pairs.QUANTIZED.limits))
         print(f"| {fault} | {gaps[0].mean:.3f} |", *(f"{it.excess:.2f} |" for it in gaps))
 
 

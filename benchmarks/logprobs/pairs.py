@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import torch
 
 from benchmarks.logprobs import models, sampling
-from weightrelay.trainers.logprobs.gap import QUANTIZED_TOLERANCE
+from weightrelay.trainers.logprobs.limits import Limits, Rounding
 
 
 class Setup(NamedTuple):
@@ -18,8 +18,9 @@ class Setup(NamedTuple):
     long: int = 768
 
     @property
-    def tolerance(self) -> float:
-        return QUANTIZED_TOLERANCE if "W8" in self.form else 1
+    def limits(self) -> Limits:
+        rounding = Rounding(has_experts=self.kind == "experts", is_quantized="W8" in self.form)
+        return rounding.limits(has_plain_cache=self.form != "FP8 cache")
 
     @property
     def name(self) -> str:

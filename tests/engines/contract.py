@@ -29,6 +29,7 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.engine import (
     PROGRESS,
+    CachingEngine,
     CheckingEngine,
     Engine,
     Json,
@@ -238,6 +239,7 @@ class Contract:
             load = driver.load(version)
             driver.assert_serves(load, version)
             driver.assert_serves(load, version)  # now from any cache
+        assert not isinstance(driver.engine, CachingEngine) or driver.engine.has_plain_cache()
 
     def test_a_request_for_another_load_gets_nothing(self, driver: Driver) -> None:
         version = driver.subject.versions[0]

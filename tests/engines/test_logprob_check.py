@@ -8,12 +8,14 @@ import random
 from collections.abc import Iterator
 from concurrent.futures import Future
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 from unittest.mock import patch
 
 import httpx
+import PIL.Image  # type: ignore[import-not-found]
 import pytest
 import torch
 import transformers
@@ -30,6 +32,8 @@ from weightrelay.integrations.trl import WorkerRollouts
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.rollouts.gateway import Gateway
 from weightrelay.segments import Rollout, Segment
+from weightrelay.trainers.logprobs.limits import Rounding
+from weightrelay.trainers.trl import logprobs_of_the_loss
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*rollout_func")
 
@@ -116,7 +120,76 @@ def test_a_version_in_fp8_has_wider_limits(nobody: Workers) -> None:
         check = LogprobCheck(nobody, model, forward=lambda ids: model(ids).logits * 1.02)
         check.step(version, rollouts)
         excesses.append(check.gaps["a"].excess)
-    assert excesses[0] == pytest.approx(1.5 * excesses[1]) != 0
+    assert excesses[0] > 1.5 * excesses[1] > 0
+
+
+def test_experts_and_a_trainer_in_fp8_are_recognised() -> None:
+    model = models.tiny_model(1)
+    assert Rounding.of(model) == Rounding()
+    model.lm_head = type("Float8Linear", (torch.nn.Module,), {})()
+    assert Rounding.of(model) == Rounding(is_quantized=True)
+    with torch.device("meta"):
+        model = transformers.GraniteMoeModel(transformers.GraniteMoeConfig(num_hidden_layers=1))
+    assert Rounding.of(model) == Rounding(has_experts=True)
+
+
+def seeing(folder: Path, colour: str, worker: str = "a") -> tuple[Rollout, Any]:
+    """Make a rollout of VERSION from an image, and give the processor's output for its prompt."""
+    model = transformers.AutoModelForImageTextToText.from_pretrained(folder, dtype="float32")
+    image = {"type": "image", "image": PIL.Image.new("RGB", (64, 64), colour)}
+    inputs = transformers.AutoProcessor.from_pretrained(folder).apply_chat_template(
+        [{"role": "user", "content": [image]}], tokenize=True, return_dict=True, return_tensors="pt"
+    )
+    prompt, reply = inputs["input_ids"][0].tolist(), list(range(40, 104))
+    with torch.no_grad():
+        logits = model(torch.tensor([prompt + reply]), pixel_values=inputs["pixel_values"]).logits
+    logprobs = logits[0, len(prompt) - 1 : -1].log_softmax(-1)[range(64), reply].tolist()
+    segment = Segment(5, "new", "", reply, logprobs, workers=(worker,))
+    return Rollout([segment], prompt, "length", has_media=True), inputs
+
+
+def test_rollouts_with_images_are_compared(
+    nobody: Workers, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    folder = models.save_seeing_model(tmp_path / "seeing")
+    model = transformers.AutoModelForImageTextToText.from_pretrained(folder, dtype="float32")
+    # Their token ids are the same, so only their images tell them apart.
+    made = seeing(folder, "red"), seeing(folder, "blue", "b")
+    rollouts, inputs = [it[0] for it in made], [it[1] for it in made]
+    (check := LogprobCheck(nobody, model)).step(VERSION, rollouts, media=inputs.__getitem__)
+    assert [(it.tokens, it.mean < 1e-4) for it in check.gaps.values()] == [(64, True)] * 2
+    with pytest.raises(LogprobMismatch, match="2 of the 2 workers"):
+        LogprobCheck(nobody, model, tolerance=0.1).step(
+            VERSION, rollouts, media=lambda at: inputs[1 - at]
+        )
+    with caplog.at_level(logging.WARNING, "weightrelay"):
+        LogprobCheck(nobody, model).step(VERSION, rollouts)
+    assert "no rollout with an image or a sound: give `step` media=" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers score only token ids")
+def test_an_older_rollout_with_an_image_is_scored(nobody: Workers) -> None:
+    rollout, asked = sampled(model := models.tiny_model(1), 1, count=4), list[int]()
+
+    def media(at: int) -> Any:
+        asked.append(at)
+        return {"use_cache": False}
+
+    later = replace(VERSION, number=6, hash="later")
+    LogprobCheck(nobody, model).step(later, [replace(rollout, has_media=True)], media=media)
+    assert asked == [0]
+
+
+def test_trl_scores_a_rollout_with_its_images(nobody: Workers, tmp_path: Path) -> None:
+    folder = models.save_seeing_model(tmp_path / "seeing")
+    with contextlib.chdir(tmp_path):
+        trainer = grpo(
+            None, [], str(folder), temperature=0.5, model_init_kwargs={"dtype": "float32"}
+        )
+    check = LogprobCheck(nobody, trainer.model, forward=partial(logprobs_of_the_loss, trainer))
+    images = [PIL.Image.new("RGB", (64, 64), "red")]
+    check.step(VERSION, [seeing(folder, "red")[0]], media=lambda _: {"images": images})
+    assert check.gaps["a"].mean < 1e-3
 
 
 def test_it_checks_the_first_step_that_it_can_and_then_regularly(
@@ -159,6 +232,17 @@ def on_a_rank(rank: int, folder: Path, workers: Workers) -> None:
     LogprobCheck(workers, model, forward=colder(model)).step(VERSION if rank else None, rollouts)
     with pytest.raises(LogprobMismatch):
         LogprobCheck(workers, model, forward=colder(model)).step(VERSION, rollouts)
+    # Only the second rank has a sound, and the first must run the same passes with the same input.
+    heard, passes = [replace(it, has_media=True) for it in rollouts[1:]], []
+
+    def listening(ids: Any, sound: Any = None) -> Any:
+        passes.append(sound and sound.item())
+        return model(ids)
+
+    (check := LogprobCheck(workers, model, forward=listening)).step(
+        VERSION, [*heard, *rollouts[:1]], media=lambda _: {"sound": torch.tensor(7)}
+    )
+    assert (passes, set(check.gaps)) == ([None, 7], {"a", "b"})
     torch.distributed.barrier()
     torch.distributed.destroy_process_group()
 
@@ -243,6 +327,29 @@ def test_a_trainer_s_fault_is_not_blamed_on_the_only_worker_in_the_batch(lab: Lo
             version, of_both(workers, version)[:1]
         )
     assert not workers.excluded
+
+
+@pytest.mark.parametrize("names_workers", [True, False])
+def test_a_small_gap_is_a_mismatch_only_if_the_workers_caches_are_plain(
+    lab: LocalCluster, monkeypatch: pytest.MonkeyPatch, names_workers: bool
+) -> None:
+    version, workers = publish(lab, model := loaded()), Workers(CONFIG)
+
+    def off_by_a_little(rollout: Rollout) -> Rollout:
+        [it] = rollout.segments
+        logprobs = [value + 0.22 * (-1) ** at for at, value in enumerate(it.logprobs)]
+        it = replace(it, logprobs=logprobs, workers=it.workers if names_workers else ())
+        return replace(rollout, segments=[it])
+
+    rollouts = list(map(off_by_a_little, of_both(workers, version)))
+    with pytest.raises(LogprobMismatch, match=r"differ by 0\.2"):
+        LogprobCheck(workers, model).step(version, rollouts)
+
+    async def with_a_cache_in_fp8(_: Gateway) -> Any:
+        return {"has_plain_cache": False}
+
+    monkeypatch.setattr(Gateway, "model", with_a_cache_in_fp8)
+    assert LogprobCheck(workers, model).step(version, rollouts) == rollouts
 
 
 def test_workers_score_an_asynchronous_trainer_s_sequences_later(

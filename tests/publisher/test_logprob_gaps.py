@@ -7,6 +7,7 @@ import pytest
 
 from weightrelay.segments import Rollout, Segment
 from weightrelay.trainers.logprobs.gap import Gap, measure
+from weightrelay.trainers.logprobs.limits import Rounding
 from weightrelay.trainers.logprobs.samples import UNKNOWN, choose
 from weightrelay.trainers.logprobs.verdict import Verdict, judge
 
@@ -51,12 +52,33 @@ def test_a_scale_is_seen_though_its_mean_gap_is_under_the_limit(factor: float) -
     assert measure(rows, tolerance=3).excess < 1 < measure(rows).excess
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all models in BF16 share a limit")
 def test_a_gap_of_six_times_a_dense_model_s_rounding_is_seen() -> None:
     """A dense model in BF16 has a gap of 0.033, and one of 0.21 if only one side has YaRN."""
     rows = sound(2000)
     rows[:, 2] = rows[:, 1] + np.resize([0.21, -0.21], len(rows))
     assert measure(rows).excess > 1
+
+
+@pytest.mark.parametrize(
+    ("rounding", "has_plain_cache", "sound_gap", "seen_gap"),
+    [
+        (Rounding(), True, 0.056, 0.14),
+        (Rounding(has_experts=True), True, 0.048, 0.21),
+        (Rounding(), False, 0.182, 0.3),
+        (Rounding(has_experts=True, is_quantized=True), True, 0.159, 0.45),
+    ],
+)
+def test_the_limit_follows_what_the_pair_rounds(
+    rounding: Rounding, has_plain_cache: bool, sound_gap: float, seen_gap: float
+) -> None:
+    """Each sound gap is the largest that a real pair of that kind has had."""
+
+    def excess(gap: float) -> float:
+        rows = sound(2000)
+        rows[:, 2] = rows[:, 1] + np.resize([gap, -gap], len(rows))
+        return measure(rows, limits=rounding.limits(has_plain_cache=has_plain_cache)).excess
+
+    assert excess(1.5 * sound_gap) < 1 < excess(seen_gap)
 
 
 @pytest.mark.parametrize("value", [np.nan, -np.inf])

@@ -6,7 +6,7 @@ import json
 import socket
 import ssl
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import aiohappyeyeballs
 import aiohttp
@@ -108,6 +108,13 @@ class Gateway:
         if status in (401, 403, 404):
             raise Misconfigured(f"{text}: check the API key, and the workers' [engine]")
         raise Unavailable(text)
+
+    async def model(self) -> Any:
+        """Give the worker's entry in its list of models."""
+        status, text = await self._request("GET", "/v1/models")
+        if status != 200:
+            raise Unavailable(text)
+        return json.loads(text)["data"][0]
 
     async def is_running(self) -> bool:
         try:

@@ -1,8 +1,9 @@
-"""Asks several workers for the logprobs of the same sequences, on one version."""
+"""Asks several workers for the logprobs of the same sequences, on one version, and about their
+caches."""
 
 import asyncio
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -18,6 +19,7 @@ from weightrelay.rollouts.workers import Workers, workers_known_to
 from weightrelay.runtime.clock import now_s
 
 _TIMEOUT_S = 120.0  # for one worker to load the version and to score every sequence
+_CACHE_TIMEOUT_S = 10.0
 
 
 @dataclass
@@ -37,24 +39,53 @@ async def survey(
 ) -> Survey:
     """Ask the workers that `choose` picks among those that serve. An answer counts only if it came
     from weights with that hash, which a worker waits for if it is not yet at version `number`."""
-    cluster, balancer, found = load_cluster(workers.config), Balancer(workers.excluded), Survey()
-    credentials = Credentials(cluster.keys_dir)
+    cluster, found = load_cluster(workers.config), Survey()
     body = {"model": cluster.engine.model if cluster.engine else "policy", "return_text": False}
     # SGLang scores a prompt only for a request that also asks for the likeliest token.
     body |= {"echo": True, "logprobs": 1, "max_tokens": 1, "min_weights_version": number}
 
-    async def hear_from(relay: str) -> None:
-        with suppress(WeightRelayError):
-            balancer.hear(await workers_known_to(client, relay), now_s())
-
     async def ask(worker: str) -> None:
-        gateway = Gateway(session, credentials, client.url(worker))
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                reply = await gateway.post("/completions", body | {"prompt": sequences})
+                reply = await gateway_of(worker).post("/completions", body | {"prompt": sequences})
             found.logprobs[worker] = _read(reply, sequences, version_hash)
         except (WeightRelayError, TimeoutError) as error:
             found.failure = f"{worker}: {str(error) or 'it did not answer in time'}"
+
+    async with _reaching(workers) as (balancer, gateway_of):
+        found.present = balancer.present(now_s())
+        if not (serving := balancer.serving(now_s())):
+            found.failure = balancer.why_none(now_s())
+        await asyncio.gather(*map(ask, choose(serving)))
+    return found
+
+
+async def plain_caches(
+    workers: Workers, choose: Callable[[list[str]], list[str]]
+) -> dict[str, bool]:
+    """Ask the workers that `choose` picks whether their KV cache has 16 bits or more. The answer
+    is False for one that doesn't say."""
+
+    async def ask(worker: str) -> bool:
+        with suppress(WeightRelayError, TimeoutError, LookupError, TypeError, ValueError):
+            async with asyncio.timeout(_CACHE_TIMEOUT_S):
+                return (await gateway_of(worker).model())["has_plain_cache"] is True
+        return False
+
+    async with _reaching(workers) as (balancer, gateway_of):
+        asked = choose(balancer.present(now_s()))
+        return dict(zip(asked, await asyncio.gather(*map(ask, asked)), strict=True))
+
+
+@asynccontextmanager
+async def _reaching(workers: Workers) -> AsyncIterator[tuple[Balancer, Callable[[str], Gateway]]]:
+    """Give what the relays know of the workers, and a way to reach each."""
+    cluster, balancer = load_cluster(workers.config), Balancer(workers.excluded)
+    credentials = Credentials(cluster.keys_dir)
+
+    async def hear_from(relay: str) -> None:
+        with suppress(WeightRelayError):
+            balancer.hear(await workers_known_to(client, relay), now_s())
 
     keys = Keyring.any_of(cluster, Role.TRAINER, Role.OPERATOR)
     async with (
@@ -62,11 +93,7 @@ async def survey(
         open_session(cluster.cluster, cluster.id) as session,
     ):
         await asyncio.gather(*(hear_from(it.address) for it in cluster.relays))
-        found.present = balancer.present(now_s())
-        if not (serving := balancer.serving(now_s())):
-            found.failure = balancer.why_none(now_s())
-        await asyncio.gather(*map(ask, choose(serving)))
-    return found
+        yield balancer, lambda worker: Gateway(session, credentials, client.url(worker))
 
 
 def _read(reply: Any, sequences: Sequence[list[int]], version_hash: str) -> list[list[float]]:

@@ -114,7 +114,7 @@ class WorkerRollouts:
             check = LogprobCheck(
                 self._workers,
                 trainer.model,
-                forward=partial(_logprobs_of_the_loss, trainer),
+                forward=partial(logprobs_of_the_loss, trainer),
                 every=self._check_every,
                 tolerance=self._check_tolerance,
             )
@@ -164,8 +164,11 @@ def _from_sound_workers(
             rollouts[at] = again
 
 
-def _logprobs_of_the_loss(trainer: Any, ids: Any) -> Any:
-    """Score tokens by the method that the loss uses, but at a temperature of 1, as engines do."""
+def logprobs_of_the_loss(trainer: Any, ids: Any, images: list[Any] | None = None) -> Any:
+    """Score tokens by the method that the loss uses, but at a temperature of 1, as engines do.
+
+    It is the `forward` of a LogprobCheck under TRL. `images` are those of the sequence's prompt.
+    """
     with ExitStack() as stack:
         if trainer.temperature != 1:  # TRL has built it into the model's forward method.
             model = getattr(trainer.model, "get_base_model", lambda: trainer.model)()
@@ -174,7 +177,8 @@ def _logprobs_of_the_loss(trainer: Any, ids: Any) -> Any:
             trainer.temperature, in_fp32 = 1.0, trainer.args.cast_lm_head_to_fp32
             add_fused_lm_head(model, cast_lm_head_to_fp32=in_fp32)
         given = trainer.model, ids, ids.new_ones(ids.shape), ids.shape[1] - 1
-        return trainer._get_per_token_logps_and_entropies(*given)[0]
+        named = {"images": [images]} if images else {}
+        return trainer._get_per_token_logps_and_entropies(*given, **named)[0]
 
 
 def _as_under_vllm(

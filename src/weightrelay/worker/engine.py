@@ -317,6 +317,14 @@ class MeteredEngine(Protocol):
 
 
 @runtime_checkable
+class CachingEngine(Protocol):
+    """An engine may have this method too. Without it, the logprob check has its wider limits."""
+
+    def has_plain_cache(self) -> bool:
+        """Tell whether it knows that its KV cache has 16 bits or more."""
+
+
+@runtime_checkable
 class SpanningEngine(Protocol):
     """An engine needs this method too, to run on a replica of several hosts.
 

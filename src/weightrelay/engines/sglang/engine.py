@@ -157,6 +157,9 @@ class SglangEngine:
             return is_held and self._silence_s < self._options.step_timeout_s
         return False
 
+    def has_plain_cache(self) -> bool:
+        return self._held is not None and self._held.settings.get("kv_cache_dtype") in PLAIN_CACHES
+
     def is_stalled(self) -> bool:
         return self._silence_s >= stall_s(self._options.step_timeout_s)
 

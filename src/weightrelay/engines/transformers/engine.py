@@ -73,6 +73,9 @@ class TransformersEngine:
         self._scrub.check()
         return token == self._token
 
+    def has_plain_cache(self) -> bool:
+        return True
+
     async def close(self) -> None:
         await self._halt()
         await self._scrub.end()

@@ -171,6 +171,9 @@ class Vllm(ABC, Generic[S]):
     async def answer(self, token: str, question: Json) -> Json:
         raise Unavailable("this host has the first stage")
 
+    def has_plain_cache(self) -> bool:
+        return self._server is not None and not self._server.told.has_quantized_cache
+
     def is_stalled(self) -> bool:
         return self._server is not None and self._server.is_stalled
 

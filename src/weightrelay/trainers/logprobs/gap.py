@@ -1,7 +1,6 @@
 """Measures how far a worker's logprobs are from the trainer's, against what rounding explains.
 
-The limits come from sound pairs of real models and engines, by benchmarks/logprobs.
-journal/logprob-check.md has those figures, and the statistics that lost.
+journal/logprob-check.md has the statistics that lost.
 """
 
 import math
@@ -10,16 +9,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from weightrelay.trainers.logprobs.limits import DENSE, Limits
 from weightrelay.trainers.logprobs.samples import Floats
-
-QUANTIZED_TOLERANCE = 1.5  # multiplies the limits for a version in FP8
 
 # A token's difference counts for at most this, since one flipped expert can make it very large.
 _CAP = 1.0
-# The trainer can't see whether an engine keeps its cache in FP8, so the limits allow for that.
-_MEAN_LIMIT = 0.27
 _SMALL_SAMPLE = 4.0  # The mean of n tokens may exceed its limit by this / sqrt(n) of the limit.
-_SLOPE_LIMIT = 0.04
 _STANDARD_ERRORS = 5.0  # by which a slope may exceed its limit
 _LEAST_VARIANCE = 0.5  # is added to that of the logprobs. Over equal ones, a slope is only noise.
 _SHORTEST_WINDOW = 32
@@ -36,7 +31,7 @@ class Gap:
         return self.worst
 
 
-def measure(rows: Floats, tolerance: float = 1.0) -> Gap:
+def measure(rows: Floats, tolerance: float = 1.0, limits: Limits = DENSE) -> Gap:
     """Compare logprobs, given rows of a token's position, the worker's logprob and the trainer's.
 
     The mean difference sees any large change. The slope of the difference against the logprob sees
@@ -45,10 +40,10 @@ def measure(rows: Floats, tolerance: float = 1.0) -> Gap:
     """
     # This sorts by position, and counts a token once if several rollouts begin alike.
     rows = np.unique(rows, axis=0)
-    found = [it for window in _windows(rows) for it in _statistics(window)]
+    found = [it for window in _windows(rows) for it in _statistics(window, limits)]
     excess, worst = max(found)
     mean = float(abs(_differences(rows)).mean())
-    excess /= tolerance
+    excess /= tolerance * limits.factor
     return Gap(len(rows), mean, excess, f"{worst}, which is {excess:.2g} times the limit")
 
 
@@ -66,10 +61,10 @@ def _differences(rows: Floats) -> Floats:
     return differences.clip(-_CAP, _CAP)
 
 
-def _statistics(rows: Floats) -> Iterator[tuple[float, str]]:
+def _statistics(rows: Floats, limits: Limits) -> Iterator[tuple[float, str]]:
     count, differences = len(rows), _differences(rows)
     where = f"the logprobs of {count} tokens at positions {rows[0, 0]:.0f} to {rows[-1, 0]:.0f}"
-    limit = _MEAN_LIMIT * (1 + _SMALL_SAMPLE / math.sqrt(count)) + 2 * _CAP / count
+    limit = limits.mean * (1 + _SMALL_SAMPLE / math.sqrt(count)) + 2 * _CAP / count
     mean = float(abs(differences).mean())
     yield mean / limit, f"{where} differ by {mean:.3f} on average"
 
@@ -80,6 +75,7 @@ def _statistics(rows: Floats) -> Iterator[tuple[float, str]]:
         slope = float(levels @ differences) / spread
         residuals = differences - slope * levels
         error = max(np.linalg.norm(levels * residuals) / spread, residuals.std() / spread**0.5)
-        excess = abs(slope) / (_SLOPE_LIMIT + _STANDARD_ERRORS * float(error))
+        limit = limits.slope + limits.small_sample / math.sqrt(count)
+        excess = abs(slope) / (limit + _STANDARD_ERRORS * float(error))
         way = f"{'up' if slope > 0 else 'down'}, with a slope of {slope:.3f}"
         yield excess, f"{where} differ as if the trainer's logits were scaled {way}"

@@ -10,7 +10,7 @@ from torch.overrides import TorchFunctionMode
 from weightrelay.errors import BadConfig
 from weightrelay.trainers.logprobs.samples import Floats, Sample
 
-Forward = Callable[[Any], Any]
+Forward = Callable[..., Any]
 
 _ROWS_AT_ONCE = 512  # of logits. An FP32 copy of a long sequence's would take gigabytes.
 _DRAWS = frozenset(
@@ -26,8 +26,20 @@ def score(model: Any, forward: Forward, samples: Sequence[Sample]) -> list[Float
     forward pass returns nothing, get None."""
     device = _device_of(model)
     with _as_for_inference(model), _RewindingDraws(device):
-        batches = (torch.tensor(it.ids, dtype=torch.long, device=device)[None] for it in samples)
-        return [_logprobs(forward(ids), ids) for ids in batches]
+        return [_score_one(forward, it, device) for it in samples]
+
+
+def _score_one(forward: Forward, sample: Sample, device: Any) -> Floats | None:
+    ids = torch.tensor(sample.ids, dtype=torch.long, device=device)[None]
+    inputs = {
+        name: it.to(device) if isinstance(it, torch.Tensor) else it
+        for name, it in sample.inputs.items()
+    }
+    for name in inputs.keys() & {"token_type_ids", "mm_token_type_ids"}:  # The reply is text.
+        inputs[name] = torch.nn.functional.pad(
+            inputs[name], (0, ids.shape[1] - inputs[name].shape[1])
+        )
+    return _logprobs(forward(ids, **inputs), ids)
 
 
 def _device_of(model: Any) -> Any:

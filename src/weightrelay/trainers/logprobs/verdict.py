@@ -8,7 +8,7 @@ from weightrelay.trainers.logprobs.samples import UNKNOWN
 
 # On the same tokens, a worker with this share of a faulty worker's excess has the same fault. If it
 # counted as agreeing, a fault near the limit would be blamed on whichever worker crossed it first.
-_ALIKE = 0.7
+ALIKE = 0.7
 
 
 @dataclass(frozen=True)
@@ -48,7 +48,7 @@ def judge(
     remaining = set(present) - out
     if (
         is_widespread(generated)
-        or is_widespread(scored, min(1, _ALIKE * min(it.excess for it in differing.values())))
+        or is_widespread(scored, min(1, ALIKE * min(it.excess for it in differing.values())))
         or UNKNOWN in differing
         or not remaining
         or len(out) > max(1, len(remaining))

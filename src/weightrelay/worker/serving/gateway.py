@@ -25,6 +25,7 @@ from weightrelay.runtime import limits
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.worker.engine import (
+    CachingEngine,
     Engine,
     Json,
     MeteredEngine,
@@ -130,6 +131,8 @@ class Gateway:
     def _model(self) -> Json:
         tag = tag_of(self._loader.last) if self._loader.last else {}
         model = {"id": self._settings.model, "object": "model", "created": self._created}
+        if isinstance(self._engine, CachingEngine):
+            tag["has_plain_cache"] = self._engine.has_plain_cache()
         return model | {"owned_by": "weightrelay"} | tag
 
     async def _complete(self, route: Route, suffix: str, http: web.Request) -> web.StreamResponse:
