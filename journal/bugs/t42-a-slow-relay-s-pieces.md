@@ -47,6 +47,14 @@ A first try went by the best recent rate of the link. After the link had slowed,
 
 The simulated NIC of 0.8 had passed only by its seed: 7 of 9 seeds took 32 to 35 s. Ten seeds now take 21.8 to 25.7 s. But in the one that we traced, it was such a stale measure that made the rule apply. A link that was never quicker has not been tried at 0.8.
 
+**That test then passed only by its seed.** Of seeds 1 to 16, seven took 30.2 to 32.7 s, where the link needs 28.8. Traces showed two causes.
+
+- The slow relay came back in mid transfer, by [the rule for a relay that its sibling starves](t42-relays-that-swap-their-speeds.md). It was receiving at the link's full rate, but its last measure of the link was a hundred times higher.
+  It then claimed the last pieces, which crossed twice. A relay now counts as starved only while a sibling owes it pieces, which needs no measure of the link. That left 5 of 32 seeds at 30.0 to 30.3 s.
+- In those, the slow relay had seeded one of the last pieces, and its seed waited 1.5 s for it. It seeds only so that its recovery shows, so it now stops once a worker says that the version is late.
+
+With both, 48 seeds took 28.8 to 29.6 s. The cost is that a relay which recovers during a late version takes up its share only with the next one. The test now requires its limit of five seeds.
+
 **Still open.** A relay that *receives* at a crawl is not found slow, since it has nothing to send. Its connections back off, it takes its sibling for dead, and each store that it tries sends a burst that its NIC drops.
 On real processes that broke B13 in one run of two, with 1.2 and 1.3 copies. `test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link` makes the backoff certain, and replaces that script. No fix was tried.
 

@@ -4,7 +4,15 @@ from unittest.mock import Mock
 import pytest
 
 from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.protocol.announcements import Hello, ItemSet, PeerList, Series, Waiting, locate
+from weightrelay.protocol.announcements import (
+    Hello,
+    ItemSet,
+    PeerList,
+    Series,
+    Stalled,
+    Waiting,
+    locate,
+)
 from weightrelay.protocol.tracker import OWNER_SEEDS
 from weightrelay.relay.seeder import Seeder
 from weightrelay.transfer.uploader import Subscriber
@@ -26,6 +34,28 @@ def test_each_part_has_its_own_seeds_and_lists_of_peers() -> None:
         for subscriber in subscribers:
             seeder._on_leave(subscriber)
     assert list(seeder._trackers) == [0]
+
+
+@pytest.mark.parametrize(
+    ("has_withdrawn", "is_late", "has_crossed", "seeds"),
+    [
+        (True, True, False, 0),
+        (True, False, False, 1),
+        (False, True, False, 1),
+        (True, True, True, 2),
+    ],
+)
+def test_a_slow_relay_stops_seeding_its_sibling_s_pieces_once_a_version_is_late(
+    has_withdrawn: bool, is_late: bool, has_crossed: bool, seeds: int
+) -> None:
+    seeder, workers = Seeder(ItemSet(), Mock(), 5, Mock(), Mock()), [Subscriber() for _ in range(3)]
+    for number, worker in enumerate(workers):
+        seeder._on_message(worker, Hello(f"worker{number}:1"))
+    series, position = locate(piece := PieceName(Attempt(2, 1, 1), 0))
+    seeder.has_withdrawn = has_withdrawn
+    seeder._on_message(workers[0], Stalled(series, b"", is_dripping=True, is_late=is_late))
+    seeder.seed(piece, has_crossed=has_crossed)
+    assert sum(seeder._shown_to(it, series) >> position for it in workers) == seeds
 
 
 @pytest.mark.parametrize(

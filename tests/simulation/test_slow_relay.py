@@ -55,8 +55,8 @@ def test_a_slow_relay_leaves_its_part_of_a_limit_to_its_sibling(share: float) ->
     assert 19 < outcome.worst_lag_s < _DUE_S
 
 
-def _lag_s_beside_a_relay_whose_acknowledgements_queue() -> float:
-    with _started(_SHAPE, range_tensors=4) as fleet:
+def _lag_s_beside_a_relay_whose_acknowledgements_queue(seed: int) -> float:
+    with _started(_SHAPE, range_tensors=4, seed=seed) as fleet:
         _slow_down_relay(fleet, 0.2)
         fleet.weight_of = lambda end: 0.1 if end.other.name == fleet.relays[0] else 1
         fleet.publish(0.29)
@@ -64,5 +64,6 @@ def _lag_s_beside_a_relay_whose_acknowledgements_queue() -> float:
         return fleet.outcome().worst_lag_s
 
 
-def test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly() -> None:
-    assert _apart(_lag_s_beside_a_relay_whose_acknowledgements_queue) <= 30
+@pytest.mark.parametrize("seed", range(1, 6))
+def test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly(seed: int) -> None:
+    assert _apart(_lag_s_beside_a_relay_whose_acknowledgements_queue, seed) <= 30

@@ -62,8 +62,12 @@ class Yielding:
         self._crossed.clear()
 
     def note_hunger(self, is_hungry: bool, received_bytes: int, link_bytes_per_s: float) -> None:
-        """At each tick: whether it waits for pieces and has nothing to send. If that lasts, and
-        little comes, its sibling is the slower one, and would never let it show a recovery."""
+        """Ends the yielding if the sibling is the slower of the two, since this relay would then
+        never get enough pieces to show a recovery.
+
+        The relay is hungry at a tick if a sibling owes it pieces and it has nothing to send. A
+        sibling that owes nothing is waiting for the link, which may have slowed down since this
+        relay last measured it."""
         hungry, received = self._was_hungry, self._received_bytes
         hungry.append(is_hungry and self.is_slow)
         received.append(received_bytes)

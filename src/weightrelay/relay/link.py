@@ -38,7 +38,7 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.crossing import STANDING_SERIES
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.siblings import Sibling
-from weightrelay.protocol.sources import ACROSS_LINK, SERVER
+from weightrelay.protocol.sources import ACROSS_LINK, SERVER, State
 from weightrelay.protocol.timing import TIMING, Timing, sibling_silence_s
 from weightrelay.protocol.tracker import OWNER_SEEDS, owned_by
 from weightrelay.protocol.yielding import Yielding
@@ -340,7 +340,8 @@ class Link:
         sent_bytes = self._for_workers.count_sent_bytes() + self._for_siblings.count_sent_bytes()
         is_busy = self._for_workers.has_backlog()
         self._yielding.tick(now_s(), sent_bytes, link_bytes_per_s, copies_due, has_backlog=is_busy)
-        is_hungry = bool(self.scheduler.awaited()) and not is_busy
+        is_owed = any(self.scheduler.state_of(it) is not State.IDLE for it in siblings)
+        is_hungry = is_owed and not is_busy
         self._yielding.note_hunger(is_hungry, self.scheduler.received_bytes, link_bytes_per_s)
         if self._is_yielding() and not was_on:
             logger.warning("this relay is slow to pass pieces on, so it gives up its share")
@@ -353,6 +354,7 @@ class Link:
             crossing.has_withdrawn,
             is_slow and self.has_fit_sibling(),
         )
+        self._for_workers.has_withdrawn = crossing.has_withdrawn
         owing = [store.name for store in crossing.stores if store.owes_pieces]
         while owing and crossing.has_withdrawn and not had_withdrawn:
             self.fetcher.hang_up(owing.pop())

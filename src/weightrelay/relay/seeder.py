@@ -35,12 +35,14 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import MAX_WORKERS, Tracker
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.recent import Recent
 from weightrelay.transfer.read_ahead import ReadAhead
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
 # Each costs work for each piece. Further parts share the whole model's, and rely on stalls.
 _MOST_TRACKERS = 256
 _HELD_BACK_S = 2.0  # of the 3 that a bad peer may cost.
+_MOST_LATE_SERIES = 16
 
 
 class Seeder(Uploader):
@@ -82,13 +84,21 @@ class Seeder(Uploader):
         self._addresses: dict[Subscriber, str] = {}
         self._stages: dict[int, int] = {}  # of each part that has a worker, by its tag
         self._empty_at_s: dict[Subscriber, float] = {}  # when each last said that it has nothing
+        self.has_withdrawn = False  # Its NIC is slow, and it has left the link to another relay.
+        self._late = Recent[Series, None](_MOST_LATE_SERIES)  # by some worker's word
         held.listeners.append(self._on_change)
 
     def seed(
         self, item: Item, *, has_crossed: bool, has_sibling: Callable[[], bool] = bool
     ) -> None:
-        """Not a compacted keyframe, which no worker needs unless it says so."""
-        if is_compacted(item):
+        """Shows a new item to a few workers, unless it is of a compacted keyframe, which no worker
+        needs until it says so.
+
+        A relay that has withdrawn seeds its sibling's pieces only to learn when its NIC has
+        recovered. Each seed waits for that slow NIC, so this stops once the version is late.
+        """
+        is_in_the_way = self.has_withdrawn and not has_crossed and locate(item)[0] in self._late
+        if is_compacted(item) or is_in_the_way:
             return
         if len(set(self._stages.values())) <= 1:
             self._seed_each_part(item, has_crossed)
@@ -162,6 +172,7 @@ class Seeder(Uploader):
                 self._note_empty(subscriber, message.series)
         elif isinstance(message, Stalled) and message.is_late:
             series, needed = message.series, unpack(message.needed)
+            self._late[series] = None
             self._tracker_of(subscriber).make_up(
                 subscriber, series, needed, self._held[series], now_s()
             )
