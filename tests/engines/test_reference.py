@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 import torch
+import transformers
 
 from tests.engines import models, test_fp8
 from tests.engines.adapters import base_model
@@ -82,12 +83,27 @@ def test_packed_integers_are_those_of_the_rounded_weights(tmp_path: Path, method
     assert reference(quantized).exact == pytest.approx(reference(rounded).exact, abs=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W45: MXFP4 is not dequantized")
 def test_other_quantized_weights_are_compared_too(tmp_path: Path) -> None:
-    scheme = {"quant_method": "mxfp4"}
-    assert reference(
-        models.save(models.tiny_model(1), tmp_path), {"quantization_config": scheme}
-    ).exact
+    """MXFP4 is read as transformers' own loader reads it."""
+    random, scheme = torch.Generator().manual_seed(0), {"quant_method": "mxfp4"}
+
+    def pack(tensors: dict[str, Any]) -> None:
+        for name in [it for it in tensors if it.endswith(("gate_up_proj", "down_proj"))]:
+            experts, inputs, outputs = tensors.pop(name).shape
+            shape = experts, outputs, inputs // 32
+            tensors[f"{name}_blocks"] = torch.randint(256, (*shape, 16), generator=random).byte()
+            tensors[f"{name}_scales"] = torch.randint(120, 123, shape, generator=random).byte()
+
+    plain = models.save(models.tiny_model(1, "gpt_oss", num_local_experts=4), tmp_path / "plain")
+    folder = models.edited(plain, tmp_path / "mxfp4", pack)
+    config = json.loads((path := folder / "config.json").read_text())
+    path.write_text(json.dumps(config | {"quantization_config": scheme}))
+    options = {"quantization_config": transformers.Mxfp4Config(dequantize=True)}
+    model = transformers.AutoModelForCausalLM.from_pretrained(folder, **options).float()
+    logits = model(torch.tensor([TOKENS])).logits[0, :-1]
+    right = logits.log_softmax(-1)[range(len(logits)), TOKENS[1:]].tolist()
+    assert reference(folder).exact == pytest.approx(right, abs=1e-4)
+    assert reference(plain).exact != pytest.approx(right, abs=0.01)
 
 
 _IN_A_SMALL_CONTAINER = """

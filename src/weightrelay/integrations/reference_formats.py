@@ -127,12 +127,41 @@ class _Packed(Plain):
         return (packed[..., None] >> shifts & 2**bits - 1).flatten(1)
 
 
+class _Mxfp4(Plain):
+    """The experts of gpt-oss have floats of 4 bits, with a power of two for each 32 inputs."""
+
+    input_dtype = torch.float8_e4m3fn  # as some kernels take them
+    _MAGNITUDES = (0, 0.5, 1, 1.5, 2, 3, 4, 6)  # by the three low bits. The fourth is the sign.
+    _EXPONENT_BIAS = 127
+
+    def is_quantized(self, name: str, tensors: Tensors) -> bool:
+        weight, _, part = name.rpartition("_")
+        return part in ("blocks", "scales") and f"{weight}_blocks" in tensors
+
+    def dequantized(self, tensors: Tensors) -> Tensors:
+        plain = {name: it for name, it in tensors.items() if not self.is_quantized(name, tensors)}
+        magnitudes = torch.tensor(self._MAGNITUDES, dtype=torch.bfloat16)
+        values = torch.cat([magnitudes, -magnitudes])
+        for name in (it.removesuffix("_blocks") for it in tensors if it.endswith("_blocks")):
+            experts = []  # One is unpacked at a time, since its indices take 8 bytes each.
+            for packed, scales in zip(
+                *(tensors[name + it] for it in ("_blocks", "_scales")), strict=True
+            ):
+                codes = torch.stack([packed & 15, packed >> 4], -1).flatten(-2).long()
+                powers = torch.exp2(scales[..., None].float() - self._EXPONENT_BIAS)
+                experts.append((values[codes] * powers).bfloat16().flatten(-2).T)
+            plain[name] = torch.stack(experts)
+        return plain
+
+
 def format_of(scheme: dict[str, Any]) -> Plain:
     """Takes the `quantization_config`."""
     if not scheme:
         return Plain()
     if (method := scheme.get("quant_method")) == "fp8" and scheme.get("weight_block_size"):
         return _Fp8Blocks(scheme["weight_block_size"])
+    if method == "mxfp4":
+        return _Mxfp4()
     layout = str(scheme.get("checkpoint_format") or scheme.get("version") or "").lower()
     if (method, layout) in _PACKED:
         return _Packed(scheme)
