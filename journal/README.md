@@ -43,6 +43,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [own-code](own-code.md): why a trainer's own code in a model needs its word, in place of a trial that ran it
 - [policy](policy.md): which module is the policy, new steps from ranks, and a resumed trainer's rollouts
 - [logprob-check](logprob-check.md): comparing the trainer's logprobs with the workers'
+- [logprob-check-without-rollouts](logprob-check-without-rollouts.md): the same check under verl, and from the callback alone
 - [lora](lora.md): an adapter beside its base, in place of a merge
 - [fp8-quantizing](fp8-quantizing.md): FP8 made in two passes, with the same bits on any ranks
 - [fp8-powers-of-two](fp8-powers-of-two.md): scales that an engine does not round again

@@ -23,8 +23,11 @@ from prometheus_client import REGISTRY
 from torch.distributed.fsdp import fully_shard
 
 import weightrelay
+from tests.conftest import Launch
 from tests.engines import models
+from tests.engines.test_callback import AtSteps
 from tests.engines.test_trl import grpo
+from tests.engines.training import make_trainer, tiny_model
 from weightrelay import LogprobCheck, LogprobMismatch, Version, Workers
 from weightrelay.config import EngineSettings
 from weightrelay.integrations.callback import PublishCallback
@@ -431,3 +434,47 @@ def test_trl_trains_on_without_a_worker_that_differs(lab: LocalCluster, spoiled:
     assert list(workers.excluded) == [spoiled]
     assert sorted(seen) == sorted(it.token_ids for it in made if spoiled not in makers([it]))
     assert torch.equal(trainer._get_per_token_logps_and_entropies(*given)[0], before)
+
+
+def train_alone(model: Any, folder: Path) -> PublishCallback:
+    """Train with the callback and no rollouts. Each step lasts until both workers serve it."""
+    options: dict[str, Any] = {"files": "model", "engines_compute_the_same": True}
+    callback = PublishCallback(CONFIG, dtype="bfloat16", check_every=1, **options)
+    pause = AtSteps(dict.fromkeys(range(4), lambda: of_both(Workers(CONFIG), callback.wait())))
+    make_trainer(model, folder, [callback, pause]).train()
+    return callback
+
+
+def test_the_callback_alone_compares_and_leaves_training_as_it_was(
+    lab: LocalCluster, tmp_path: Path
+) -> None:
+    check = train_alone(model := loaded(), tmp_path)._check
+    assert check is not None
+    assert 0 < max(it.mean for it in check._check.gaps.values()) < 0.05
+    checked = model.state_dict(), torch.get_rng_state()
+    make_trainer(plain := loaded(), tmp_path, []).train()
+    torch.testing.assert_close(checked, (plain.state_dict(), torch.get_rng_state()), rtol=0, atol=0)
+
+
+def test_the_callback_alone_raises_if_the_engines_compute_otherwise(
+    lab: LocalCluster, tmp_path: Path
+) -> None:
+    (model := loaded()).lm_head.register_forward_hook(lambda _, __, logits: 2 * logits)
+    with pytest.raises(LogprobMismatch, match="other logprobs than the trainer"):
+        train_alone(model, tmp_path)
+
+
+def test_the_callback_alone_names_a_worker_that_differs(spoiled: str, tmp_path: Path) -> None:
+    with pytest.raises(LogprobMismatch, match=spoiled):
+        train_alone(loaded(), tmp_path)
+
+
+def test_the_callback_says_so_if_it_compared_nothing(
+    launch: Launch, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    callback = PublishCallback(launch(regions=0).config_path)
+    with caplog.at_level(logging.WARNING, "weightrelay"):
+        make_trainer(tiny_model(), tmp_path, [callback], max_steps=1).train()
+    [said] = (it for it in caplog.messages if "has compared no logprobs" in it)
+    assert "no worker that serves" in said
+    assert "LogprobCheck(workers, model).step(version, rollouts)" in said

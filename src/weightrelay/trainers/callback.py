@@ -17,6 +17,7 @@ from weightrelay.errors import (
     BadConfig,
     BadWeights,
     Fenced,
+    LogprobMismatch,
     Unavailable,
     Uncertain,
     WeightRelayError,
@@ -31,6 +32,7 @@ from weightrelay.publisher.torch.own_code import has_own_code
 from weightrelay.publisher.torch.policy import Policy, find_policy
 from weightrelay.publisher.torch.state import head_names
 from weightrelay.runtime.logging import logger
+from weightrelay.trainers.callback_check import CallbackCheck, open_check
 from weightrelay.trainers.head_precision import HeadObserver
 
 
@@ -66,7 +68,14 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         threads: int | None = None,
         after_rollback: int | None = None,
         engines_compute_the_same: bool = False,  # publisher/blocking.py explains it.
+        check_every: int | None = 10,
+        check_tolerance: float = 1.0,
     ) -> None:
+        if (check_every is not None and check_every < 1) or not check_tolerance > 0:
+            raise BadConfig("give a check_every of 1 or more, and a check_tolerance above 0")
+        self.check_every = check_every  # Rollouts that make the logprob check set it to None.
+        self._config, self._check_tolerance = config, check_tolerance
+        self._check: CallbackCheck | None = None
         if every < 1:
             raise BadConfig(f"can't publish every {every} steps: give 1 or more")
         self._version: Version | None = None
@@ -136,6 +145,11 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         while self._version is None:  # Rollouts can't begin without it, so a failure is retried.
             self._submit(model, state.global_step, self._publish_first)
             self._settle(self._max_failures)
+        self._check = None
+        if every := self.check_every:
+            given = self._config, policy, args, every, self._check_tolerance
+            self._check = open_check(*given, self._on_any_rank)
+        self._check_logprobs(state.global_step, waits=True)
 
     def on_step_begin(self, *_: Any, **__: Any) -> None:
         if self._observer:
@@ -162,6 +176,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             while self._failures:
                 self._submit(model, state.global_step)
                 self._settle(self._max_failures)
+        self._check_logprobs(state.global_step)
 
     def on_train_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
         self._settle(self._max_failures)
@@ -176,6 +191,8 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             self._submit(model, step, again)
         self._settle(max_failures=0)  # No later version will make up for this one.
         self.close()
+        if self._check:
+            self._check.finish(self._version)
 
     def close(self) -> None:
         """Waits for the version on its way. Needed only if `train` raised for another reason."""
@@ -186,6 +203,15 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             self._publisher.close()
         self._version = self.version
         self._publisher, self._pending, self._failures = None, None, 0
+
+    def _check_logprobs(self, step: int, *, waits: bool = False) -> None:
+        version = (self._pending or self._version) if self._step == step else None
+        try:
+            if self._check:
+                self._check.step(version, waits=waits)
+        except LogprobMismatch:
+            self.close()
+            raise
 
     def _chosen(self, model: Any) -> Any:
         return model if self._policy is None else self._policy

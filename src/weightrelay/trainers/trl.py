@@ -50,6 +50,7 @@ class WorkerRollouts:
         **options: Any,
     ) -> None:
         self._workers, self._callback = workers, callback
+        callback.check_every = None  # The check is made here, on the real rollouts.
         self._check_every, self._check_tolerance = check_every, check_tolerance
         self._checked: tuple[Any, LogprobCheck] | None = None  # Each `train` has a new state.
         self._has_warned = False

@@ -23,6 +23,7 @@ from weightrelay.publisher.previous import UPDATE_LABEL
 from weightrelay.publisher.torch.devices import wait_for_devices
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
+from weightrelay.trainers import verl_check
 from weightrelay.worker.attachment import Attachment, Weights, attach
 
 _COUNT_LABEL = "tensors"  # A pin doesn't say whether its worker has all of them.
@@ -33,7 +34,7 @@ _RENEW_EVERY_S = 0.5
 Arguments = dict[str, list[Any]]  # of `init_process_group`, with a value for each process
 
 
-@CheckpointEngineRegistry.register("weightrelay")
+@CheckpointEngineRegistry.register(verl_check.BACKEND)
 class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
     support_publish_weights = True  # The trainer needn't wait for the links.
     send_weights_takes_engine = True  # Its tensors alone don't show that an adapter was left out.
@@ -51,8 +52,13 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         keep_files: bool = False,
         after_rollback: int | None = None,
         is_master: bool = False,
+        check_every: int | None = verl_check.EVERY,
+        check_tolerance: float = 1.0,
     ) -> None:
-        """verl gives `bucket_size` and `is_master`, which we have no use for."""
+        """verl gives `bucket_size` and `is_master`, which we have no use for. The logprob check
+        runs in the driver, which reads its two options from verl's configuration."""
+        if (check_every is not None and check_every < 1) or not check_tolerance > 0:
+            raise BadConfig("give a check_every of 1 or more, and a check_tolerance above 0")
         self._config, self._dtype, self._timeout_s = config, dtype, timeout_s
         self._files, self._new_layout, self._keep_files = files, new_layout, keep_files
         self._worker = worker.format(hostname=socket.gethostname())
@@ -68,6 +74,7 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
     def build_topology(
         cls, actor_wg_world_size: int, rollout_world_size: int, metadata: list[dict[str, Any]]
     ) -> tuple[Arguments, Arguments]:
+        verl_check.install()  # verl calls this in its driver, before the first step.
         update = secrets.token_hex(8)
         return {"update": [update] * actor_wg_world_size}, {"update": [update] * rollout_world_size}
 

@@ -1,7 +1,6 @@
 """The logprob check, as a training loop calls it. See journal/logprob-check.md."""
 
 import asyncio
-import threading
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future
 from dataclasses import replace
@@ -19,6 +18,7 @@ from weightrelay.publisher.version import Version
 from weightrelay.rollouts.survey import Survey, plain_caches, survey
 from weightrelay.rollouts.workers import Workers
 from weightrelay.runtime.logging import logger
+from weightrelay.trainers.background import in_background
 from weightrelay.trainers.logprobs.gap import Gap, measure
 from weightrelay.trainers.logprobs.limits import Rounding
 from weightrelay.trainers.logprobs.samples import UNKNOWN, Floats, Inputs, Sample, choose, rows_of
@@ -150,7 +150,7 @@ class LogprobCheck:
             self._act(self._from_first_rank(lambda: self._judge_rollouts(known, scored)))
         if not all(sample.spans for sample, _ in scored):
             work = partial(self._judge_scores, version, scored, dict(self._compared_at))
-            self._pending = _in_background(work) if self._is_first_rank() else Future()
+            self._pending = in_background(work) if self._is_first_rank() else Future()
 
     def _score(self, offered: list[Sample]) -> list[_Scored]:
         """Score every rank's samples. Under FSDP all ranks must run the same modules in each pass,
@@ -191,7 +191,7 @@ class LogprobCheck:
         suspects = suspects or set(generated)
         disputed = [it for it in scored if any(span.worker in suspects for span in it[0].spans)]
         work = partial(self._survey, version, disputed, lambda it: it not in suspects)
-        gaps, found = _in_background(work).result()
+        gaps, found = in_background(work).result()
         agreed = [on_media[it].excess <= ALIKE for it in of_media]
         if any(it.excess > 1 for it in on_media.values()) and not any(agreed):
             found.present = []  # No worker agrees on an image or a sound, so none is excluded.
@@ -272,7 +272,7 @@ class LogprobCheck:
             return list(asked.intersection(serving).union(others))
 
         try:
-            told = _in_background(lambda: asyncio.run(plain_caches(self._workers, pick))).result()
+            told = in_background(lambda: asyncio.run(plain_caches(self._workers, pick))).result()
         except WeightRelayError:  # The other ranks are waiting for a verdict.
             return set()
         told[UNKNOWN] = bool(told) and all(told.values())
@@ -323,17 +323,3 @@ class LogprobCheck:
         """Only the first rank talks to the workers, so that all ranks act on one verdict."""
         made: Any = self._gather(make() if self._is_first_rank() else None)[0]
         return made  # type: ignore[no-any-return]
-
-
-def _in_background(work: Callable[[], T]) -> Future[T]:
-    """Run it on a thread that the process doesn't wait for at its exit."""
-    outcome = Future[T]()
-
-    def run() -> None:
-        try:
-            outcome.set_result(work())
-        except Exception as error:
-            outcome.set_exception(error)
-
-    threading.Thread(target=run, name="weightrelay-logprobs", daemon=True).start()
-    return outcome
