@@ -12,12 +12,15 @@ from typing import Any
 import pytest
 import torch
 import transfer_queue
+import transformers
 import verl
 from omegaconf import OmegaConf
 from verl.trainer.ppo.v1 import PPOTrainerSeparateAsync
 from verl.utils.tensordict_utils import list_of_dict_to_tensordict
 
 from weightrelay import LogprobMismatch
+from weightrelay.trainers import verl_check
+from weightrelay.trainers.logprobs import limits
 from weightrelay.trainers.verl import RelayCheckpointEngine
 
 LOGITS = 3 * torch.randn(50, 50, generator=torch.Generator().manual_seed(0))
@@ -44,6 +47,12 @@ def queue(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(transfer_queue, "kv_batch_get", get)
 
 
+@pytest.fixture(autouse=True)
+def dense_model(monkeypatch: pytest.MonkeyPatch) -> None:
+    model = SimpleNamespace(hf_config=transformers.LlamaConfig())
+    monkeypatch.setattr(verl_check, "omega_conf_to_dataclass", lambda _: model)
+
+
 class Run:
     """A trainer whose engines multiply their logits by `scale`."""
 
@@ -51,7 +60,7 @@ class Run:
         defaults = Path(verl.__file__).parent / "trainer/config/_generated_ppo_trainer.yaml"
         backend = "actor_rollout_ref.rollout.checkpoint_engine.backend=weightrelay"
         self.trainer = trainer = object.__new__(PPOTrainerSeparateAsync)
-        given = OmegaConf.from_dotlist([backend, *settings])
+        given = OmegaConf.from_dotlist([backend, "actor_rollout_ref.rollout.name=vllm", *settings])
         trainer.config = OmegaConf.merge(OmegaConf.load(defaults), given)
         trainer.global_steps, trainer.local_trigger_step, trainer.parameter_sync_step = 0, 0, 1
         trainer.actor_rollout_wg = trainer.standalone_server_manager = self
@@ -115,6 +124,16 @@ def test_the_first_step_is_checked_and_then_every_tenth() -> None:
     assert {step: it for step, it in gaps.items() if it is not None} == {1: 0, 11: 0}
     with pytest.raises(LogprobMismatch, match="verl's engines compute other logprobs"):
         Run(0.5, []).step()
+
+
+def test_the_limits_follow_from_the_configuration() -> None:
+    for setting, right in {
+        "quantization.linear=null": limits.DENSE,
+        "quantization.linear=FP8_BLOCK": limits.QUANTIZED_WEIGHTS,
+        "engine_kwargs.vllm.kv_cache_dtype=fp8": limits.QUANTIZED_CACHE,
+    }.items():
+        (run := Run(1.0, [f"actor_rollout_ref.rollout.{setting}"])).step()
+        assert run.trainer.weightrelay_check._limits == right
 
 
 @pytest.mark.parametrize(

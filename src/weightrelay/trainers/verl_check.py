@@ -15,11 +15,13 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from verl.utils.config import omega_conf_to_dataclass
 
 from weightrelay.errors import LogprobMismatch, Unavailable
 from weightrelay.runtime.logging import logger
 from weightrelay.trainers.background import in_background
-from weightrelay.trainers.logprobs.gap import QUANTIZED_TOLERANCE, measure
+from weightrelay.trainers.logprobs.gap import measure
+from weightrelay.trainers.logprobs.limits import Limits, Rounding
 from weightrelay.trainers.logprobs.samples import Floats, rows_of
 
 BACKEND = "weightrelay"
@@ -30,6 +32,7 @@ _MOST_SAMPLES = 8
 _OVERDUE_CHECKS = 3  # A warning is logged once this many have compared nothing.
 _TIMEOUT_S = 600.0  # for the engines to load the update and to score every sequence
 _RETRY_S = 1.0
+_PLAIN_CACHES = None, "auto", "bf16", "bfloat16", "float16"
 
 
 @dataclass(frozen=True)
@@ -175,13 +178,26 @@ class VerlCheck:
         else:
             self._judge(pending.result(), metrics)
 
+    @functools.cached_property
+    def _limits(self) -> Limits:
+        """The driver holds no model, so what is rounded is read from the configurations."""
+        rollout = self._rollout
+        model = omega_conf_to_dataclass(self._trainer.config.actor_rollout_ref.model).hf_config
+        flags = rollout.engine_kwargs.get(rollout.name) or {}
+        engine = {name.replace("-", "_"): it for name, it in flags.items()}
+        schemes = [rollout.quantization[it] for it in ("linear", "moe", "config_file")]
+        schemes.append(engine.get("quantization"))
+        rounding = Rounding(
+            has_experts=any("experts" in it for it in model.get_text_config().to_dict()),
+            is_quantized=any(schemes) or bool(getattr(model, "quantization_config", None)),
+        )
+        return rounding.limits(has_plain_cache=engine.get("kv_cache_dtype") in _PLAIN_CACHES)
+
     def _judge(self, rows: list[Floats], metrics: dict[str, Any]) -> None:
         """Each sequence is also measured alone, so that sound engines can't hide a faulty one."""
         if not (rows := [it for it in rows if len(it)]):
             return
-        is_quantized = bool(self._rollout.get("quantization"))
-        tolerance = self._tolerance * (QUANTIZED_TOLERANCE if is_quantized else 1)
-        gaps = [measure(it, tolerance) for it in (np.concatenate(rows), *rows)]
+        gaps = [measure(it, self._tolerance, self._limits) for it in (np.concatenate(rows), *rows)]
         worst = max(gaps, key=lambda it: it.excess)
         metrics["weightrelay/logprob_gap"] = gaps[0].mean
         metrics["weightrelay/logprob_limit_ratio"] = worst.excess
