@@ -35,6 +35,18 @@ ran out in all runs before, and none from 0.5 to 1 s does now (`test_a_lease_of_
 Now a worker asks a second question once its last is a third of a lease old, and a relay's hurried read doesn't wait for its periodic one. So a lease need only outlast one and a half reads.
 `test_a_lease_of_0_3_s_never_runs_out_with_no_fault` was an expected failure, and passes. The cost is that each node has two reads out while reads are slow.
 
+**That test passed by the luck of its seed.** We measured the greatest age of a worker's read, every 2 ms. A read takes up to 0.16 s in the simulation. Tracing each run that reached 0.3 s showed four causes.
+
+| Change, with those above it | Runs in which the lease ran out | The greatest age, s |
+|---|---|---|
+| None, in the test's 2 s | 4 of 24 | 0.341 |
+| The loop that asks the second question is woken by the first read. It had slept for 2 s after a worker's start. From here on, each run lasts 12 s. | 9 of 24 | 0.318 |
+| Questions and hurried reads go out by the clock. A worker's two questions were often answered together, and a relay's hurried read waited for the one before it. | 3 of 24 | 0.307 |
+| Under a lease of 0.6 s or less, every question is urgent, since a commit notification cancelled the urgent copy of one that waited its turn. And a store holds a read for a commit's confirmation for a twelfth of the lease at most, where a slow sync had held it for 0.18 s. | **0 of 32** | 0.263 |
+
+A lease of 0.5 s beside a frozen relay now reaches an age of 0.34 s at most, against 0.44. The test runs four seeds.
+The cost is that a relay may have six hurried reads out, a twelfth of a lease apart, and a worker four questions. Under the default lease, a relay overlaps them only once one has taken 1.25 s.
+
 **What is impossible** is only a lease that is shorter than a read of the head takes.
 
 **Test.** `test_a_frozen_relay_is_replaced_within_a_short_lease`.

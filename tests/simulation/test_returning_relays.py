@@ -240,8 +240,8 @@ def test_a_frozen_relay_is_replaced_within_a_lease_of_one_second() -> None:
     assert _apart(_most_behind_beside_a_frozen_relay, 0, 1) <= MAX_BEHIND
 
 
-def _is_ever_cut_off(lease_s: float, is_relay_frozen: bool) -> bool:
-    with Crowd.running(world := World(0), replace(_SHAPE, lease_s=lease_s)) as fleet:
+def _is_ever_cut_off(lease_s: float, is_relay_frozen: bool, seed: int = 0) -> bool:
+    with Crowd.running(world := World(seed), replace(_SHAPE, lease_s=lease_s)) as fleet:
         fleet.has_rollouts = False
         Schedule(fleet).settle()
         fleet.processes[fleet.relays[0]].freezes += is_relay_frozen
@@ -258,6 +258,7 @@ def test_a_lease_of_half_a_second_outlasts_a_frozen_relay() -> None:
     assert not _apart(_is_ever_cut_off, 0.5, True)
 
 
-def test_a_lease_of_0_3_s_never_runs_out_with_no_fault() -> None:
-    if _apart(_is_ever_cut_off, 0.3, False):
+@pytest.mark.parametrize("seed", range(4))
+def test_a_lease_of_0_3_s_never_runs_out_with_no_fault(seed: int) -> None:
+    if _apart(_is_ever_cut_off, 0.3, False, seed):
         raise TimeoutError("a lease ran out")

@@ -30,13 +30,16 @@ from weightrelay.protocol.signed_head import (
 from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
-from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.retries import Trouble, forever
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.stores import ask_head
 
 _MIN_GAP_S = 0.02
 # Bounds the requests over the link, however many workers are in a hurry.
 _HURRIED_GAP_S = 0.3
+# At one in each period, these cover a read that takes half of a lease.
+_MOST_HURRIED_READS = 6
 _NOTIFICATION_TIMEOUT_S = 25.0
 
 
@@ -53,7 +56,9 @@ class HeadWatcher:
         self._notified: list[HeadQuery] = []
         self._untaken: dict[bytes, HeadAnswer] = {}  # of the last read's answers, by nonce
         self._hurried = False
-        self._read_at_s = self._turn_ended_at_s = self._may_hurry_at_s = -math.inf
+        self._hurried_reads = 0  # that are under way
+        self._turn_to_hurry = asyncio.Lock()
+        self._read_at_s = self._turn_ended_at_s = self._hurried_at_s = -math.inf
         self._trouble = "the log has not been read yet"
         self._notification: HeadAnswer | None = None  # that shows `state`
         self._round_trips_s = deque([self._timeout_s], maxlen=8)
@@ -81,6 +86,16 @@ class HeadWatcher:
     @property
     def _timeout_s(self) -> float:
         return max(3.0, lease_in(self.state, self._own_lease_s) / MAX_BEHIND)
+
+    async def run(self) -> None:
+        hurry = partial(
+            forever, "confirm the head", self.read_in_a_hurry, Trouble("confirm the head")
+        )
+        await gather_or_cancel(
+            forever("read the head", self.read_in_turn),
+            *(hurry() for _ in range(_MOST_HURRIED_READS)),
+            forever("wait for a commit notification", self.await_notification),
+        )
 
     async def answer(self, query: HeadQuery) -> HeadAnswer:
         if (
@@ -116,11 +131,24 @@ class HeadWatcher:
             self._turn_ended_at_s = now_s()
 
     async def read_in_a_hurry(self) -> None:
-        """It doesn't wait for the periodic read, which may be the very one that is held up."""
-        await asyncio.sleep(max(_MIN_GAP_S, self._may_hurry_at_s - now_s()))
-        await self.changes.until(lambda: self._hurried and self.has_read)
-        self._may_hurry_at_s = now_s() + min(_HURRIED_GAP_S, self._period_s / 4)
-        await self._read(for_all=False)
+        """Reads the head for urgent questions.
+
+        A read that is under way can't answer a question that came after it was sent. So this waits
+        for another hurried read for one period at most, and never for the periodic read.
+        """
+        async with self._turn_to_hurry:
+            may_overlap_at_s = self._hurried_at_s + self._period_s
+            may_hurry_at_s = self._hurried_at_s + min(_HURRIED_GAP_S, self._period_s / 4)
+            await asyncio.sleep(max(_MIN_GAP_S, may_hurry_at_s - now_s()))
+            await self.changes.until(lambda: not self._hurried_reads, may_overlap_at_s - now_s())
+            await self.changes.until(lambda: self._hurried and self.has_read)
+            self._hurried_at_s = now_s()
+        self._hurried_reads += 1
+        try:
+            await self._read(for_all=False)
+        finally:
+            self._hurried_reads -= 1
+            self.changes.announce()
 
     async def _read(self, *, for_all: bool) -> None:
         waiting, self._hurried = dict(self._waiting), False

@@ -128,9 +128,7 @@ class Relay:
 
     async def run(self) -> None:
         await gather_or_cancel(
-            forever("read the head", self._watcher.read_in_turn),
-            forever("confirm the head", self._watcher.read_in_a_hurry),
-            forever("wait for a commit notification", self._watcher.await_notification),
+            self._watcher.run(),
             self._link.run(),
             forever("announce to relays", self._for_siblings.send_announcements),
             forever("announce to workers", self._seeder.send_announcements),

@@ -20,7 +20,7 @@ from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.slow_members import PROMPT_S, SlowMembers
 from weightrelay.protocol.committing import commit_prepared
-from weightrelay.protocol.freshness import read_period_s
+from weightrelay.protocol.freshness import lease_in, read_period_s
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.messages import Mark
 from weightrelay.protocol.reports import LONE_STORE, OPEN_VERSIONS
@@ -57,6 +57,7 @@ class Reader:
         self._stores = stores
         self._slow_members = slow_members
         self._has_bucket = has_bucket
+        self._own_lease_s = settings.lease_s
         self._period_s = min(1.0, read_period_s(settings.lease_s))
         self._alone_at_s = -math.inf  # when no second store answered, unless one has since
         self._confirmed = Recent[int, str](OPEN_VERSIONS)  # each version's hash
@@ -143,7 +144,10 @@ class Reader:
         return state.head is None or self._confirmed.get(state.version) == state.head.hash
 
     async def is_confirmed_soon(self, state: LogState) -> bool:
+        """Waits briefly for a new commit to be confirmed. The wait uses up the lease of each worker
+        that has asked for this read, so a short lease shortens it."""
         left_s = self._first_read_at_s.get(state.version, -math.inf) + _CONFIRMING_S - now_s()
+        left_s = min(left_s, read_period_s(lease_in(state, self._own_lease_s)))
         if left_s > 0:
             await self._high_water.changes.until(lambda: self.is_confirmed(state), left_s)
         return self.is_confirmed(state)

@@ -25,6 +25,7 @@ from weightrelay.protocol.signed_head import (
 from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
+from weightrelay.runtime.retries import Trouble, forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.worker.timeline import Timeline
@@ -34,6 +35,8 @@ _FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
 # A lease runs from the asking of one read to the answer of the next. Only what it leaves beyond
 # this can be spent on waiting for a silent relay.
 _TWO_READS_S = 0.6
+# They are a third of a lease apart, and an answer that takes over two thirds comes too late anyway.
+_MOST_OVERDUE_READS = 2
 _LATE_ANSWER_S = 0.5  # A relay's read seldom takes longer, even behind pieces on the link.
 
 
@@ -92,6 +95,14 @@ class HeadWatcher:
     def _timeout_s(self) -> float:
         return max(4.0, 1.5 * self._lease_s / MAX_BEHIND)
 
+    async def run(self) -> None:
+        trouble = Trouble("confirm the head")
+        urgent = [self.read_when_wanted, *[self.read_when_overdue] * _MOST_OVERDUE_READS]
+        await gather_or_cancel(
+            forever("read the head", self.read_in_turn),
+            *(forever("confirm the head", read, trouble) for read in urgent),
+        )
+
     async def read_in_turn(self) -> None:
         """The relay answers with its next read, or sooner with a notification. Even a worker that
         has just started waits its turn, or the link's requests would grow with the fleet's
@@ -100,6 +111,8 @@ class HeadWatcher:
         if self._lease_s / 2 < age_s < self._lease_s and not self._unanswered:
             # An answer that was held up is as old as its question, so the next can't wait.
             await self._read(urgent=True)
+        elif self.read and self._lease_s <= _TWO_READS_S:  # No question has time to wait its turn.
+            await self._read(urgent=True)
         elif self.read:
             await first_of(self._read(urgent=False), self._listen_at_a_second_relay())
         else:
@@ -107,12 +120,22 @@ class HeadWatcher:
             # it.
             await first_of(self._read(urgent=False), self.changes.until(lambda: self.read))
 
+    async def read_when_overdue(self) -> None:
+        """Asks an urgent question once the newest one is a third of a lease old, whether or not
+        that has been answered. A lease then need not outlast two reads in a row."""
+        read = self.read
+        left_s = self._asked_at_s + self._lease_s / MAX_BEHIND - now_s()
+        if read is None or self.is_cut_off:
+            await self.changes.until(lambda: self.read is not read)
+        elif left_s > 0:  # The next read may show a shorter lease.
+            await self.changes.until(lambda: self.read is not read, left_s)
+        else:
+            await self._read(urgent=True)
+
     async def read_when_wanted(self) -> None:
-        """By a rollout, or since the last question is so old that its answer will soon run out."""
-        asked_at_s, overdue_s = self._asked_at_s, self._lease_s / MAX_BEHIND
-        left_s = overdue_s if self.is_cut_off else asked_at_s + overdue_s - now_s()
-        await self.changes.until(lambda: self._wanted, left_s if self.read else _FIRST_READ_S)
-        if self.read and not self._wanted and (self._asked_at_s > asked_at_s or self.is_cut_off):
+        """Asks an urgent question for a waiting rollout, or if the first read is slow to come."""
+        await self.changes.until(lambda: self._wanted, None if self.read else _FIRST_READ_S)
+        if self.read and not self._wanted:
             return
         was_wanted, self._wanted = self._wanted or not self.read, False
         try:

@@ -101,8 +101,7 @@ class Worker:
             await gather_or_cancel(self._build_until_closed(), scrubbing)
             return
         await gather_or_cancel(
-            forever("read the head", self._watcher.read_in_turn),
-            forever("confirm the head", self._watcher.read_when_wanted),
+            self._watcher.run(),
             self._build_until_closed(),
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
