@@ -46,8 +46,9 @@ def _wasted_s_beside_a_crawling_relay(seed: int) -> float:
 
 @pytest.mark.xfail(strict=True, raises=BugShows, reason="T14: it takes its sibling for dead")
 def test_a_relay_that_receives_at_a_crawl_wastes_little_of_the_link() -> None:
-    """About two schedules in three show it, and any change to the nodes alters which ones."""
-    for seed in range(1, 9):
+    """About two schedules in five show it, and any change to the nodes alters which ones. All of
+    these would miss it once in ten million changes, and the first that shows it ends the test."""
+    for seed in range(1, 33):
         if (wasted_s := _apart(_wasted_s_beside_a_crawling_relay, seed)) > _LOST_S:
             raise BugShows(f"it wasted {wasted_s:.1f} s with seed {seed}")
 
