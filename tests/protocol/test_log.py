@@ -252,6 +252,13 @@ def test_a_commit_on_a_log_that_has_lost_a_release_does_not_bring_versions_back(
     assert (last.oldest_kept, last.version) == (4, 7)
 
 
+def test_a_branch_with_more_changes_of_its_keeps_does_not_drop_a_later_keep() -> None:
+    keyframes = log_of(1).keyframes
+    let_go = remove_keep(add_keep(log_of(2), Chain(keyframes, entry(1))), 1)
+    kept = add_keep(log_of(4), Chain(keyframes, entry(3)))
+    assert last_seen([let_go, kept]).keep_versions == [3]
+
+
 def with_an_old_keep() -> LogState:
     """Of version 2. The recent versions are 3 to 6."""
     keep = Chain(log_of(1).keyframes, entry(2))

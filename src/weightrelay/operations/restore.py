@@ -136,10 +136,10 @@ def _highest(survey: Survey, newest: Manifest, leap: int = 0) -> Numbers:
 def _set_aside(survey: Survey) -> tuple[Branch, ...]:
     """Returns what was set aside before, and the versions of every other branch that was seen."""
     last = survey.last
-    forks = dict(survey.forks)
-    if forks:  # The keeps are then put together from several states, and may lack the parent's.
-        forks |= {it: it.version for it in survey.seen if it.links and it.links == last.links}
-    found = (it for mark, shared in forks.items() for it in branches_of(mark, shared, last))
+    # The keeps are put together from several states, and may lack some of the parent's own.
+    parents = {it: it.version for it in survey.seen if it.links and it.links == last.links}
+    marks = survey.forks | parents
+    found = (it for mark, shared in marks.items() for it in branches_of(mark, shared, last))
     return tuple(dict.fromkeys([*last.set_aside, *found]))
 
 

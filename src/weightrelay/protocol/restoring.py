@@ -39,6 +39,9 @@ def last_seen(seen: Sequence[LogState]) -> LogState:
 
     Such a log may also keep versions again that another state has released, and stores deleted.
     And it may have lost a keep, and have had one other change of the keeps in its place.
+
+    So the keeps are those of the states that have seen the most changes of them. Those can't have
+    let go of a version that came after their own heads, so such a keep stays too.
     """
     last = max(
         seen,
@@ -47,7 +50,8 @@ def last_seen(seen: Sequence[LogState]) -> LogState:
     floor = max(it.oldest_kept for it in seen if it.epoch == last.epoch)
     revision = max(it.keeps_revision for it in seen if it.epoch == last.epoch)
     rivals = [it for it in seen if (it.epoch, it.keeps_revision) == (last.epoch, revision)]
-    keeps = in_order(keep for it in rivals for keep in it.keeps)
+    later = (it for it in last.keeps if it.head.version > min(each.version for each in rivals))
+    keeps = in_order([*(keep for it in rivals for keep in it.keeps), *later])
     last = msgspec.structs.replace(with_keeps(last, keeps), keeps_revision=revision)
     released = [it for it in last.kept_keyframes if it.version <= floor]
     return released_before(last, released[-1]) if released else last
