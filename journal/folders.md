@@ -96,3 +96,9 @@ With made-up times and 22 different histories for each size, a half copy that wa
 **What no bounded label can tell.** Take N folders, in each of which the first shard came a while before the rest. Each is a mixture if a checkpoint was published from it in that pause, and otherwise a sound save that paused.
 The files look the same either way, so telling all 2^N histories apart takes N bits. A bounded label must therefore err on some old folders.
 This one passes a half copy that has lain for long. It refuses a sound folder that was written at the same time as one that has dropped out, until `touch` or `--hash` is given.
+
+## A change of mode
+
+An independent test ran `chmod`, or made a backup of hard links, between a publish and the next half copy. That moves the old shards' ctimes, so they all looked new, and the mixture was published.
+The label now also has a digest of the first shard's inode and mtime, and one of all the files'. A folder whose first shard is the same while the rest are not is refused. Any other mixture breaks the order of the files.
+The first digest includes the folder's inode, so a frozen shard that is linked into a new folder still passes.

@@ -15,7 +15,8 @@ START_NS = 1_800_000_000 * 10**9
 def arrivals(folder: Path, *times_s: float) -> Arrivals:
     """Describes a folder whose files came at these times."""
     times_ns = (START_NS + int(it * 1e9) for it in times_s)
-    statuses = (SimpleNamespace(st_ino=1, st_ctime_ns=it) for it in times_ns)
+    statuses = (SimpleNamespace(st_ino=1, st_ctime_ns=it, st_mtime_ns=it) for it in times_ns)
+    folder.mkdir(exist_ok=True)
     files = {folder / str(n): cast(os.stat_result, it) for n, it in enumerate(statuses)}
     return Arrivals(folder, files)
 
@@ -59,3 +60,17 @@ def test_the_label_stays_small_however_many_folders_are_published(tmp_path: Path
     for step in range(1, 200):
         labels = published(arrivals(tmp_path / str(step), step, step + 0.5), labels)
         assert len(labels["folders"]) < 1200
+
+
+@pytest.mark.parametrize("name", ["latest", "renamed"])
+def test_a_half_copy_is_refused_after_a_change_of_mode(tmp_path: Path, name: str) -> None:
+    def look(folder: Path, *times: tuple[int, int]) -> Arrivals:
+        statuses = (SimpleNamespace(st_ino=1, st_mtime_ns=m, st_ctime_ns=c) for m, c in times)
+        return Arrivals(folder, {folder / str(n): it for n, it in enumerate(statuses)})  # type: ignore[misc]
+
+    (tmp_path / "latest").mkdir()
+    labels = published(look(tmp_path / "latest", (1, 1), (2, 2), (3, 3)), {})
+    folder = (tmp_path / "latest").rename(tmp_path / name)
+    assert look(folder, (1, 5), (2, 5), (3, 5)).half_replaced(labels) is None
+    assert "0 is not" in str(look(folder, (1, 5), (7, 7), (8, 8)).half_replaced(labels))
+    assert look(folder, (6, 6), (7, 7), (8, 8)).half_replaced(labels) is None

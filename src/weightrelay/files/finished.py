@@ -25,11 +25,12 @@ from weightrelay.weights.hashing import hash_chunk
 Statuses = Mapping[Path, os.stat_result]
 
 _SHARD = re.compile(r"model-[0-9]+-of-[0-9]+\.safetensors")
-# The label FOLDERS_LABEL has a `FOLDER:TIME:SHARD` for each recent folder, with the latest last.
+# The label FOLDERS_LABEL has a `FOLDER:TIME:FIRST:ALL` for each recent folder, the latest last.
 # FOLDER is a digest of the path, and TIME the ctime in nanoseconds of the last file that came.
-# SHARD is a digest of the first shard's inode and ctime, which outlast a renaming of the folder.
+# FIRST and ALL are digests of the inodes and mtimes of the first shard and of all the files. Unlike
+# a path or a ctime, those outlast a renaming of the folder, a `chmod` and a new hard link.
 # It also has a `NUMBER@TIME` for some of the earlier folders, which it numbers as they drop out.
-_RECENT = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})(:[0-9a-f]{8})?")
+_RECENT = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})(:[0-9a-f]{8})?(:[0-9a-f]{8})?")
 _EARLIER = re.compile(r"([0-9]{1,20})@([0-9]{1,20})")
 # This many checkpoints may be written at once. It does not limit how many folders are reused.
 _MOST_RECENT = 16
@@ -47,8 +48,10 @@ class Arrivals:
         self._key = hash_chunk(os.fsencode(folder.resolve())).hex()[:8]
         self._files = files
         self._came_ns = {path: _came_ns(path, status) for path, status in files.items()}
-        first = [(status.st_ino, self._came_ns[path]) for path, status in files.items()][:1]
-        self._first_shard = f":{hash_chunk(repr(first).encode()).hex()[:8]}"
+        writes = [folder.stat().st_ino, *(_last_write(*it) for it in files.items())]
+        self._first_shard, self._all_files = (
+            f":{hash_chunk(repr(it).encode()).hex()[:8]}" for it in (writes[:2], writes)
+        )
 
     def half_replaced(self, last_labels: Mapping[str, str]) -> str | None:
         """Return a reason if a published checkpoint ended between two of these files.
@@ -61,7 +64,7 @@ class Arrivals:
         since = "it was last published"
         times_ns = [
             time_ns
-            for key, (time_ns, first_shard) in recent.items()
+            for key, (time_ns, first_shard, _) in recent.items()
             if key == self._key or first_shard == self._first_shard
         ]
         if not times_ns:
@@ -71,6 +74,13 @@ class Arrivals:
             if 0 < len(old) < len(self._files) and not _is_one_download(self._files):
                 new = next(path for path in self._files if path not in old)
                 return f"{new.name} is new since {since}, and {old[0].name} is not"
+        # A change of the old shards' ctimes hides them above. `out_of_order` still sees every such
+        # mixture but one that keeps the first shard.
+        same_start = [
+            it for _, first_shard, it in recent.values() if first_shard == self._first_shard
+        ]
+        if same_start and self._all_files not in same_start and not _is_one_download(self._files):
+            return f"some files are new since {since}, and {next(iter(self._files)).name} is not"
         return None
 
     def labels_after(self, last_labels: Mapping[str, str]) -> dict[str, str]:
@@ -78,18 +88,22 @@ class Arrivals:
         recent, earlier_ns = _entries_in(last_labels)
         if self._came_ns:
             recent.pop(self._key, None)
-            recent[self._key] = max(self._came_ns.values()), self._first_shard
+            recent[self._key] = max(self._came_ns.values()), self._first_shard, self._all_files
         for key in list(recent)[:-_MOST_RECENT]:
             earlier_ns[max(earlier_ns, default=0) + 1] = recent.pop(key)[0]
         entries = [f"{number}@{earlier_ns[number]}" for number in _thinned(earlier_ns)]
-        entries += [f"{key}:{time_ns}{shard}" for key, (time_ns, shard) in recent.items()]
+        entries += [
+            f"{key}:{time_ns}{first}{every}" for key, (time_ns, first, every) in recent.items()
+        ]
         return {FOLDERS_LABEL: " ".join(entries)} if entries else {}
 
 
-def _entries_in(labels: Mapping[str, str]) -> tuple[dict[str, tuple[int, str]], dict[int, int]]:
-    """Return each recent folder's time and first shard by its key, and earlier times by number."""
+def _entries_in(
+    labels: Mapping[str, str],
+) -> tuple[dict[str, tuple[int, str, str]], dict[int, int]]:
+    """Return each recent folder's time and digests by its key, and earlier times by number."""
     label = labels.get(FOLDERS_LABEL, "")
-    recent = {key: (int(time_ns), shard) for key, time_ns, shard in _RECENT.findall(label)}
+    recent = {key: (int(ns), first, every) for key, ns, first, every in _RECENT.findall(label)}
     return recent, {int(number): int(it) for number, it in _EARLIER.findall(label)}
 
 
@@ -141,6 +155,14 @@ def _came_ns(path: Path, status: os.stat_result) -> int:
         if path.is_symlink():
             return max(status.st_ctime_ns, path.lstat().st_ctime_ns)
     return status.st_ctime_ns
+
+
+def _last_write(path: Path, status: os.stat_result) -> tuple[int, int, int]:
+    """Return what changes when a file is written again, or when its link is made again."""
+    linked_ns = 0
+    with suppress(OSError):
+        linked_ns = path.lstat().st_mtime_ns if path.is_symlink() else 0
+    return status.st_ino, status.st_mtime_ns, linked_ns
 
 
 def _numbers(path: Path) -> list[int]:
