@@ -14,6 +14,7 @@ journal/folders.md.
 
 import os
 import re
+from base64 import urlsafe_b64encode
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from itertools import pairwise
@@ -25,12 +26,12 @@ from weightrelay.weights.hashing import hash_chunk
 Statuses = Mapping[Path, os.stat_result]
 
 _SHARD = re.compile(r"model-[0-9]+-of-[0-9]+\.safetensors")
-# The label FOLDERS_LABEL has a `FOLDER:TIME:FIRST:ALL` for each recent folder, the latest last.
+# The label FOLDERS_LABEL has a `FOLDER:TIME:DIGESTS` for each recent folder, the latest last.
 # FOLDER is a digest of the path, and TIME the ctime in nanoseconds of the last file that came.
-# FIRST and ALL are digests of the inodes and mtimes of the first shard and of all the files. Unlike
+# DIGESTS are those of the inode and mtime of the first shard, and then of all the files. Unlike
 # a path or a ctime, those outlast a renaming of the folder, a `chmod` and a new hard link.
 # It also has a `NUMBER@TIME` for some of the earlier folders, which it numbers as they drop out.
-_RECENT = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})(:[0-9a-f]{8})?(:[0-9a-f]{8})?")
+_RECENT = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})(?::([\w-]{6})([\w-]{6}))?")
 _EARLIER = re.compile(r"([0-9]{1,20})@([0-9]{1,20})")
 # This many checkpoints may be written at once. It does not limit how many folders are reused.
 _MOST_RECENT = 16
@@ -50,7 +51,8 @@ class Arrivals:
         self._came_ns = {path: _came_ns(path, status) for path, status in files.items()}
         writes = [folder.stat().st_ino, *(_last_write(*it) for it in files.items())]
         self._first_shard, self._all_files = (
-            f":{hash_chunk(repr(it).encode()).hex()[:8]}" for it in (writes[:2], writes)
+            urlsafe_b64encode(hash_chunk(repr(it).encode())).decode()[:6]
+            for it in (writes[:2], writes)
         )
 
     def half_replaced(self, last_labels: Mapping[str, str]) -> str | None:
@@ -93,7 +95,7 @@ class Arrivals:
             earlier_ns[max(earlier_ns, default=0) + 1] = recent.pop(key)[0]
         entries = [f"{number}@{earlier_ns[number]}" for number in _thinned(earlier_ns)]
         entries += [
-            f"{key}:{time_ns}{first}{every}" for key, (time_ns, first, every) in recent.items()
+            f"{key}:{time_ns}:{first}{every}" for key, (time_ns, first, every) in recent.items()
         ]
         return {FOLDERS_LABEL: " ".join(entries)} if entries else {}
 
