@@ -151,7 +151,7 @@ def _check_is_the_fleet_s(state: LogState, fleet: FleetStatus) -> None:
 async def _check_chain(cluster: Cluster, authority: Authority, force: bool = False) -> list[bytes]:
     """The recent versions must have the new key's signature, which shows that the trainer uses it.
 
-    Returns the hash and signature of each older manifest that `keep` holds, to be endorsed.
+    Returns the hash and signature of each older manifest that is kept or set aside, to be endorsed.
     """
     async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
         stores = Stores(cluster, client)
@@ -169,7 +169,8 @@ async def _check_chain(cluster: Cluster, authority: Authority, force: bool = Fal
             return found
 
         recent = [it for chain in state.chains for it in await manifests_of(chain)]
-        kept = [it for chain in state.lasting for it in await manifests_of(chain)]
+        lasting = [*state.lasting, *(it.chain for it in await stores.branches())]
+        kept = [it for chain in lasting for it in await manifests_of(chain)]
     key = authority.newest_trainer_key()
 
     def is_old(manifest: Manifest) -> bool:
