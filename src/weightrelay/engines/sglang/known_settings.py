@@ -34,7 +34,7 @@ _ARGUMENTS_BY_PURPOSE = {
     "prompts, grammars and replies": """
         chat_template trust_request_chat_template hf_chat_template_name completion_template
         default_chat_template_kwargs reasoning_parser tool_call_parser tool_server sampling_defaults
-        strip_thinking_cache enable_strict_thinking allow_auto_truncate skip_tokenizer_init
+        strip_thinking_cache enable_strict_thinking skip_tokenizer_init
         grammar_backend constrained_json_* disable_outlines_disk_cache sampling_mask_max_tokens
         enable_dynamic_batch_tokenizer dynamic_batch_tokenizer_* enable_tokenizer_batch_encode
         disable_tokenizer_batch_decode return_input_ids return_output_ids enable_return_*
