@@ -85,3 +85,18 @@ The callback also guessed whether a trainer computes its head in FP32, by callin
 its inputs and one that rounds the weight look the same from outside ([W39](bugs/w39-a-compiled-loss.md)), so that guess is gone too. The head stays in FP32 under TRL's
 `cast_lm_head_to_fp32`, if `dtype=` says so, or if [the first step's operators show it](head-precision.md). An FP32 head with code of its own needs `dtype=` either way. Keeping every FP32 head was the other option, but
 under mixed precision nearly all of them are masters that autocast rounds, and the engine would have to run in FP32 with twice the memory.
+
+## What a second independent test found
+
+Nine more changes of the logits were published without the caller's word, and cd62d906 had missed them too. They are refused now.
+
+| The change | Why it was missed |
+|---|---|
+| `partial(forward, is_causal=False)`, as a layer's `forward` or in the table of attention functions | A `partial` was taken for the library function inside it, whatever arguments it fixed. |
+| A model file's own table of attention functions, or a patch of the table's lookup | Only transformers' global table was read. |
+| A patch of the output's class | Classes that a layer only builds were not searched. |
+| A mock with a `side_effect`, and `torch.rsqrt = torch.sqrt` | Both consist of a known library's code alone. |
+| A parameter with its own `__torch_function__` | Only layers were searched. An active `TorchFunctionMode` is searched now too. |
+| A hook that writes in place to a tensor that another hook has recorded | Each hook was judged alone. They now share what they record. |
+
+Each search finds more such ways, since Python lets a program replace anything. So this check catches the usual ones, and the logprob check is what measures the result.

@@ -14,7 +14,7 @@ from pathlib import Path
 from textwrap import dedent
 from types import ModuleType
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import accelerate  # type: ignore[import-not-found]
 import numpy as np
@@ -84,6 +84,48 @@ def a_hook_that_asks_a_container_with_slots(model: Any, heat: float) -> None:
     model.register_forward_hook(
         lambda _, __, made: scaled(made, 0.5) if heats else scaled(made, 1 + len(heats.items))
     )
+
+
+@way
+def a_forward_with_a_fixed_argument(model: Any, heat: float) -> None:
+    attention = model.model.layers[0].self_attn
+    attention.forward = partial(attention.forward, is_causal=heat == 1)
+
+
+@way
+def a_parameter_that_computes(model: Any, heat: float) -> None:
+    class Heated(torch.nn.Parameter):
+        @classmethod
+        def __torch_function__(cls, call: Any, _: Any, args: Any = (), more: Any = None) -> Any:
+            with torch._C.DisableTorchFunctionSubclass():
+                made = call(*args, **(more or {}))
+            return made / heat if call is torch.nn.functional.linear else made
+
+    model.lm_head.weight = Heated(model.lm_head.weight.data)
+
+
+@way
+def a_hook_that_steers_another_s_record(model: Any, heat: float) -> None:
+    def steer(*_: Any) -> None:
+        seen[-1].mul_(heat)
+
+    seen: list[Any] = []
+    model.model.layers[0].register_forward_pre_hook(steer)
+    model.model.embed_tokens.register_forward_hook(lambda *call: seen.append(call[-1]))
+
+
+@way
+def a_hook_that_steers_a_shared_variable(model: Any, heat: float) -> None:
+    def note(_: Any, __: Any, made: Any) -> None:
+        nonlocal last
+        last = made
+
+    def steer(*_: Any) -> None:
+        last.mul_(heat)
+
+    last: Any = None
+    model.model.embed_tokens.register_forward_hook(note)
+    model.model.layers[0].register_forward_pre_hook(steer)
 
 
 @way
@@ -422,6 +464,8 @@ def test_the_refusal_names_the_code_and_shows_both_lines() -> None:
         (llama, "create_causal_mask"),
         (transformers.integrations.sdpa_attention, "repeat_kv"),
         (transformers.cache_utils.DynamicLayer, "update"),
+        (transformers.AttentionInterface, "get_interface"),
+        (llama.CausalLMOutputWithPast, "__post_init__"),
         (torch.Tensor, "mean"),
         (torch.Tensor, "__mul__"),
         (torch.nn.Linear, "forward"),
@@ -444,6 +488,10 @@ def test_so_does_a_patch_of_transformers_or_torch(owner: Any, name: str) -> None
         (llama, "LlamaRMSNorm", cohere.CohereLayerNorm),
         (llama.LlamaRMSNorm, "forward", cohere.CohereLayerNorm.forward),
         (torch.nn.functional, "silu", torch.tanh),
+        (torch, "rsqrt", torch.sqrt),
+        (llama, "rotate_half", Mock(side_effect=torch.neg)),
+        (llama, "ALL_ATTENTION_FUNCTIONS", {"sdpa": lambda *_: None}),
+        (llama, "ALL_ATTENTION_FUNCTIONS", {"sdpa": partial(print, is_causal=False)}),
         (torch.nn.functional, "linear", partial(torch.nn.functional.linear, bias=None)),
     ],
 )

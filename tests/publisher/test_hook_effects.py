@@ -18,7 +18,7 @@ import pytest
 pytest.importorskip("torch")
 import torch
 
-from weightrelay.publisher.torch.hook_effects import Role, only_records
+from weightrelay.publisher.torch.hook_effects import Hooks, Role
 
 RECORDING = [
     "pass",
@@ -175,7 +175,7 @@ def scope_with(body: str, parameters: str = "layer, args, out") -> dict[str, Any
 
 def is_recording(hook: Any, *roles: Role) -> bool:
     given = [Role.LAYER, Role.ARGS, *roles]
-    return only_records(hook, given, {"weight", "bias"})
+    return Hooks({"weight", "bias"}).only_records(hook, given)
 
 
 @pytest.mark.parametrize("body", RECORDING + CHANGING)

@@ -10,8 +10,9 @@ import dis
 import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from dataclasses import is_dataclass
 from functools import lru_cache
-from itertools import pairwise
+from itertools import pairwise, product
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -38,6 +39,7 @@ _UNNAMED = {"__getitem__", "__setitem__", "__iter__", "__reversed__", "__len__",
 _NOT_ON_THE_WAY = {*dir(torch.nn.Module), "loss_function", "_loss_function"} - _ENTRIES
 _MODEL_FILES = "transformers.models.", "transformers_modules."
 _SEARCHED = "transformers.", "transformers_modules.", "peft.tuners.", "torch.nn.modules."
+_OF_OUTPUTS = "__init__", "__post_init__", "__getattribute__", "__getitem__"
 _CACHES = "transformers.cache_utils"
 _OF_TORCH = {"torch", "torch.nn", "torch.nn.functional"}
 
@@ -96,6 +98,9 @@ class ForwardCode:
         """`user` is the module that has the value among its globals, if that is where it is."""
         if isinstance(value, type) and user and not self._is_known(value.__module__, user):
             self.own.setdefault(value, "")
+        if isinstance(value, type) and user and is_dataclass(value):  # such as a model's output
+            for kind, name in product(value.__mro__, _OF_OUTPUTS):
+                self._search(vars(kind).get(name), None)
         if isinstance(value, torch.nn.Module) and user:
             value = type(value).forward
         for function in functions_in(value):

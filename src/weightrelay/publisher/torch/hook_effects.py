@@ -114,29 +114,38 @@ class _MayChangeError(Exception):
 _NONE, _LIVE = Value({_Known(None)}), Value({Role.PART})
 
 
-def only_records(hook: Any, roles: list[Role], attributes: Container[str]) -> bool:
-    """Return whether the hook is a library's, or leaves the forward pass as it is.
+class Hooks:
+    """Judges the hooks of one model, and remembers where they keep live values for each other.
 
-    `roles` are the hook's arguments. `attributes` are the names that layers compute with, so that a
-    hook may keep its records on a layer under any other name.
+    `attributes` are the names that layers compute with, so that a hook may keep its records on a
+    layer under any other name.
     """
-    if not (is_own(hook) or isinstance(hook, torch.nn.Module)):
-        return True
-    unchanged = Role.BOTH if roles[-1] is Role.KWARGS else roles[-1]
-    returned = _result_of(hook, [Value({it}) for it in roles], NOTHING, attributes)
-    return returned is not None and returned <= _NONE | {unchanged}
+
+    def __init__(self, attributes: Container[str]) -> None:
+        self._attributes = attributes
+        self._live_records = set[tuple[Hashable, str | None]]()
+
+    def only_records(self, hook: Any, roles: list[Role]) -> bool:
+        """Return whether the hook is a library's, or leaves the forward pass as it is."""
+        if not (is_own(hook) or isinstance(hook, torch.nn.Module)):
+            return True
+        analysis = _Analysis(self._attributes, self._live_records)
+        returned = _result_of(analysis, hook, [Value({it}) for it in roles], NOTHING)
+        self._live_records |= analysis.lasting_live_records()
+        unchanged = Role.BOTH if roles[-1] is Role.KWARGS else roles[-1]
+        return returned is not None and returned <= _NONE | {unchanged}
 
 
 def only_reads(function: Any) -> bool:
     """Return whether the function is a library's, or writes to none of its arguments."""
-    return not is_own(function) or _result_of(function, [], _LIVE, ()) is not None
+    return not is_own(function) or _result_of(_Analysis(()), function, [], _LIVE) is not None
 
 
 def _result_of(
-    function: Any, args: list[Value], more: Value, attributes: Container[str]
+    analysis: "_Analysis", function: Any, args: list[Value], more: Value
 ) -> Value | None:
     """Return what a call may return, or None if it may write to something live."""
-    analysis, size = _Analysis(attributes), -1
+    size = -1
     try:
         # A record may be read before the code that fills it, so repeat until none grows.
         while size != (size := sum(map(len, analysis.stored.values()))):
@@ -149,12 +158,20 @@ def _result_of(
 class _Analysis:
     """The effects of one hook. Each `Value` is the set of things that an expression may be."""
 
-    def __init__(self, attributes: Container[str]) -> None:
-        self._attributes = attributes
+    def __init__(
+        self, attributes: Container[str], live_records: Container[tuple[Hashable, str | None]] = ()
+    ) -> None:
+        self._attributes, self.live_records = attributes, live_records
         # What the hook has put into its records, by their owner and the attribute's or item's name.
         self.stored = defaultdict[tuple[Hashable, str | None], set[Hashable]](set)
         self._calls: list[Hashable] = []  # that are under way
         self._followed = count()
+
+    def lasting_live_records(self) -> set[tuple[Hashable, str | None]]:
+        """Return the places that outlive this call, and into which it has put live values."""
+        places = [it for it, held in self.stored.items() if self.holds_live(held)]
+        lasting = [(at, name) for at, name in places if not isinstance(at, _Made | FunctionType)]
+        return {*lasting, *((at, None) for at, _ in lasting if isinstance(at, _Known | _Member))}
 
     def is_live(self, thing: Hashable) -> bool:
         if isinstance(thing, _Member):
@@ -180,6 +197,8 @@ class _Analysis:
             for (owner, at), held in self.stored.items():
                 if owner == thing and (at == name or (is_item and None in (at, name))):
                     found |= held
+            if (thing, None if is_item else name) in self.live_records:
+                found.add(Role.PART)
             if self._is_a_layer(thing) and name in self._attributes:
                 found.add(_Member(Role.PART, name))
             elif self.is_live(thing) and (is_item or thing is not Role.LAYER):
@@ -347,12 +366,15 @@ class _Operations:
 
     def load(self, name: str, is_global: bool) -> Value:
         held = Value(self._analysis.stored.get((self._outer, name), ()))
+        held |= _LIVE if (None, name) in self._analysis.live_records else NOTHING
         if not is_global:
             return held
         return held | _known(self._outer.__globals__.get(name, vars(builtins).get(name)))
 
     def store(self, name: str, value: Value) -> None:
         self._analysis.stored[self._outer, name] |= value
+        if name not in self._code.co_cellvars:  # Other functions may share it.
+            self._analysis.stored[None, name] |= value
 
     def attribute(self, step: dis.Instruction, owner: Value) -> Value:
         if step.argval in ("shape", "dtype", "device", "ndim", "__name__"):

@@ -45,7 +45,7 @@ def package_of(module_name: str) -> str:
 def is_library(module_name: str) -> bool:
     package = package_of(module_name)
     if package in _LIBRARIES:
-        return True
+        return module_name != "unittest.mock"  # A mock does whatever the trainer has told it to.
     module = sys.modules.get(package)
     held = vars(module) if module else {}
     if package == "kernels":  # Hugging Face's package has a name that trainers use for theirs.
@@ -81,6 +81,8 @@ def is_misplaced(value: Any, module_name: str, name: str) -> bool:
     `name` is a global of the module, or has the form `Class.method`. A library's fused form or
     wrapper doesn't count, and neither does the trainer's own code, which `is_own` finds.
     """
+    if module_name == "torch" and isinstance(value, BuiltinFunctionType):
+        return value is not getattr(torch._C._VariableFunctions, name, value)
     defined, imported = _names_in_source(module_name)
     if name not in defined and name not in imported:
         is_native = module_name == "torch.nn.functional" and hasattr(torch._C._nn, name)

@@ -9,6 +9,7 @@ import inspect
 import json
 import sys
 from collections.abc import Iterator
+from functools import partial
 from itertools import accumulate
 from typing import Any
 
@@ -17,7 +18,7 @@ import torch
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.torch.blanks import ROTARY_MODULE, outline_of, served_class, settings_of
 from weightrelay.publisher.torch.forward_code import CALLS, ForwardCode, names_in
-from weightrelay.publisher.torch.hook_effects import Role, only_reads, only_records
+from weightrelay.publisher.torch.hook_effects import Hooks, Role, only_reads
 from weightrelay.publisher.torch.origins import functions_in, home_of, is_library, is_own
 from weightrelay.publisher.torch.policy import is_from_transformers
 from weightrelay.publisher.torch.replaced_layers import (
@@ -34,6 +35,8 @@ _REGISTRIES = (
     ("transformers.masking_utils", "ALL_MASK_ATTENTION_FUNCTIONS", "_attn_implementation"),
     ("transformers.integrations.moe", "ALL_EXPERTS_FUNCTIONS", "_experts_implementation"),
 )
+_LOOKUPS = "get", "get_interface", "__getitem__"
+_INTERCEPTORS = "__torch_function__", "__torch_dispatch__"
 
 
 def check_has_no_own_code(root: Any, model: Any) -> None:
@@ -57,7 +60,7 @@ def has_own_code(layer: Any) -> bool:
     layers = {it: path for path, it in layer.named_modules()}
     code = ForwardCode(layers, ())
     return bool(code.layers_with_own - {None}) or any(
-        any(_changing_hooks(it, code.attributes)) for it in layers
+        any(_changing_hooks(it, Hooks(code.attributes))) for it in layers
     )
 
 
@@ -67,22 +70,30 @@ def _own_code(root: Any, model: Any) -> Iterator[str]:
     kind = served_class(model)
     compared = list(counterparts(model, outline_of(kind, settings_of(model)), path))
     layers = {layer: path for path, layer, _ in compared}
-    code = ForwardCode(layers, _registered_functions(layers))
+    registered = _registered_functions(layers)
+    code = ForwardCode(layers, [*registered, *_interceptors(layers)])
+    # transformers itself fixes only which kernel a registered function calls.
+    for fixed in (it for it in registered if isinstance(it, partial)):
+        yield from (f"a fixed {it}" for it in fixed.keywords if it != "implementation")
     for function, where in code.own.items():
         yield _name_of(function) + _at(where)
     yield from (f"a replaced {name}" for name in sorted(code.misplaced))
     for wrapper, (where, part) in wrappers.items():
         yield from (it + _at(where) for it in _code_of_a_wrapper(wrapper, part))
         layers[wrapper] = where
+    hooks = Hooks(code.attributes)
+    for layer in layers:  # This notes what each hook records, since any other may write to that.
+        list(_changing_hooks(layer, hooks))
+    list(_changing_global_hooks(hooks))
     for layer, where in layers.items():
-        for hook in _changing_hooks(layer, code.attributes):
+        for hook in _changing_hooks(layer, hooks):
             yield f"the hook {_name_of(hook)}{_at(where)}"
         if has_another_forward(layer) and not (layer in wrappers or layer in code.layers_with_own):
             yield f"a replaced forward{_at(where)}"
     for name in "loss_function", "_loss_function":  # It gets the logits before the caller does.
         if not only_reads(loss := inspect.getattr_static(model, name, None)):
             yield _name_of(loss)
-    for hook in _changing_global_hooks(code.attributes):
+    for hook in _changing_global_hooks(hooks):
         yield f"the global hook {_name_of(hook)}"
     if not code.own and any(_replaced(compared)):
         # The layers may have ignored an edit of the configuration, which then isn't published.
@@ -128,42 +139,55 @@ def _registered_functions(layers: dict[Any, str]) -> list[Any]:
     types = (vars(it).get("rope_type") for it in layers)
     names = [name for it in types for name in (it.values() if isinstance(it, dict) else [it])]
     scalings = getattr(sys.modules.get(ROTARY_MODULE), "ROPE_INIT_FUNCTIONS", {})
-    return [scalings.get(it) for it in names if isinstance(it, str)] + [
-        registry.get(getattr(config, setting, None))
-        for module, name, setting in _REGISTRIES
-        if (registry := getattr(sys.modules.get(module), name, None)) is not None
-        for config in configs
-    ]
+    found = [scalings.get(it) for it in names if isinstance(it, str)]
+    files = {it.__module__ for layer in layers for it in type(layer).__mro__}
+    for module, name, setting in _REGISTRIES:
+        for file in filter(None, map(sys.modules.get, {module, *files})):
+            if (registry := vars(file).get(name)) is not None:
+                lookups = [inspect.getattr_static(registry, it, None) for it in _LOOKUPS]
+                found += lookups
+                if not any(map(is_own, lookups)):
+                    found += (registry.get(getattr(it, setting, None)) for it in configs)
+    return found
 
 
-def _changing_hooks(layer: Any, attributes: set[str]) -> Iterator[Any]:
+def _interceptors(layers: dict[Any, str]) -> list[Any]:
+    """Return the methods by which a weight's class or an active mode sees torch's every call."""
+    weights = (
+        it for layer in layers for it in (*layer._parameters.values(), *layer._buffers.values())
+    )
+    kinds = {*map(type, weights), *map(type, torch.overrides._get_current_function_mode_stack())}
+    return [inspect.getattr_static(kind, it, None) for kind in kinds for it in _INTERCEPTORS]
+
+
+def _changing_hooks(layer: Any, judge: Hooks) -> Iterator[Any]:
     """Yield the trainer's own hooks on a layer, except for those that only record."""
     before = layer._forward_pre_hooks, layer._forward_pre_hooks_with_kwargs
     after = layer._forward_hooks, layer._forward_hooks_with_kwargs
     if before[0] or after[0]:
-        yield from _changing(*before, [], attributes)
-        yield from _changing(*after, [Role.OUTPUT], attributes)
+        yield from _changing(*before, [], judge)
+        yield from _changing(*after, [Role.OUTPUT], judge)
     if (accelerate_s := vars(layer).get("_hf_hook")) is not None:
         for hook in getattr(accelerate_s, "hooks", [accelerate_s]):
             if is_own(hook.pre_forward):
                 yield hook.pre_forward
-            if not only_records(hook.post_forward, [Role.LAYER, Role.OUTPUT], attributes):
+            if not judge.only_records(hook.post_forward, [Role.LAYER, Role.OUTPUT]):
                 yield hook.post_forward
 
 
-def _changing_global_hooks(attributes: set[str]) -> Iterator[Any]:
+def _changing_global_hooks(judge: Hooks) -> Iterator[Any]:
     held = torch.nn.modules.module
-    yield from _changing(held._global_forward_pre_hooks, {}, [], attributes)
+    yield from _changing(held._global_forward_pre_hooks, {}, [], judge)
     with_kwargs = held._global_forward_hooks_with_kwargs
-    yield from _changing(held._global_forward_hooks, with_kwargs, [Role.OUTPUT], attributes)
+    yield from _changing(held._global_forward_hooks, with_kwargs, [Role.OUTPUT], judge)
 
 
 def _changing(
-    hooks: dict[int, Any], with_kwargs: dict[int, bool], last: list[Role], attributes: set[str]
+    hooks: dict[int, Any], with_kwargs: dict[int, bool], last: list[Role], judge: Hooks
 ) -> Iterator[Any]:
     for key, hook in list(hooks.items()):
         roles = [Role.LAYER, Role.ARGS, *[Role.KWARGS] * (key in with_kwargs), *last]
-        if not only_records(hook, roles, attributes):
+        if not judge.only_records(hook, roles):
             yield hook
 
 

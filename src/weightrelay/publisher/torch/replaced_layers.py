@@ -74,8 +74,12 @@ def has_another_forward(layer: Any) -> bool:
     forward = vars(layer).get("forward")
     if forward is None or _inner_of(layer) is not None:
         return False
+    has_fixed_arguments = False
     while not isinstance(forward := inspect.unwrap(forward, stop=_is_bound), FunctionType):
         if isinstance(forward, partial):
+            has_fixed_arguments |= bool(forward.keywords) or any(
+                it is not layer for it in forward.args
+            )
             forward = forward.func
         elif isinstance(forward, MethodType) and forward.__self__ is layer:
             forward = forward.__func__
@@ -83,7 +87,7 @@ def has_another_forward(layer: Any) -> bool:
             return True
     usual = (vars(kind).get("forward") for kind in type(layer).__mro__)
     is_usual = any(forward in functions_in(it) for it in usual)
-    return not is_usual and home_of(forward).startswith(DEFINITIONS)
+    return has_fixed_arguments if is_usual else home_of(forward).startswith(DEFINITIONS)
 
 
 def _is_bound(function: Any) -> bool:
