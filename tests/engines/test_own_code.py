@@ -94,7 +94,7 @@ def a_forward_with_a_fixed_argument(model: Any, heat: float) -> None:
 
 @way
 def a_parameter_that_computes(model: Any, heat: float) -> None:
-    class Heated(torch.nn.Parameter):
+    class Heated(torch.nn.Parameter):  # type: ignore[misc]
         @classmethod
         def __torch_function__(cls, call: Any, _: Any, args: Any = (), more: Any = None) -> Any:
             with torch._C.DisableTorchFunctionSubclass():
@@ -116,6 +116,8 @@ def a_hook_that_steers_another_s_record(model: Any, heat: float) -> None:
 
 @way
 def a_hook_that_steers_a_shared_variable(model: Any, heat: float) -> None:
+    last: Any = None
+
     def note(_: Any, __: Any, made: Any) -> None:
         nonlocal last
         last = made
@@ -123,7 +125,6 @@ def a_hook_that_steers_a_shared_variable(model: Any, heat: float) -> None:
     def steer(*_: Any) -> None:
         last.mul_(heat)
 
-    last: Any = None
     model.model.embed_tokens.register_forward_hook(note)
     model.model.layers[0].register_forward_pre_hook(steer)
 

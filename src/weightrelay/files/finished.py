@@ -31,7 +31,7 @@ _SHARD = re.compile(r"model-[0-9]+-of-[0-9]+\.safetensors")
 # DIGESTS are those of the inode and mtime of the first shard, and then of all the files. Unlike
 # a path or a ctime, those outlast a renaming of the folder, a `chmod` and a new hard link.
 # It also has a `NUMBER@TIME` for some of the earlier folders, which it numbers as they drop out.
-_RECENT = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})(?::([\w-]{6})([\w-]{6}))?")
+_RECENT = re.compile(r"([0-9a-f]{8}):([0-9]{1,20})(?::([\w-]{6})([\w-]{4}))?")
 _EARLIER = re.compile(r"([0-9]{1,20})@([0-9]{1,20})")
 # This many checkpoints may be written at once. It does not limit how many folders are reused.
 _MOST_RECENT = 16
@@ -50,10 +50,7 @@ class Arrivals:
         self._files = files
         self._came_ns = {path: _came_ns(path, status) for path, status in files.items()}
         writes = [folder.stat().st_ino, *(_last_write(*it) for it in files.items())]
-        self._first_shard, self._all_files = (
-            urlsafe_b64encode(hash_chunk(repr(it).encode())).decode()[:6]
-            for it in (writes[:2], writes)
-        )
+        self._first_shard, self._all_files = _digest(writes[:2])[:6], _digest(writes)[:4]
 
     def half_replaced(self, last_labels: Mapping[str, str]) -> str | None:
         """Return a reason if a published checkpoint ended between two of these files.
@@ -157,6 +154,10 @@ def _came_ns(path: Path, status: os.stat_result) -> int:
         if path.is_symlink():
             return max(status.st_ctime_ns, path.lstat().st_ctime_ns)
     return status.st_ctime_ns
+
+
+def _digest(writes: object) -> str:
+    return urlsafe_b64encode(hash_chunk(repr(writes).encode())).decode()
 
 
 def _last_write(path: Path, status: os.stat_result) -> tuple[int, int, int]:
