@@ -16,3 +16,11 @@ On the one seed, a burst of requests made the queue longer than the median had s
 **Cost.** While most replies follow a silence of over a third of a second, a frozen peer is noticed later, by up to 4 s plus the replies that were ahead of it. Otherwise nothing changes.
 
 **Tests.** `test_a_worker_s_slow_nic_is_not_filled_with_second_copies`, `test_a_source_may_be_silent_for_longer_if_most_replies_follow_a_silence` and `test_a_reply_that_is_queued_behind_earlier_ones_is_not_requested_again`.
+
+## A keyframe that lost its turn
+
+**Found by** trying the neighbouring tests on other seeds. On one of eight, a keyframe that needs 65 s was served after 113 s, because one relay fetched the next keyframe first.
+
+**Cause.** Versions that were wanted while pending cross the link in order. A relay stops prefetching a committed keyframe some 50 ms before it awaits the rest, and a tick in that gap made the scheduler forget the version.
+
+**Fix.** The scheduler remembers such a version for `stall_s`. The test is `test_a_version_keeps_its_turn_on_the_link_across_a_short_gap`.

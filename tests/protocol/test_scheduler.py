@@ -154,6 +154,20 @@ def test_a_chain_that_was_missed_crosses_the_link_in_building_order() -> None:
     assert node.order() == [(V1, 1), (V2, 1), (V1, 2), (V2, 2)]
 
 
+@pytest.mark.parametrize(("gap_s", "first"), [(TIMING.tick_s, V1), (2 * TIMING.stall_s, V2)])
+def test_a_version_keeps_its_turn_on_the_link_across_a_short_gap(
+    gap_s: float, first: Series
+) -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK, held=bits(1))
+    node.want(ALL, V1, is_awaited=False)
+    node.want(0, V1)
+    node.wait(gap_s)
+    node.want(bits(1), V1)
+    node.want(ALL, V2, is_awaited=False)
+    assert node.order()[0] == (first, 1)
+
+
 def test_a_version_that_was_wanted_while_pending_does_not_wait_for_a_later_one() -> None:
     node = Node()
     node.connect("relay", SERVER, held=bits(1, 2))

@@ -67,6 +67,8 @@ class Scheduler:
         self._region_pace, self._silences = Pace(), Silences()
         self.preferred = ItemSet()  # These are requested before the others of their series.
         self._from_peers = deque[tuple[float, int]]()  # in the last `stall_s`: when, and the bytes
+        # When each stopped being wanted. A version keeps its turn on the link across a short gap.
+        self._lately_pending: dict[Series, float] = {}
         self.is_keyframe: Callable[[Series], bool] = lambda _: False  # A relay knows by the log.
         self.received_bytes = 0
         self.link = Crossing(self._table, timing, owned, rank, claimed or ItemSet())
@@ -80,7 +82,7 @@ class Scheduler:
             self._table.changed()
         want.bits, want.is_awaited = bits, is_awaited
         want.stalled &= bits
-        want.was_pending |= want.is_pending
+        want.was_pending |= want.is_pending or series in self._lately_pending
         if is_awaited and want.stalls_at_s == math.inf:
             want.awaited_since_s, want.stalls_at_s = now_s, now_s + self._timing.stall_s
 
@@ -445,12 +447,14 @@ class Scheduler:
         A stall's timer is stopped only here, so it survives short gaps between awaited items.
         """
         crossing_version = self.link.oldest_held_up(now_s)
-        stalled, left = [], []
+        stalled, left, since_s = [], [], now_s - self._timing.stall_s
+        self._lately_pending = {it: at for it, at in self._lately_pending.items() if at > since_s}
         for series, want in list(self._wants.items()):
             if self.link.siblings.slow and self._is_needed(series):
                 want.stalled |= self.link.siblings.owed_by_slow(series)
             if not want.bits:
-                del self._wants[series]
+                if self._wants.pop(series).was_pending:
+                    self._lately_pending.setdefault(series, now_s)
                 self.link.update_claims(series)
             elif not want.is_awaited:
                 want.stalls_at_s = math.inf
