@@ -1,4 +1,4 @@
-# The first step shows the head's precision
+# The steps show the head's precision
 
 ## The problem
 
@@ -22,10 +22,16 @@ The ranks agree on that, and the next version has the new layout. A later run st
 A tiny Llama's forward and backward pass took 103, 95 and 90 ms when observed, and 38, 39 and 39 ms when not, on busy cores. The gradients had the same bits.
 Under Inductor on a CPU, an FP32 loss was seen, a BF16 one was not, and both stayed compiled. Nothing has run on a GPU.
 
-## What the first step cannot show
+## What a step cannot show
 
 - **A job's first version.** Rollouts need it before any loss has run, and two trainers that differ only in their loss look the same until then.
 - **A kernel that multiplies outside torch's operators,** as one in Triton may. One that rounds the weight in its registers and one that doesn't get the same arguments.
   The deleted check guessed from the dtype of the states.
 
-A loss that changes its precision in a later step could be seen, but only by paying the cost above at every step. That stays an open bug.
+## Later steps
+
+At first only the first step was observed, so a loss that widened the head later was missed. Every step is now observed until one computes the head in FP32.
+Hooks pause the observer in the model's trunk. A backward pass keeps the modes that it starts with, so a function mode pauses the observer before that call.
+The head then stays in FP32 for the run, since each change of layout costs a keyframe. A first try gave the hook `always_call`, which made torch.compile compile the model again at every step.
+
+A pass of a Llama with 16 tiny layers took 80 ms of processor time so, against 68 ms unobserved, on a busy machine. That is about 0.7 ms for each layer, whatever its size.

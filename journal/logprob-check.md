@@ -69,7 +69,8 @@ A limit of 0.09 would see the last of these too. But sampling at a temperature o
 The trainer already has the processed inputs, so `step` takes them by index, and fetches no URL itself. Under FSDP an encoder's collectives must run on every rank, so samples with the same names of inputs are scored together,
 and a rank that has none borrows another's inputs. No sound pair of a real engine with images has been measured, and an engine may resize otherwise, so these rollouts have the wider limits.
 
-Workers score by token ids, which hold no image, so an asynchronous trainer's older rollouts are still left out. The check could ask for a new rollout of the present version, but training would then wait until a worker has loaded it. That is not built.
+Workers score by token ids, which hold no image, so an asynchronous trainer's older rollouts were left out at first. The check now asks for a few short rollouts of the same prompts on the present version, and training waits for those, once in `every` steps.
+Scoring the old reply as the end of a chat would need no wait. It was not built, since it needs logprobs for a chat's prompt, which OpenAI's API lacks, and the reply's text may be tokenized otherwise.
 
 ## Who is at fault
 

@@ -18,7 +18,7 @@ That still missed sounds, a model with no chat template, and a stale value that 
 |---|---|
 | Compare two loads on one server, bit for bit | A value from the first load is the same in both. Only another process shows it, and on a GPU that may tune other kernels. |
 | Allow no gap on a CPU | It helps no GPU, and a server that you start may have kept its answer from a start with other threads. |
-| Play the model a sound | The tests' vLLM has no library that reads one, so it could not be tried. |
+| Play the model a sound | The tests' vLLM has no library that reads one, so it could not be tried. The trainer's logprob check compares real rollouts with sounds. |
 
 **A vLLM that you start** was listed as missing a value that a layer derived from its first weights. It doesn't serve such a model: all but unquantized Llama, Qwen2 and Qwen3, which keep none, are refused until a start on dummy weights has been compared (`test_a_model_that_keeps_a_value_from_its_start_is_never_served`).
 A plugin could still put a layer of its own into those three. They now need that start too ("untested with a plugin's layer" in `test_odd_layers_are_reloaded_like_a_fresh_models_or_refused`).

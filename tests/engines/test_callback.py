@@ -556,7 +556,6 @@ def test_a_head_that_the_loss_takes_in_fp32_is_not_rounded(launch: Launch, tmp_p
     assert not wide_tensors(local, callback)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first step is observed")
 def test_a_head_that_the_loss_widens_in_a_later_step_is_not_rounded(
     launch: Launch, tmp_path: Path
 ) -> None:

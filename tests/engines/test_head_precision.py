@@ -78,3 +78,34 @@ def test_a_mode_that_was_entered_later_stays() -> None:
         torch.ones(2, 2) @ torch.ones(2, 2)
     assert counter.get_total_flops() == 16
     assert not _get_current_dispatch_mode_stack()
+
+
+def test_the_trunk_and_the_backward_pass_are_not_observed() -> None:
+    head, trunk, modes = torch.nn.Linear(8, 12), torch.nn.Sequential(torch.nn.Linear(8, 8)), []
+    trunk[0].register_forward_hook(lambda *_: modes.extend(_get_current_dispatch_mode_stack()))
+    trunk[0].weight.register_hook(lambda _: modes.extend(_get_current_dispatch_mode_stack()))
+    (observer := HeadObserver(head, trunk)).start()
+    for logits in linear, wide(linear):  # These are two micro-batches of one step.
+        assert not observer.is_in_fp32
+        with torch.autocast("cpu", torch.bfloat16):
+            loss = logits(checkpoint(trunk, torch.ones(8), use_reentrant=False), head.weight).sum()
+        loss.backward()
+    observer.stop()
+    assert observer.is_in_fp32
+    assert not (modes or trunk._forward_hooks or _get_current_dispatch_mode_stack())
+
+
+def test_a_compiled_model_is_not_compiled_again_at_each_step() -> None:
+    model, graphs = torch.nn.Sequential(torch.nn.Linear(8, 8), torch.nn.Linear(8, 12)), []
+
+    def backend(graph: Any, _: Any) -> Any:
+        graphs.append(graph)
+        return graph
+
+    compiled = torch.compile(lambda x: model(x), backend=backend, fullgraph=True)
+    observer = HeadObserver(model[1], model[0])
+    for _ in range(3):
+        observer.start()
+        compiled(torch.ones(8)).sum().backward()
+        observer.stop()
+    assert len(graphs) == 1

@@ -1,5 +1,6 @@
 """The logprob check, with real models and two real workers."""
 
+import asyncio
 import contextlib
 import copy
 import itertools
@@ -12,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import httpx
 import PIL.Image  # type: ignore[import-not-found]
@@ -34,7 +35,7 @@ from weightrelay.integrations.callback import PublishCallback
 from weightrelay.integrations.trl import WorkerRollouts
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.rollouts.gateway import Gateway
-from weightrelay.segments import Rollout, Segment
+from weightrelay.segments import Rollout, Segment, chat
 from weightrelay.trainers.logprobs.limits import Rounding
 from weightrelay.trainers.trl import logprobs_of_the_loss
 
@@ -170,17 +171,32 @@ def test_rollouts_with_images_are_compared(
     assert "no rollout with an image or a sound: give `step` media=" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers score only token ids")
-def test_an_older_rollout_with_an_image_is_scored(nobody: Workers) -> None:
-    rollout, asked = sampled(model := models.tiny_model(1), 1, count=4), list[int]()
+def test_an_older_rollout_with_an_image_is_scored(nobody: Any, tmp_path: Path) -> None:
+    folder = models.save_seeing_model(tmp_path / "seeing")
+    model = transformers.AutoModelForImageTextToText.from_pretrained(folder, dtype="float32")
+    red, inputs = seeing(folder, "red")
+    messages = [{"role": "user", "content": [{"type": "image_url", "image_url": {"url": "red"}}]}]
 
-    def media(at: int) -> Any:
-        asked.append(at)
-        return {"use_cache": False}
+    async def post(*_: Any, **__: Any) -> Any:
+        choice = {"message": {"content": "a"}, "token_ids": [9] * 99, "finish_reason": "stop"}
+        tags = {"weights_version": 4, "weights_hash": "old"}
+        return {"choices": [choice], "prompt_token_ids": red.prompt_token_ids, **tags}
 
-    later = replace(VERSION, number=6, hash="later")
-    LogprobCheck(nobody, model).step(later, [replace(rollout, has_media=True)], media=media)
-    assert asked == [0]
+    client: Any = SimpleNamespace(post=post)
+    asked = {"max_tokens": 99, "max_segments": 1, "seed": 1, "chat_template_kwargs": {"a": 1}}
+    older: Any = asyncio.run(chat(client, messages=messages, **asked))  # type: ignore[arg-type]
+    (published := Future[Version]()).set_result(VERSION)
+    nobody.agenerate = AsyncMock(return_value=[red])
+    check = LogprobCheck(nobody, model)
+    assert check.step(published, [older], media=lambda _: inputs) == [older]
+    assert (check.gaps["a"].tokens, check.gaps["a"].mean < 1e-4) == (64, True)
+    nobody.agenerate.assert_awaited_once_with(
+        [messages], min_version=5, max_tokens=64, chat_template_kwargs={"a": 1}
+    )
+    nobody.agenerate = AsyncMock(side_effect=[[seeing(folder, "blue", it)[0]] for it in "ab"])
+    check = LogprobCheck(nobody, model, tolerance=0.1)
+    with pytest.raises(LogprobMismatch, match="2 of the 2 workers"):
+        check.step(VERSION, [older, older], media=lambda _: inputs)
 
 
 def test_trl_scores_a_rollout_with_its_images(nobody: Workers, tmp_path: Path) -> None:

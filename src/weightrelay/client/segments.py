@@ -85,6 +85,8 @@ class Rollout:
     reasoning: str = ""  # what the engine's reasoning parser keeps out of `text`
     tool_calls: list[_Json] = field(default_factory=list)  # as OpenAI's API has them
     has_media: bool = False  # Its prompt has an image or a sound, which its token ids don't hold.
+    # The request's fields that shaped such a prompt, with which the logprob check asks again.
+    media_prompt: _Json = field(default_factory=dict, compare=False, repr=False)
 
     @property
     def text(self) -> str:
@@ -111,7 +113,11 @@ async def chat(
 ) -> Rollout:
     """`options` are as for `complete`."""
     rollout = await _roll_out(client, max_tokens, messages=messages, **options)
-    return replace(rollout, has_media=_has_media(messages))
+    if not _has_media(messages):
+        return rollout
+    asked = (options.get("extra_body") or {}) | options | {"messages": list(messages)}
+    shaping = asked.keys() & {*_PROMPT_OPTIONS, "model", "mm_processor_kwargs", "media_io_kwargs"}
+    return replace(rollout, has_media=True, media_prompt={name: asked[name] for name in shaping})
 
 
 async def _roll_out(

@@ -101,9 +101,10 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._step: int | None = None  # of the last publish, unless it failed
         self._failures = 0  # in a row
         self._device: Any = None  # for collectives, if there are other ranks
-        self._observer: HeadObserver | None = None  # until a step has shown the head's precision
+        self._observer: HeadObserver | None = None  # until a step computes the head in FP32
         self._head_dtypes: dict[bool, Any] = {}  # `dtype`, by whether the head stays in FP32
         self._may_retype = False  # until a version is published with the head's new dtype
+        self._is_retyping = False  # whether the last publish had that dtype
 
     @property
     def version(self) -> Version | None:
@@ -156,11 +157,12 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             self._observer.start()
 
     def on_pre_optimizer_step(self, *_: Any, **__: Any) -> None:
-        """Give later versions' head the precision in which the first step computed it."""
+        """Keep the head in FP32 from the first step that computes it so, to the end of the run."""
         if (observer := self._observer) is None:
             return
         observer.stop()
-        self._observer, in_fp32 = None, self._on_any_rank(observer.is_in_fp32)
+        if in_fp32 := self._on_any_rank(observer.is_in_fp32):
+            self._observer = None
         if (dtype := self._head_dtypes[in_fp32]) != self._options["dtype"]:
             logger.info("the loss has shown the head's precision: publishing with dtype=%s", dtype)
             self._options["dtype"], self._may_retype = dtype, True
@@ -229,7 +231,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             return None
         chosen = _with_the_head(rules, policy.model, args)
         if chosen == rules and (head := _fp32_head(policy.model)) is not None:
-            self._observer = HeadObserver(head)
+            self._observer = HeadObserver(head, _trunk_of(policy.model, head))
             self._head_dtypes = {False: rules, True: _keeping_head(rules, policy.model)}
         return chosen
 
@@ -241,7 +243,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._await_ranks()
         options = self._options | ({"new_layout": True} if self._may_retype else {})
         self._pending = submit(publisher, self._chosen(model), step=step, **options)
-        self._step = step
+        self._step, self._is_retyping = step, self._may_retype
 
     def _publish_first(self, publisher: Publisher, model: Any, **options: Any) -> Future[Version]:
         outcome = Future[Version]()
@@ -272,7 +274,8 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             return
         outcome, self._pending = self._as_on_rank_0(pending.exception() or pending.result()), None
         if isinstance(outcome, Version):
-            self._version, self._failures, self._may_retype = outcome, 0, False
+            self._version, self._failures = outcome, 0
+            self._may_retype &= not self._is_retyping
             logger.info("step %d is version %d", self._step, outcome.number)
             return
         self._step, self._failures = None, self._failures + 1
@@ -340,6 +343,11 @@ def _fp32_head(model: Any) -> Any:
     return head if getattr(getattr(head, "weight", None), "dtype", None) == torch.float32 else None
 
 
+def _trunk_of(model: Any, head: Any) -> Any:
+    trunk = model.base_model
+    return None if any(it is head for it in trunk.modules()) else trunk
+
+
 def _keeping_head(rules: dict[str, Any], model: Any) -> dict[str, Any]:
     return dict.fromkeys(head_names(model)) | rules
 
@@ -348,7 +356,7 @@ def _with_the_head(rules: dict[str, Any], model: Any, args: Any) -> dict[str, An
     """Add the head to the rules if TRL computes it in FP32. This is before any step has run.
 
     Autocast rounds an FP32 head like any other master weight, unless the trainer's code turns
-    autocast off for it, which `HeadObserver` sees in the first step.
+    autocast off for it, which `HeadObserver` sees as the steps run.
     """
     head, dtype = _fp32_head(model), rules["*"]
     if head is None:
@@ -368,7 +376,7 @@ def _with_the_head(rules: dict[str, Any], model: Any, args: Any) -> dict[str, An
     is_widened = any(it.dim() > 1 and it.itemsize < 4 for it in model.parameters())
     logger.log(
         logging.WARNING if is_widened else logging.INFO,
-        "publishing FP32 weights as %s, the head too, unless the first step computes it in FP32. To"
+        "publishing FP32 weights as %s, the head too, until a step computes it in FP32. To"
         " keep it in FP32 from the first version on, give PublishCallback dtype=%s",
         dtype,
         with_fp32_head,

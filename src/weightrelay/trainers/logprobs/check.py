@@ -21,6 +21,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.trainers.background import in_background
 from weightrelay.trainers.logprobs.gap import Gap, measure
 from weightrelay.trainers.logprobs.limits import Rounding
+from weightrelay.trainers.logprobs.remaking import remake, to_remake
 from weightrelay.trainers.logprobs.samples import UNKNOWN, Floats, Inputs, Sample, choose, rows_of
 from weightrelay.trainers.logprobs.scoring import Forward, score
 from weightrelay.trainers.logprobs.verdict import ALIKE, Verdict, is_widespread, judge
@@ -74,6 +75,7 @@ class LogprobCheck:
         self._failure = ""
         self._rounding = Rounding.of(model)
         self._media_steps = 0  # those with an image or a sound, since one was last scored
+        self._media_failure = "none was of the present version"
 
     def step(
         self,
@@ -92,13 +94,17 @@ class LogprobCheck:
 
         `media` is needed for rollouts with an image or a sound. It gets the index of such a
         rollout, and returns the forward pass's keyword arguments for it, such as `pixel_values`.
+        If all of those are older, the check waits until workers have made a few of them again.
         """
         rollouts, self._step = list(rollouts), self._step + 1
         self._settle(waits=False)
         if self._step >= self._due_step and not self._pending:
             places = {id(it): at for at, it in enumerate(rollouts)}
+            offered = self._of_sound_workers(rollouts)
+            version, remade = self._remake(version, offered if media else [])
+            places |= {id(new): places[id(old)] for old, new in remade}
             inputs_of = (lambda it: media(places[id(it)])) if media else None
-            self._compare(version, self._of_sound_workers(rollouts), inputs_of)
+            self._compare(version, offered + [new for _, new in remade], inputs_of)
         self._warn_of_media(rollouts, has_inputs=media is not None)
         UNCHECKED.set(unchecked := self._step - self._compared_step)
         if unchecked >= _OVERDUE_CHECKS * self._every and unchecked % self._every == 0:
@@ -119,7 +125,7 @@ class LogprobCheck:
         self._media_steps += 1
         is_overdue = self._media_steps % (_OVERDUE_CHECKS * self._every) == 0
         if is_overdue or (self._media_steps == 1 and not has_inputs):
-            why = "none was of the present version" if has_inputs else "give `step` media="
+            why = self._media_failure if has_inputs else "give `step` media="
             logger.warning(
                 "the logprob check compares no rollout with an image or a sound: %s", why
             )
@@ -130,6 +136,25 @@ class LogprobCheck:
             return not any(it in self._workers.excluded for it in makers)
 
         return list(filter(is_sound, rollouts))
+
+    def _remake(
+        self, version: Version | Future[Version] | None, rollouts: list[Rollout]
+    ) -> tuple[Version | Future[Version] | None, list[tuple[Rollout, Rollout]]]:
+        """Pair older rollouts with an image or a sound with new ones of this version. If any rank
+        needs that, all ranks wait for the version's publish, and return its result."""
+        known = None if isinstance(version, Future) else version
+        if not any(self._gather(bool(to_remake(rollouts, known)))):
+            return version, []
+        if isinstance(version, Future):
+            known = None if version.exception() else version.result()
+        if known is None or not (older := to_remake(rollouts, known)):
+            return known, []
+        try:
+            made = in_background(lambda: asyncio.run(remake(self._workers, older, known))).result()
+        except WeightRelayError as error:  # The other ranks are waiting.
+            self._media_failure = f"none could be made on the present version: {error}"
+            return known, []
+        return known, list(zip(older, made, strict=True))
 
     def _compare(
         self,

@@ -66,7 +66,7 @@ def choose(
     tokens of this version, since a worker can't score them from their token ids.
     """
     usable = [it for it in rollouts if it.prompt_token_ids and it.token_ids]
-    usable = [it for it in usable if not it.has_media or (inputs_of and _spans_of(it, version))]
+    usable = [it for it in usable if not it.has_media or (inputs_of and spans_of(it, version))]
     by_worker: dict[tuple[str, bool], list[Rollout]] = {}
     for rollout in sorted(usable, key=lambda it: -len(it.prompt_token_ids) - len(it.token_ids)):
         worker = (rollout.segments[-1].workers or (UNKNOWN,))[-1]
@@ -83,7 +83,7 @@ def choose(
         if has_enough or len(chosen) == _MOST_SAMPLES:
             break
         ids = np.array(rollout.prompt_token_ids + rollout.token_ids, np.int32)
-        sample = Sample(ids, len(rollout.prompt_token_ids), _spans_of(rollout, version))
+        sample = Sample(ids, len(rollout.prompt_token_ids), spans_of(rollout, version))
         if inputs_of and rollout.has_media:
             sample = _with_inputs(sample, inputs_of(rollout))
         chosen.append(sample)
@@ -106,7 +106,7 @@ def _with_inputs(sample: Sample, given: Inputs) -> Sample:
     return replace(sample, inputs=inputs, input_names=tuple(inputs), inputs_hash=digest.digest())
 
 
-def _spans_of(rollout: Rollout, version: Version | None) -> list[Span]:
+def spans_of(rollout: Rollout, version: Version | None) -> list[Span]:
     spans, start = [], len(rollout.prompt_token_ids)
     for it in rollout.segments:
         has_logprobs = 0 < len(it.logprobs) == len(it.token_ids)
