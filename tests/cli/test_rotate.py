@@ -1,3 +1,4 @@
+import asyncio
 import shutil
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock, patch
@@ -17,6 +18,7 @@ from weightrelay.net.keyring import (
     Keyring,
     Role,
 )
+from weightrelay.protocol.log import LogState
 
 
 def test_the_old_keys_are_retired_only_once_the_relays_have_reconnected() -> None:
@@ -155,3 +157,22 @@ def test_keys_from_before_the_list_of_shared_keys_keep_theirs(tmp_path: Path) ->
     run_init(tmp_path, *HOSTS)
     (tmp_path / "keys" / TRUSTED_SHARED_KEYS).unlink()
     assert len(Keyring(load_cluster(tmp_path / "cluster.toml"), Role.WORKER).shared_keys()) == 1
+
+
+def test_a_branch_that_is_set_aside_is_endorsed_like_a_kept_version() -> None:
+    branch, manifest = MagicMock(), MagicMock()
+    manifest.entry = branch.chain.head
+    manifest.sealed.body_hash, manifest.sealed.signature = b"hash", b"signature"
+    stores = AsyncMock()
+    stores.read_head.return_value = LogState("lab")
+    stores.branches.return_value = {branch: ["store-1"]}
+    with patch.multiple(
+        rotate,
+        Keyring=MagicMock(),
+        Client=MagicMock(),
+        Stores=lambda *_: stores,
+        surviving_manifests=AsyncMock(return_value=[manifest]),
+        is_signed_by=lambda *_: False,
+    ):
+        endorsed = asyncio.run(rotate._check_chain(MagicMock(), MagicMock(), force=True))
+    assert endorsed == [b"hashsignature"]
