@@ -187,4 +187,9 @@ def _log2(power_of_two: int) -> int:
 
 def checksum(tensor: Any) -> int:
     """Returns `sums_of` as one number, for comparing. It waits for the tensor's device."""
-    return zlib.crc32(sums_of(tensor).cpu().numpy())
+    return folded(sums_of(tensor))
+
+
+def folded(sums: Any) -> int:
+    """Returns the `checksum` of the memory that has these `sums_of`."""
+    return zlib.crc32(sums.cpu().numpy())

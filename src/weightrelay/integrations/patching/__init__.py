@@ -4,6 +4,7 @@
   `probes` through the engine's own loader. The result is a map, made of `links`.
 - `staging` translates a patch through the map into reserved memory, while the engine serves.
 - `patcher` exchanges the staged values with the weights, checks all of them, and can undo that.
+- `rank` is what an engine calls. It puts these steps in order, and has the ranks vote on each.
 
 Whatever is in doubt raises `NeedsFullLoad`, whose message gives the reason. This package runs in an
 engine's process, and imports nothing of any engine. See journal/patch-maps.md.

@@ -84,7 +84,17 @@ def load_through_map(engine: Engine, learned: Map, checkpoint: Mapping[str, Any]
     Once the engine has reloaded its derived layers, any noise that is left is in a copy that
     patches would leave stale, and it shows in the logprobs. A failed trial needs a full load.
     """
+    load_noise(engine, learned, checkpoint)
+    write_through_map(engine, learned, checkpoint)
+
+
+def load_noise(engine: Engine, learned: Map, checkpoint: Mapping[str, Any]) -> None:
+    """Loads random bits in the checkpoint's shapes through the engine's loader, on all ranks."""
     _load(engine, Probes(checkpoint, learned.ties).noise(), "noise")
+
+
+def write_through_map(engine: Engine, learned: Map, checkpoint: Mapping[str, Any]) -> None:
+    """Writes every mapped element of the checkpoint, and nothing else."""
     storages = mapped_storages(engine, learned)
     with torch.inference_mode():
         for link, tensor in each_link(learned.links, checkpoint):

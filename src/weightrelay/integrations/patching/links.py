@@ -6,7 +6,7 @@ the element. That describes slices, transposes, padding and the tiles of most ke
 one link for each copy that the rank holds of it, or of a part of it.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -27,6 +27,17 @@ _BLOCK_CELLS = 1 << 22  # which bounds the temporary memory of a pass over a who
 
 class NeedsFullLoad(WeightRelayError):
     """The rank can't take this patch, or any patch. The message gives the reason."""
+
+
+def failure_of(step: Callable[[], object]) -> str:
+    """Runs the step, and returns why it has failed, or "" if it hasn't."""
+    try:
+        step()
+    except WeightRelayError as error:
+        return str(error) or type(error).__name__
+    except Exception as error:  # An engine's own code may raise anything.
+        return f"{type(error).__name__}: {error}"
+    return ""
 
 
 @dataclass(frozen=True, slots=True)

@@ -23,7 +23,7 @@ import torch
 from weightrelay.integrations.patching.learning import Engine, each_link, mapped_storages
 from weightrelay.integrations.patching.links import Map, NeedsFullLoad
 from weightrelay.integrations.patching.staging import Block, Staging
-from weightrelay.integrations.weight_memory import sums_of
+from weightrelay.integrations.weight_memory import folded, sums_of
 from weightrelay.weights.difference import some_of
 
 T = TypeVar("T")
@@ -157,6 +157,10 @@ class Patcher:
             if not link.holds(storages[link.storage], tensor):
                 self.state = State.UNKNOWN
                 raise NeedsFullLoad(f"{link.storage} differs from the checkpoint")
+
+    def checksums(self) -> dict[str, int]:
+        """Returns the `checksum` that each mapped storage should have, without reading it."""
+        return {name: folded(it) for name, it in self._sums.items()}
 
     def _new_staging(self) -> Staging:
         return Staging(self._map, self._storages, self._sums, self._reserved, self._handled)

@@ -135,6 +135,22 @@ class Probes:
         return torch.from_numpy(matrix).view(like.shape)
 
 
+def disturbed(checkpoint: Mapping[str, Any]) -> Mapping[str, Any]:
+    """Returns other weights that a model can still compute with. Even zeros and ones change."""
+
+    def tensor(name: str) -> Any:
+        it = checkpoint[name]
+        return it.float().mul(0.5).add_(2**-8).to(it.dtype) if _has_floats(it) else it
+
+    return _Lazy(checkpoint, tensor)
+
+
+def _has_floats(tensor: Any) -> bool:
+    """Returns whether each element is one float."""
+    is_packed = tensor.dtype == getattr(torch, "float4_e2m1fn_x2", None)
+    return bool(tensor.is_floating_point()) and not is_packed
+
+
 class _Lazy(Mapping[str, Any]):
     def __init__(self, names: Mapping[str, Any], make: Callable[[str], Any]) -> None:
         self._names, self._make = names, make
@@ -172,7 +188,6 @@ def _spread(length: int, count: int) -> Table:
 def _noise(name: str, like: Any) -> Any:
     words = np.random.SFC64(zlib.crc32(name.encode())).random_raw(-(-like.nbytes // 8))
     bits = words.view(f"i{like.itemsize}")[: like.numel()]
-    is_packed = like.dtype == getattr(torch, "float4_e2m1fn_x2", None)
-    if like.is_floating_point() and not is_packed:
+    if _has_floats(like):
         bits &= ~round(1 / torch.finfo(like.dtype).eps)  # An even exponent is never NaN's.
     return torch.from_numpy(bits).view(like.shape)

@@ -94,7 +94,8 @@ class Staging:
                 raise NeedsFullLoad(self._refusal)
             self._adding_count += 1
         try:
-            self._check(name, positions, old, new)
+            if name in self._map.tensors or name not in self._ignored:
+                self._check(name, positions, old, new)
             with torch.inference_mode():
                 for link in self._map.links.get(name, ()) if len(positions) else ():
                     self._follow(link, positions, old, new)
@@ -110,6 +111,11 @@ class Staging:
         finally:
             with self._lock:
                 self._adding_count -= 1
+
+    def leave_out(self, name: str) -> None:
+        """Raises unless the rank can do without this tensor's changes."""
+        if name not in self._ignored or name in self._tied or self._map.links.get(name):
+            raise NeedsFullLoad(f"too much of {name} has changed for a patch")
 
     def finish(self, change_count: int) -> None:
         """Ends the patch. The sender gives its count of changes, so that a lost batch is seen."""
