@@ -72,7 +72,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [once-over-the-link](once-over-the-link.md): two relays, one crossing
 - [link](link.md): filling a long link, and sharing it
 - [pacing](pacing.md): where the link's pace comes from
-- [relay-memory](relay-memory.md): relays that serve from memory and write behind, and why that is not in the package yet
+- [relay-memory](relay-memory.md): relays that serve from memory and write behind
 - [overlap](overlap.md): checks, snapshots and a first version that don't wait, and peers by part
 - [terabyte](terabyte.md): one host's part of 1 TB, and what each piece costs the stores
 - [scheduler-cost](scheduler-cost.md): long, sparse bitmaps at 1 TB

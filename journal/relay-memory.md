@@ -1,7 +1,5 @@
 # Relays serve from memory
 
-**This is not in the package yet.** It is `benchmarks/alternatives/relay_memory.patch`, and waits for the faults that [its tests uncovered](#tests-that-depend-on-their-seed).
-
 ## The problem
 
 A delta of 1.6 GB needs 1.57 s on a link of 10 Gbit/s and 150 ms, with the news and the standing request. One relay or the other had every piece after 2.0 to 2.5 s,
@@ -88,7 +86,12 @@ Five tests then gave another result. To tell luck from harm, we ran their scenar
 | Seconds wasted beside a crawling relay, an expected failure above 3 | It passes. | 2.5, 1.3 | 1.3, 5.5, 1.3, 4.0 |
 | Relays send 2 copies of a new layout at most | 2.6 | not measured | 2 of 2 pass |
 
-So the first three promises did not hold before the change either, and their tests passed by the luck of one seed. The samples are too small to rule out that the change makes any of them worse.
+So the first three promises did not hold before the change either, and their tests passed by the luck of one seed. The change waited until those three faults had been fixed, the lease's as [T8](bugs/t8-short-lease.md) tells.
+The crawling relay's bug shows under 7 of 16 schedules, so its test now tries up to 32.
+
+**The 2.6 copies have nothing to do with memory,** since a compacted keyframe is still written first. In that run five workers stalled within 10 ms. Each relay unchokes the first two that it hears,
+and they heard them in different orders, so three were unchoked. The keyframe has 8 tiny pieces, and each of the three had fetched most of them before the others' announcements came, 20 ms later.
+So the design allows four copies where the test allows two. Twelve other seeds gave 0 pieces ten times, 7 and 13. We left it, since unchoking only one worker would cost a stall whenever that one is frozen.
 
 ## The first delta is still slow
 

@@ -163,9 +163,9 @@ def test_a_keyframe_that_is_recorded_in_mid_write_does_not_make_the_disk_seem_fu
     def overtaken(name: PieceName, data: bytes) -> None:
         recorded = Keyframe(STEP.manifest.entry, 600, compacted=True)
         states.append(LogState("test", keyframes=(older, recorded)))
-        cache._keep(FIRST, bytes(300))  # as another thread would
+        cache._write(FIRST, bytes(300))  # as another thread would
         put_reserved(name, data)
 
     with patch.object(blobs.reservations, "put", overtaken):
-        cache._keep(LAST, bytes(300))
+        cache._write(LAST, bytes(300))
     assert not blobs.missing_pieces(STEP)

@@ -3,7 +3,6 @@
 import contextlib
 import math
 import os
-import re
 import shutil
 import socket
 from pathlib import Path
@@ -15,7 +14,7 @@ from weightrelay.doctor.findings import Finding
 from weightrelay.net.keyring import Role
 from weightrelay.net.transport import use_bbr
 from weightrelay.runtime import limits
-from weightrelay.runtime.host import PAGE_TABLE_SHARE, memory_limits
+from weightrelay.runtime.host import PAGE_TABLE_SHARE, available_memory_bytes, memory_limits
 from weightrelay.storage.disk_files import ETCD_BYTES
 from weightrelay.worker import room
 
@@ -33,8 +32,7 @@ def check_memory(role: Role, size_bytes: int, buffers: Path | None) -> Finding:
         held_bytes = bytes_under(buffers)
     elif role is Role.TRAINER:  # The publisher keeps the last version.
         need_bytes += int((1 + PAGE_TABLE_SHARE) * size_bytes)
-    available = re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())
-    free_bytes = 1024 * int(available[1] if available else 0) + held_bytes
+    free_bytes = available_memory_bytes() + held_bytes
     advice = "free some, or use a larger host"
     limit_bytes = min((it.limit_bytes for it in memory_limits()), default=free_bytes)
     if limit_bytes < free_bytes:

@@ -1,6 +1,7 @@
 """A relay's routes and loops. It holds what a new worker needs: a keyframe and the chain after it.
 
-Everything on its disk can be fetched again, so nothing is fsynced but the cluster's name.
+Everything on its disk can be fetched again, so nothing is fsynced but the cluster's name, and a new
+piece is served from memory before it has been written (`storage/memory.py`).
 """
 
 import asyncio
@@ -27,7 +28,7 @@ from weightrelay.protocol.retention import is_sent
 from weightrelay.protocol.signed_commit import COMMITTED_PATH
 from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.protocol.timing import TIMING, worker_timing
-from weightrelay.protocol.tracker import spreading_s
+from weightrelay.protocol.tracker import OWNER_SEEDS, spreading_s
 from weightrelay.relay.commits import Commits
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.lending import Lender
@@ -47,8 +48,8 @@ from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS
 from weightrelay.storage.items import ItemServer
+from weightrelay.storage.memory import memory_budget_bytes
 from weightrelay.transfer.assembler import Assembler, is_for_workers
-from weightrelay.transfer.fresh import Fresh
 from weightrelay.transfer.uploader import Uploader
 
 # Only a keyframe that the link needs over 30 s for has 30 s more in which to spread. This is by the
@@ -80,10 +81,10 @@ class Relay:
                 not is_sent(self._watcher.state, version, settings.send_keyframe_every)
             ),
             repair_upstream=lambda item, _: self._link.fetch_unshared(item),
+            memory_bytes=memory_budget_bytes(),
         )
-        self._fresh, self._seeds = Fresh(self._cache.blocks), Fresh(self._cache.blocks)
-        held, read = self._cache.held, self._open_requests.counted_blocks(self._seeds.read)
-        self._for_siblings = Uploader(held, self._open_requests.counted_blocks(self._fresh.read))
+        held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
+        self._for_siblings = Uploader(held, read)
         self._for_siblings.check_is_of_use = _check_disk
         self._stall_s = stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(
@@ -148,6 +149,8 @@ class Relay:
         await self._open_requests.drain(self._stop_timeout_s)
         with contextlib.suppress(TimeoutError):  # Its disk may hang.
             await asyncio.wait_for(asyncio.shield(self._registry.save()), _LAST_SAVE_S)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._cache.memory.flush(), _LAST_SAVE_S)
 
     def status(self, ready: bool) -> dict[str, object]:
         return {
@@ -229,16 +232,22 @@ class Relay:
             self._seeder.leave_to_spread(item, _OLD_KEYFRAME_STALLS * self._stall_s)
         elif keyframe and is_new:
             self._seeder.leave_to_spread(item, self._spreading_s(keyframe, len(data)))
-        if piece := await self._cache.accept(item, data):
+        # Old versions are written first, so they are on the disk once `is_filling` is false.
+        readers = self._count_readers(item, has_crossed)
+        if piece := await self._cache.accept(item, data, readers, write_behind=is_new):
             self._assembler.take_piece(piece)
-        if has_crossed:
-            self._fresh.put(item, data)
         if is_for_joiners:
             self._seeder.seed_among_waiting(item, has_crossed=has_crossed)
         elif self._prefetcher.is_for_workers(item):
-            if self._seeder.hears_anyone() and not is_compacted(item):
-                self._seeds.put(item, data)
             self._seeder.seed(item, has_crossed=has_crossed, has_sibling=self._link.has_fit_sibling)
+
+    def _count_readers(self, item: Item, has_crossed: bool) -> int:
+        """Returns how many siblings and seeds are about to request an item that has arrived."""
+        readers = self._for_siblings.count_settled() if has_crossed else 0
+        is_seeded = self._prefetcher.is_for_workers(item) and not is_compacted(item)
+        if is_seeded and self._seeder.hears_anyone():
+            readers += OWNER_SEEDS if has_crossed else 1
+        return readers
 
     def _listed_workers(self) -> list[str]:
         return [it.address for it in self._client.cluster.workers if it.region == self._node.region]

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import fcntl
 import math
+import mmap
 import os
 import re
 import signal
@@ -39,6 +40,12 @@ MODELS_IN_A_WORKER = 2 * (1 + 2 * PAGE_TABLE_SHARE) + 0.025
 class MemoryLimit(NamedTuple):
     limit_bytes: int
     used_bytes: int
+
+
+def available_memory_bytes() -> int:
+    """Returns what the kernel says that this host could still give to programs without swapping."""
+    available = re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())
+    return 1024 * int(available[1]) if available else os.sysconf("SC_AVPHYS_PAGES") * mmap.PAGESIZE
 
 
 def memory_limits() -> Iterator[MemoryLimit]:

@@ -7,9 +7,8 @@ must reach the disk.
 
 import asyncio
 import contextlib
-import threading
 import weakref
-from collections.abc import AsyncGenerator, Awaitable, Callable, Container, Generator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Container
 from concurrent.futures import Executor
 from functools import partial
 from itertools import filterfalse
@@ -36,6 +35,7 @@ from weightrelay.storage.checks import open_manifest, open_piece, open_signed_pi
 from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
 from weightrelay.storage.damage import BLOCK_BYTES, Unreadable
 from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.storage.memory import Data, MemoryCache
 from weightrelay.storage.paths import CHUNK_ROUTE
 from weightrelay.weights.layout import as_column
 
@@ -44,7 +44,6 @@ T = TypeVar("T")
 # Given an item and about its size, it has the item fetched and handed to `PieceCache.accept`.
 Upstream = Callable[[Item, int], Awaitable[None]]
 
-_SPILL_BYTES = 64 << 20
 _MOST_WHOLE = 16  # pieces that are in memory whole because they are being sent
 _SCRUB_DUTY = 0.05
 
@@ -61,25 +60,6 @@ async def scrub(
                 await read(item)
             if not (isinstance(blobs, DiskBlobStore) and blobs.damage.rot.is_suspected):
                 await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
-
-
-class _Spill:
-    """The last few items that found the disk full. A relay can still pass them on."""
-
-    def __init__(self) -> None:
-        self._items: dict[Item, bytes] = {}
-        self._lock = threading.Lock()
-        self.attempts: set[Attempt] = set()  # of which it has ever had an item
-
-    def get(self, item: Item) -> bytes | None:
-        return self._items.get(item)
-
-    def put(self, item: Item, data: bytes | bytearray | memoryview) -> None:
-        with self._lock:
-            while self._items and sum(map(len, self._items.values())) + len(data) > _SPILL_BYTES:
-                del self._items[next(iter(self._items))]
-            self._items[item] = bytes(data)
-            self.attempts.add(attempt_of(item))
 
 
 class _Place:
@@ -103,10 +83,12 @@ class PieceCache:
         *,
         may_compact: Callable[[LogState, int], bool],
         repair_upstream: Upstream | None = None,
+        memory_bytes: int = 0,
     ) -> None:
         """`may_compact` says whether a version's keyframe may be made here rather than fetched.
 
         `repair_upstream`, if given, fetches the pieces from which a requested chunk is made.
+        `memory_bytes` limits the pieces that a relay holds in memory. A durable cache holds none.
         """
         self.blobs = blobs
         self._open_manifest = partial(open_manifest, keys)
@@ -114,7 +96,6 @@ class PieceCache:
         self._upstream, self._repair_upstream = upstream, repair_upstream
         self._state = state
         self._may_compact = may_compact
-        self._spill = None if blobs.durable else _Spill()
         self._manifests: dict[Attempt, Manifest] = {}
         self._whole = weakref.WeakSet[_Place]()
         self._removing = asyncio.Lock()
@@ -123,6 +104,7 @@ class PieceCache:
         self._compactor = Compactor(self)
         # What it announces. Files may go without notice, which `_prune` makes up for.
         self.held = ItemSet(item for attempt in blobs.attempts() for item in blobs.items(attempt))
+        self.memory = MemoryCache(0 if blobs.durable else memory_bytes, self._write, self._on_lost)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -187,11 +169,18 @@ class PieceCache:
             size_bytes = step.size_bytes(item.index)
         await self._recover_or_fetch(item, size_bytes, upstream or self._upstream)
 
-    async def accept(self, item: Item, data: bytes | bytearray | memoryview) -> Piece | None:
-        """Checks and keeps what another node has sent. Returns it opened, if it is a piece."""
-        manifest, piece = self._manifests.get(attempt_of(item)), None
+    async def accept(
+        self, item: Item, data: Data, readers: int = 0, *, write_behind: bool = False
+    ) -> Piece | None:
+        """Checks and keeps what another node has sent. Returns it opened, if it is a piece.
 
-        def check_and_keep() -> None:
+        The item is written before it is announced. With `write_behind`, a trainer's piece is
+        announced first, if the memory has room for it. `readers` is the number of nodes that are
+        about to request the item, for which it stays in memory.
+        """
+        manifest, piece, is_written = self._manifests.get(attempt_of(item)), None, False
+
+        def check() -> None:
             nonlocal manifest, piece
             if isinstance(item, Attempt):
                 manifest = self._open_manifest(item, data)
@@ -203,15 +192,30 @@ class PieceCache:
                 piece = prove_piece(step, item.index, data)
             else:
                 raise Corrupt(f"there is no piece {item}")
-            self._keep(item, data)
 
+        def check_and_write() -> None:
+            nonlocal is_written
+            if piece is None:
+                check()
+            is_written = self._write(item, data)
+
+        if write_behind and isinstance(item, PieceName) and not item.compacted:
+            await in_thread(None, check)
+            if self.memory.write_behind(item, data, readers):
+                self.held.add(item)
+                return piece
         try:
-            await self._on_file(item, check_and_keep)
+            await self._on_file(item, check_and_write)
         except NoSpace:
             # It takes the chain's manifests to tell what is garbage, and so to make room.
             if isinstance(item, Attempt) and manifest:
                 self._manifests[item] = manifest
             raise
+        if is_written:
+            self.memory.hold_written(item, data, readers)
+        else:
+            self.memory.hold_unwritable(item, data)
+            self.held.add(item)
         if isinstance(item, Attempt) and manifest:
             self._manifests.setdefault(item, manifest)
         return piece
@@ -223,16 +227,16 @@ class PieceCache:
     async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
         """See `uploader.Read`. A piece is given whole, which saves its receiver a copy. But once
         slow readers hold much memory, the next ones get a block at a time."""
+        if (data := self.memory.serve(item)) is not None:
+            yield data, True
+            return
         place, block_bytes = _Place(), BLOCK_BYTES
         if len(self._whole) < _MOST_WHOLE:
             self._whole.add(place)
             block_bytes = MAX_PIECE_BYTES
         try:
-            if spilled := self._spilled(item):
-                blocks, left_bytes = _in_blocks(spilled), len(spilled)
-            else:
-                blocks = self.blobs.damage.blocks(item, block_bytes)
-                left_bytes = self.blobs.length(item)
+            blocks = self.blobs.damage.blocks(item, block_bytes)
+            left_bytes = self.blobs.length(item)
             with contextlib.closing(blocks):
                 is_last = False
                 while not is_last:  # Even a file of no bytes is read, which finds it damaged.
@@ -301,22 +305,22 @@ class PieceCache:
                 for _ in self.blobs.damage.blocks(item):  # This drops the file, if it has rotted.
                     pass
 
+        self.memory.discard_if_written(item)  # A copy that is about to expire must not count.
         with contextlib.suppress(Missing, Unreadable):
             await self._on_file(item, read_through)
         return item in self.held
 
     def has_overflowed(self, attempt: Attempt) -> bool:
         """Whether the disk had no room for some of it."""
-        return self._spill is not None and attempt in self._spill.attempts
+        return attempt in self.memory.overflowed
 
     async def remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
         async with self._removing:
+            await self.memory.remove(is_doomed)
             for attempt in filter(is_doomed, await in_thread(None, self.blobs.attempts)):
                 await in_thread(None, self.blobs.remove, attempt)
         for attempt in list(filter(is_doomed, self._manifests)):
             del self._manifests[attempt]
-        if self._spill:
-            self._spill.attempts -= {it for it in list(self._spill.attempts) if is_doomed(it)}
         self._prune()
 
     def _prune(self) -> None:
@@ -343,7 +347,10 @@ class PieceCache:
     # Getting what is missing.
 
     def _holds(self, item: Item) -> bool:
-        return self._spilled(item) is not None or self.blobs.holds(item)
+        return item in self.memory or self.blobs.holds(item)
+
+    def _on_lost(self, item: Item) -> None:
+        self.held.discard(item)
 
     async def _on_file(self, item: Item, work: Callable[[], object]) -> None:
         """Runs `work` in a thread, and then announces the item if it is held, or else stops to.
@@ -369,18 +376,20 @@ class PieceCache:
             except Missing as error:
                 raise unreadable or error from None
 
-    def _keep(self, item: Item, data: bytes | bytearray | memoryview) -> None:
+    def _write(self, item: Item, data: Data) -> bool:
+        """Writes the item to the disk. If that fails, a store raises and a relay returns False."""
         try:
             if isinstance(item, PieceName) and self._is_optional(item):
                 self._keep_optional(item, data)
             else:
                 self.blobs.put(item, data)
         except (NoSpace, OSError):
-            if self._spill is None:
+            if self.blobs.durable:
                 raise
-            self._spill.put(item, data)
+            return False
+        return True
 
-    def _keep_optional(self, name: PieceName, data: bytes | bytearray | memoryview) -> None:
+    def _keep_optional(self, name: PieceName, data: Data) -> None:
         """The log may record its keyframe meanwhile, which ends the reservation. NoSpace would then
         tell a repair that the disk is full."""
         try:
@@ -390,14 +399,11 @@ class PieceCache:
                 raise
             self.blobs.put(name, data)
 
-    def _spilled(self, item: Item) -> bytes | None:
-        return self._spill.get(item) if self._spill else None
-
-    async def _load(self, item: Item, opened: Callable[[bytes], T]) -> T:
+    async def _load(self, item: Item, opened: Callable[[Data], T]) -> T:
         async def read() -> T:
             await self.obtain(item)
-            spilled = self._spilled(item)
-            return await in_thread(None, lambda: opened(spilled or self.blobs.read(item)))
+            data = self.memory.get(item)
+            return await in_thread(None, lambda: opened(data or self.blobs.read(item)))
 
         was_held = self._holds(item)
         try:
@@ -405,6 +411,7 @@ class PieceCache:
         except Corrupt:  # Intact in itself, but not the file that belongs under this name.
             if isinstance(item, Attempt):  # Or the keys here are wrong, and it is the last copy.
                 raise
+            self.memory.discard(item)
             await self._on_file(item, partial(self.blobs.discard, item))
             if self.blobs.damage.is_set_aside(item):  # Reading it again would only bring it back.
                 await self._upstream(item, 0)
@@ -417,10 +424,18 @@ class PieceCache:
         """Returns whether the piece could be made here. Either way, room is set aside for it."""
         if name.attempt not in self.blobs.reservations:
             # A relay that has no room passes the piece on, and keeps none.
-            with contextlib.suppress(*([NoSpace] if self._spill else [])):
+            with contextlib.suppress(*([] if self.blobs.durable else [NoSpace])):
                 await self.reserve(step)
+        unwritable: list[bytes] = []
+
+        def keep(_: PieceName, data: bytes) -> None:
+            if not self._write(name, data):
+                unwritable.append(data)
+
         if route := await self._compaction_route(step, name.index, is_lost):
-            await self._compactor.compact(route, step, name.index, self._keep)
+            await self._compactor.compact(route, step, name.index, keep)
+            if unwritable:
+                self.memory.hold_unwritable(name, unwritable[0])
             self.held.add(name)
         return route is not None
 
@@ -450,8 +465,3 @@ class PieceCache:
         names = [step.piece(number) for step, [own] in moves for number in step.pieces_of(own)]
         await gather_or_cancel(*(self.obtain(name, self._repair_upstream) for name in names))
         return web.Response(body=await self._compactor.code_chunk(route, manifest, index))
-
-
-def _in_blocks(data: bytes) -> Generator[bytes, None, None]:
-    for start in range(0, len(data), BLOCK_BYTES):
-        yield data[start : start + BLOCK_BYTES]

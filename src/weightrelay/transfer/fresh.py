@@ -1,4 +1,4 @@
-"""The pieces that a node has just checked, kept in memory for those who are about to ask for them.
+"""The pieces that a store has just written, kept in memory for those who are about to ask for them.
 
 They ask for a whole delta within a second or two. Each read from the disk would wait for a thread
 behind the writes of that delta, hash the piece again, and then wait for the node's busy loop.

@@ -1,0 +1,207 @@
+"""Holds a relay's newest pieces in memory, and writes them to its disk in the background.
+
+A relay's disk is only a cache, so a piece can be announced and served as soon as it has been
+checked. A crash loses the pieces that were not yet written, and the relay fetches them again. Each
+file still appears whole, by a rename. Stores don't use this module, because they confirm a piece
+only once it is synced. journal/relay-memory.md has the measurements.
+
+An item in memory is in one of three states:
+
+- *Queued*: its write has not ended. It is never evicted, however long the disk hangs.
+- *Written*: it stays until its expected readers have read it, and for 2 s at most.
+- *Unwritable*: the disk has refused it. It stays until newer items need its room.
+
+All methods must be called on the event loop.
+"""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from weightrelay.codec.piece import Attempt, Item, attempt_of
+from weightrelay.runtime.host import available_memory_bytes, memory_limits
+from weightrelay.runtime.tasks import mark_seen
+from weightrelay.runtime.waiting import Notifier
+
+Data = bytes | bytearray | memoryview
+
+_MOST_BYTES = 2 << 30  # A delta of a model of 140 GB has 1.6 GB.
+_SHARE_OF_MEMORY = 0.25
+# Queued items leave the rest of the limit to the items that the disk refuses meanwhile.
+_QUEUED_SHARE = 0.875
+_LINGER_S = 2.0
+# A thread is given many items at once, since each handover costs the event loop time.
+_WRITERS, _BATCH_BYTES = 2, 16 << 20
+
+
+def memory_budget_bytes() -> int:
+    """Returns the limit for a relay that starts now: 2 GiB, or a quarter of what its host has
+    available or its container allows, if that is less."""
+    allowed_bytes = min([available_memory_bytes(), *(it.limit_bytes for it in memory_limits())])
+    return min(_MOST_BYTES, int(_SHARE_OF_MEMORY * allowed_bytes))
+
+
+@dataclass(eq=False)
+class _Entry:
+    item: Item
+    data: memoryview
+    readers: int  # that are still expected
+
+
+class MemoryCache:
+    def __init__(
+        self, limit_bytes: int, write: Callable[[Item, Data], bool], on_lost: Callable[[Item], None]
+    ) -> None:
+        """`write` is called in a thread, and returns whether the disk has taken the item.
+        `on_lost` is told of each unwritable item that is evicted."""
+        self._limit_bytes, self._write, self._on_lost = limit_bytes, write, on_lost
+        self._entries: dict[Item, _Entry] = {}
+        # Each entry is in one of these four. The first two hold the queued ones.
+        self._waiting = OrderedDict[_Entry, None]()
+        self._writing: set[_Entry] = set()
+        self._written = OrderedDict[_Entry, None]()
+        self._unwritable = OrderedDict[_Entry, None]()
+        self.size_bytes = self._queued_bytes = 0
+        self.overflowed: set[Attempt] = set()  # of which the disk has refused an item
+        # The threads are its own, so that a disk that hangs can't hold up the checks of pieces.
+        self._pool = ThreadPoolExecutor(_WRITERS, "write-behind")
+        self._writers: set[asyncio.Task[None]] = set()
+        self._changes = Notifier()
+
+    def __contains__(self, item: Item) -> bool:
+        return item in self._entries
+
+    def get(self, item: Item) -> memoryview | None:
+        return entry.data if (entry := self._entries.get(item)) else None
+
+    def serve(self, item: Item) -> memoryview | None:
+        """Returns the item like `get`, and counts the caller as one of its expected readers."""
+        if (entry := self._entries.get(item)) is None:
+            return None
+        entry.readers -= 1
+        if entry.readers <= 0 and entry in self._written:
+            self._remove(entry)
+        return entry.data
+
+    def write_behind(self, item: Item, data: Data, readers: int) -> bool:
+        """Holds the item and queues its write. Returns False, and does neither, if the queue is
+        full. The caller must then write the item itself, which slows its source down."""
+        if self._queued_bytes + len(data) > _QUEUED_SHARE * self._limit_bytes:
+            return False
+        self._waiting[self._add(item, data, readers)] = None
+        self._queued_bytes += len(data)
+        if len(self._writers) < _WRITERS:
+            self._writers.add(writer := asyncio.create_task(self._write_all()))
+            writer.add_done_callback(mark_seen)
+        return True
+
+    def hold_written(self, item: Item, data: Data, readers: int) -> None:
+        """Holds an item that is on the disk already for its expected readers, if there is room."""
+        self.discard(item)
+        if readers and self.size_bytes + len(data) <= self._limit_bytes:
+            self._linger([self._add(item, data, readers)])
+
+    def hold_unwritable(self, item: Item, data: Data) -> None:
+        """Holds an item that the disk has refused, so that the relay can still pass it on."""
+        self._unwritable[self._add(item, data, 0)] = None
+        self.overflowed.add(attempt_of(item))
+
+    def discard(self, item: Item) -> None:
+        if entry := self._entries.get(item):
+            self._remove(entry)
+
+    def discard_if_written(self, item: Item) -> None:
+        if self._entries.get(item) in self._written:
+            self.discard(item)
+
+    async def remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
+        """Discards these attempts' items, and waits for those of their writes that have begun. A
+        write that ended later would bring back a folder that the caller has deleted."""
+        attempts = {*map(attempt_of, self._entries), *self.overflowed}
+        doomed = set(filter(is_doomed, attempts))
+        begun = {entry for entry in self._writing if attempt_of(entry.item) in doomed}
+        for item in [item for item in self._entries if attempt_of(item) in doomed]:
+            self.discard(item)
+        self.overflowed -= doomed
+        await self._changes.until(lambda: begun.isdisjoint(self._writing))
+
+    async def flush(self) -> None:
+        """Waits until the writes that are queued now have ended."""
+        queued = {*self._waiting, *self._writing}
+        await self._changes.until(
+            lambda: queued.isdisjoint(self._waiting) and queued.isdisjoint(self._writing)
+        )
+
+    def _add(self, item: Item, data: Data, readers: int) -> _Entry:
+        self.discard(item)
+        while self.size_bytes + len(data) > self._limit_bytes:
+            if self._written:
+                self._remove(next(iter(self._written)))
+            elif self._unwritable:
+                self._remove(oldest := next(iter(self._unwritable)))
+                self._on_lost(oldest.item)
+            else:  # Only an unwritable item can pass the limit, and the next one will evict it.
+                break
+        entry = self._entries[item] = _Entry(item, memoryview(data), readers)
+        self.size_bytes += len(data)
+        return entry
+
+    def _remove(self, entry: _Entry) -> None:
+        """Takes the entry out of the cache. A write of it that has begun still ends."""
+        del self._entries[entry.item]
+        self.size_bytes -= len(entry.data)
+        if entry in self._waiting or entry in self._writing:
+            self._queued_bytes -= len(entry.data)
+        for entries in (self._waiting, self._written, self._unwritable):
+            entries.pop(entry, None)
+
+    async def _write_all(self) -> None:
+        try:
+            while self._waiting:
+                await self._write_batch()
+        finally:  # A done callback would come too late for an item that is queued in this turn.
+            self._writers.discard(asyncio.current_task())
+
+    async def _write_batch(self) -> None:
+        batch: list[_Entry] = []
+        batch_bytes = 0
+        while self._waiting and batch_bytes < _BATCH_BYTES:
+            batch.append(self._waiting.popitem(last=False)[0])
+            batch_bytes += len(batch[-1].data)
+        self._writing.update(batch)
+        written: set[_Entry] = set()
+
+        def write() -> None:
+            written.update(entry for entry in batch if self._write(entry.item, entry.data))
+
+        try:
+            await asyncio.get_running_loop().run_in_executor(self._pool, write)
+        finally:
+            self._end_writes(batch, written)
+
+    def _end_writes(self, batch: list[_Entry], written: set[_Entry]) -> None:
+        self._writing.difference_update(batch)
+        held = [entry for entry in batch if self._entries.get(entry.item) is entry]
+        for entry in held:
+            self._queued_bytes -= len(entry.data)
+            if entry not in written:
+                self._unwritable[entry] = None
+                self.overflowed.add(attempt_of(entry.item))
+            elif entry.readers <= 0:
+                self._remove(entry)
+        self._linger([entry for entry in held if entry in written and entry.readers > 0])
+        self._changes.announce()
+
+    def _linger(self, entries: list[_Entry]) -> None:
+        # The timer holds only names, or it would keep the bytes of an entry that has been read.
+        items = [entry.item for entry in entries]
+
+        def expire() -> None:
+            for item in items:
+                self.discard_if_written(item)
+
+        if entries:
+            self._written.update(dict.fromkeys(entries))
+            asyncio.get_running_loop().call_later(_LINGER_S, expire)

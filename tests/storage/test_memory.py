@@ -1,0 +1,246 @@
+"""A relay's cache serves a checked piece from memory, whatever becomes of the write behind it.
+
+Threads and timers run only when a test says so, which lets it stop the disk at any point.
+"""
+
+import asyncio
+import errno
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, cast
+from unittest.mock import AsyncMock, patch
+
+import pytest
+
+from weightrelay.codec.piece import Attempt, Item, PieceName, encode_piece
+from weightrelay.errors import Corrupt, Missing
+from weightrelay.net.keyring import Keyring
+from weightrelay.protocol.log import LogState
+from weightrelay.runtime.host import MemoryLimit
+from weightrelay.storage import memory
+from weightrelay.storage.cache import PieceCache
+from weightrelay.storage.disk import DiskBlobStore
+
+KEYS = cast(Keyring, SimpleNamespace(verify_trainer=lambda *_: None))
+ATTEMPT = Attempt(1, 1, 1)
+NAMES = [PieceName(ATTEMPT, index) for index in range(20)]
+PIECES: dict[Item, bytes] = {it: encode_piece(it, it.index, [bytes(500)]) for it in NAMES}
+FIRST = NAMES[0]
+LIMIT_BYTES = 8 * len(PIECES[FIRST])  # Seven pieces may be queued.
+
+
+class Node:
+    def __init__(self, folder: Path, *, durable: bool = False) -> None:
+        self.blobs = DiskBlobStore(folder, 1 << 20, durable=durable)
+        self.cache = PieceCache(
+            self.blobs,
+            KEYS,
+            AsyncMock(side_effect=Missing("no other node has it")),
+            lambda: LogState("test"),
+            may_compact=lambda *_: False,
+            memory_bytes=LIMIT_BYTES,
+        )
+        self.writes: list[Callable[[], None]] = []
+        self.timers: list[Callable[[], None]] = []
+
+    def run_in_executor(self, pool: object, work: Callable[..., Any], *args: object) -> Any:
+        """Does the work at once, unless it is a write behind."""
+        future = asyncio.get_running_loop().create_future()
+
+        def run() -> None:
+            try:
+                future.set_result(work(*args))
+            except Exception as error:
+                future.set_exception(error)
+
+        self.writes.append(run) if pool else run()
+        return future
+
+    async def finish_writes(self) -> None:
+        await settle()
+        while self.writes:
+            self.writes.pop(0)()
+            await settle()
+
+    async def accept(self, names: list[PieceName], readers: int = 0) -> None:
+        for name in names:
+            await self.cache.accept(name, PIECES[name], readers, write_behind=True)
+
+    async def serve(self, item: Item) -> bytes:
+        return b"".join([bytes(block) async for block, _ in self.cache.blocks(item)])
+
+    async def announced(self) -> list[PieceName]:
+        """Returns the pieces that it announces, having checked that it serves each exactly."""
+        names = [name for name in NAMES if name in self.cache.held]
+        assert [await self.serve(name) for name in names] == [PIECES[name] for name in names]
+        return names
+
+    def on_disk(self) -> list[PieceName]:
+        return list(filter(self.blobs.holds, NAMES))
+
+
+async def settle() -> None:
+    for _ in range(10):
+        await asyncio.sleep(0)
+
+
+@asynccontextmanager
+async def running(folder: Path, *, durable: bool = False) -> AsyncIterator[Node]:
+    node, loop = Node(folder, durable=durable), asyncio.get_running_loop()
+    with (
+        patch.object(loop, "run_in_executor", node.run_in_executor),
+        patch.object(loop, "call_later", lambda _, expire: node.timers.append(expire)),
+    ):
+        yield node
+
+
+def writes_fail(code: int = errno.EIO) -> Any:
+    error = OSError(code, "it has failed")
+    return patch("weightrelay.storage.disk_files.write_file", side_effect=error)
+
+
+def test_a_piece_is_served_while_its_write_hangs_and_a_crash_leaves_nothing_of_it(
+    tmp_path: Path,
+) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            await node.accept(NAMES[:2])
+            await node.finish_writes()
+            await node.accept(NAMES[2:5])
+            await settle()
+            for expire in node.timers:
+                expire()
+            assert await node.announced() == await node.announced() == NAMES[:5]
+            assert node.on_disk() == await Node(tmp_path).announced() == NAMES[:2]
+
+    asyncio.run(scenario())
+
+
+def test_a_damaged_piece_is_neither_announced_nor_written(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            with pytest.raises(Corrupt):
+                await node.cache.accept(FIRST, b"x" + PIECES[FIRST][1:], write_behind=True)
+            await node.finish_writes()
+            assert await node.announced() == node.on_disk() == []
+
+    asyncio.run(scenario())
+
+
+def test_beyond_the_limit_a_piece_is_written_before_it_is_announced(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            await node.accept(NAMES, readers=5)
+            assert node.cache.memory.size_bytes <= LIMIT_BYTES
+            assert node.on_disk() == NAMES[7:]
+            assert await node.announced() == NAMES
+            await node.finish_writes()
+            assert node.on_disk() == await node.announced() == NAMES
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("code", [errno.EIO, errno.ENOSPC])
+def test_a_piece_whose_write_fails_is_served_for_as_long_as_it_is_announced(
+    tmp_path: Path, code: int
+) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            with writes_fail(code):
+                for count, name in enumerate(NAMES, 1):
+                    await node.accept([name])
+                    await node.finish_writes()
+                    assert await node.announced() == NAMES[:count][-8:]
+            assert node.cache.has_overflowed(ATTEMPT)
+            assert node.cache.memory.size_bytes == LIMIT_BYTES
+
+    asyncio.run(scenario())
+
+
+def test_pieces_that_the_disk_refuses_do_not_evict_those_that_are_queued(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            with writes_fail():
+                await node.accept(NAMES)
+            assert await node.announced() == [*NAMES[:7], NAMES[-1]]
+            await node.finish_writes()
+            assert node.on_disk() == NAMES[:7]
+
+    asyncio.run(scenario())
+
+
+def test_a_written_piece_leaves_memory_once_it_has_been_read_or_has_waited(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            for readers in range(4):
+                await node.accept([NAMES[readers]], readers)
+            await node.finish_writes()
+            for first in range(1, 4):
+                assert [it for it in NAMES if it in node.cache.memory] == NAMES[first:4]
+                if first < 3:
+                    assert await node.announced() == NAMES[:4]
+            for expire in node.timers:
+                expire()
+            assert node.cache.memory.size_bytes == 0
+            assert await node.announced() == NAMES[:4]
+
+    asyncio.run(scenario())
+
+
+def test_no_write_behind_brings_back_a_version_that_has_been_deleted(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            await node.accept(NAMES[:5])
+            await settle()
+            assert node.writes
+            removal = asyncio.create_task(node.cache.remove(lambda _: True))
+            await settle()
+            await node.finish_writes()
+            await removal
+            assert await node.announced() == []
+            assert (node.blobs.attempts(), node.cache.memory.size_bytes) == ([], 0)
+            await node.accept(NAMES[:7])  # The whole queue is free again.
+            assert node.on_disk() == []
+
+    asyncio.run(scenario())
+
+
+def test_a_flush_ends_once_the_queue_is_on_the_disk(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            await node.accept(NAMES[:5])
+            flush = asyncio.create_task(node.cache.memory.flush())
+            await settle()
+            assert not flush.done()
+            await node.finish_writes()
+            assert flush.done() and node.on_disk() == NAMES[:5]
+
+    asyncio.run(scenario())
+
+
+def test_a_store_accepts_only_what_is_on_its_disk(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path, durable=True) as node:
+            await node.accept([FIRST], readers=1)
+            with writes_fail(), pytest.raises(OSError, match="it has failed"):
+                await node.accept([NAMES[1]])
+            assert node.cache.memory.size_bytes == 0
+            assert node.on_disk() == await node.announced() == [FIRST]
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(
+    ("available_gib", "limits_gib", "budget_gib"), [(64, [], 2), (4, [], 1), (64, [16, 1], 0.25)]
+)
+def test_a_small_host_or_container_lowers_the_limit(
+    available_gib: int, limits_gib: list[int], budget_gib: float
+) -> None:
+    limits = [MemoryLimit(it << 30, 0) for it in limits_gib]
+    with (
+        patch.object(memory, "available_memory_bytes", return_value=available_gib << 30),
+        patch.object(memory, "memory_limits", return_value=limits),
+    ):
+        assert memory.memory_budget_bytes() == budget_gib * (1 << 30)
