@@ -10,7 +10,6 @@ import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
@@ -18,14 +17,17 @@ from typing import Any
 import numpy as np
 import torch
 
+from weightrelay.codec.patch import Patch, PatchWriter
+from weightrelay.codec.tables import Places, encode_rows
+from weightrelay.integrations.patching.devices import threads
 from weightrelay.integrations.patching.learning import Engine, learn
 from weightrelay.integrations.patching.patcher import Patcher, reserve
 from weightrelay.integrations.weight_memory import storages_of
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Layout, Tensor, as_column
 
 _EXPERTS, _HIDDEN, _INNER = 16, 2048, 768
 _LAYER_BYTES = 2 * (3 * _EXPERTS * _HIDDEN * _INNER + 3 * _HIDDEN * _HIDDEN)
-
-Batch = tuple[str, Any, Any, Any]
 
 
 class Model:
@@ -51,6 +53,8 @@ class Model:
                 self._add(f"{layer}.{expert}.up", (_INNER, _HIDDEN), gate_up[expert, 1])
                 self._add(f"{layer}.{expert}.down", (_HIDDEN, _INNER), down[expert])
         self.load(self.checkpoint)
+        shapes = {name: tuple(it.shape) for name, it in self.checkpoint.items()}
+        self.layout = Layout(Tensor(name, DTYPES["BF16"], it) for name, it in shapes.items())
 
     def load(self, tensors: Mapping[str, Any]) -> None:
         for name, (place, share) in self._places.items():
@@ -65,20 +69,24 @@ class Model:
             for name, (place, share) in self._places.items()
         )
 
-    def step(self, share: float) -> list[Batch]:
-        """Changes about that share of the checkpoint, with the experts' shares as in Zipf's law."""
+    def step(self, share: float, memory: bytearray) -> Patch:
+        """Changes about that share of the checkpoint, with the experts' shares as in Zipf's law.
+        Returns the patch, which is proved as a worker proves it."""
         zipf = 1 / np.arange(1, _EXPERTS + 1)
         busyness = self._random.permutation(zipf / zipf.mean())
-        batches = []
+        writer = PatchWriter(memory, self.layout)
         for name, tensor in self.checkpoint.items():
             bits, expert = tensor.view(torch.uint16).view(-1).numpy(), name.split(".")[1]
             own = share * (busyness[int(expert)] if expert.isdigit() else 1)
             positions = np.cumsum(self._random.geometric(own, int(len(bits) * own * 1.1))) - 1
-            positions = positions[: positions.searchsorted(len(bits))]
-            old = bits[positions]
-            bits[positions] = new = old ^ self._random.integers(1, 8, len(old), np.uint16)
-            batches.append((name, positions, old, new))
-        return batches
+            positions, before = positions[: positions.searchsorted(len(bits))], bits.copy()
+            bits[positions] ^= self._random.integers(1, 8, len(positions), np.uint16)
+            chunks = as_column(self.layout.chunks_of(name))
+            sizes = self.layout.chunk_sizes_bytes[chunks]
+            old, new = Places.end_to_end(before, sizes), Places.end_to_end(bits, sizes)
+            coded = Places.end_to_end(*encode_rows(new, old, self.layout.chunk_dtypes[chunks]))
+            writer.publish(chunks, writer.prove(chunks, [coded], old))
+        return writer
 
     def _room(self, *shape: int) -> Any:
         self.memory.append(torch.empty(shape, dtype=torch.bfloat16, device=self._device))
@@ -90,11 +98,10 @@ class Model:
         self._places[name] = place, tuple(slice(it) for it in place.shape)
 
 
-def _stage(patcher: Patcher, batches: list[Batch], threads: int) -> None:
-    staging = patcher.begin()
-    with ThreadPoolExecutor(threads) as pool:
-        list(pool.map(lambda it: staging.add(*it), batches))
-    patcher.finish(sum(len(it[1]) for it in batches))
+def _stage(patcher: Patcher, patch: Patch, thread_count: int) -> None:
+    with threads(thread_count) as pool:
+        patcher.begin(patch).advance(pool)
+    patcher.finish()
 
 
 def measure(options: argparse.Namespace) -> dict[str, Any]:
@@ -117,11 +124,11 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     # The other ranks, which would cover the rest of each tensor, are not here.
     patcher = Patcher(engine, learned, reserve(size_bytes // 7, options.device), learned.unplaced)
     patcher.anchor()
-    is_exact = True
+    is_exact, memory = True, bytearray(model.layout.size_bytes // 8)
     for _ in range(options.repeats):
         for share in 0.01, 0.03:
             phases: dict[str, Callable[[], None]] = {
-                "staging": partial(_stage, patcher, model.step(share), options.threads),
+                "staging": partial(_stage, patcher, model.step(share, memory), options.stagers),
                 "exchange": patcher.exchange,
                 "check": patcher.check,
             }
@@ -153,6 +160,7 @@ def main() -> None:
         "--ranks", type=int, choices=(1, 2, 4, 8), default=1, help="times the first"
     )
     parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--stagers", type=int, default=4, help="the threads for staging")
     parser.add_argument("--device", default="cpu", help="where the rank's memory is")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)

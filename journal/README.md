@@ -114,6 +114,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [vllm-attached](vllm-attached.md): a vLLM that the user starts, its other routes, and new files
 - [vllm-loads](vllm-loads.md): a rank's load against vLLM's own reload
 - [patch-maps](patch-maps.md): how a rank learns where its weights lie, and takes a patch in place of a load
+- [patch-kernels](patch-kernels.md): native loops for staging, the exchange and the check
 - [vllm-self-check](vllm-self-check.md): checking vLLM's reload against a fresh server
 - [sglang](sglang.md): a probe tells what SGLang skips or rounds
 - [sglang-reloads](sglang-reloads.md): loads that SGLang survives, in every quantized format, and the settings that it may have

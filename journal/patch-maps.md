@@ -29,11 +29,16 @@ It staged in 16 and 41 ms, and learned in 6 to 23 s. It once gave wrong logprobs
 - A `Patcher` refuses to exist while a derived storage is not reloaded by the engine, and refuses a change to an unplaced tensor that the engine has not vouched for.
 - Integers wider than a byte keep their real values, since a loader may index with them. So weights that the *checkpoint* packs into 32-bit words get full loads.
 
-**Staging** keeps a cell and a value for each change, 6 bytes for BF16, and adds the change to the linear checksum. Small batches wait for others of the same storage, so that the pause has few operations.
+**Staging** keeps a cell and a value for each change, 6 bytes for BF16, and adds the change to the linear checksum. It reads the patch's records on the host, for every device.
 
-**The checksums are never taken from patched memory.** They come from a full load and the changes since, so damage can't become the truth.
-The spike also computed them from the new buffer, which showed a missing change before the pause. A worker with one buffer has no new buffer then. So `finish` takes the sender's count of changes, which shows a lost batch.
-A change that the sender neither sent nor counted shows only in `compare`, which reads the checkpoint through the map.
+**The checksums follow from a full load and the changes since,** so damage can't become the truth.
+The spike also computed them from the new buffer, which showed a missing change before the pause. Now the patch's directory has an entry for every chunk, and each record is sealed, so a lost or damaged record is refused.
+A change that the worker's proof has not listed shows only in `compare`, which reads the checkpoint through the map.
+
+**A tensor that the patch leaves out** is written whole through the map, once all ranks have passed the check. It is read back, and its storages' checksums are taken again.
+Staging it instead would take three times its size of the reserve.
+
+**The vote** shares its messages with the gathering inside `learn`. Otherwise a rank that failed between two loads would vote while the others still gathered, and they would then wait for it for ever.
 
 ## Exactness
 
@@ -53,6 +58,8 @@ Each model took 20 uneven patches of about 3%, and was compared with an engine t
 The other cases of `tests/engines/vllm_patches.py` run as its first lines say. Eight shards, stages and storages that need 64-bit indices have run only in made-up loaders.
 
 ## Speed
+
+This section and the next are about the first version, which was all torch. [Native loops](patch-kernels.md) have replaced it.
 
 These are medians of three from `.venv-engines/bin/python -m benchmarks.patches`, for a checkpoint of 1.59 GB on four cores of a busy Xeon VM. Each cell has the seconds at 1% and at 3%.
 The experts' shares of the changes follow Zipf's law, and every byte was compared. No run was more than a quarter slower than its median.

@@ -1,10 +1,11 @@
 /* The kernel without Python, for test_portability.py. Its argument is the planes' widths, and its
  * input a base and then the new words. It writes their delta and their keyframe, once it has
  * decoded each, and after each the hash. The delta's record follows its hash, once it has been
- * applied. Of BF16 it then writes the FP8. */
+ * applied to a chunk and to a rank's storage. Of BF16 it then writes the FP8. */
 
 #include <stdio.h>
 
+#include "cells_trial.h"
 #include "passes.h"
 #include "quantize.h"
 
@@ -13,6 +14,11 @@ Isa isa;
 static Scratch scratch;
 static byte copy[MAX_CHUNK_BYTES];
 static byte input[2 * MAX_CHUNK_BYTES], coded[MAX_CHUNK_BYTES + 1], decoded[MAX_CHUNK_BYTES];
+
+static uint64_t noise(void) {
+    static uint64_t state;
+    return (state = state * 6364136223846793005 + input[0] + 1442695040888963407) >> 20;
+}
 
 /* Proves the coding into a record, and patches a copy of the base with that. */
 static bool patch(const Chunk *chunk, const byte *new, Reader coding, const Digest *expected) {
@@ -29,6 +35,7 @@ static bool patch(const Chunk *chunk, const byte *new, Reader coding, const Dige
     if (!read_record((Reader){sealed, sealed + size}, 7, each, size_bytes, &scratch, &record))
         return false;
     store_record(&record, each, copy);
+    try_cells((Reader){sealed, sealed + size}, input, new, size_bytes, each, &scratch, noise);
     return memcmp(copy, new, size_bytes) == 0 && fwrite(sealed, 1, size, stdout) == size;
 }
 

@@ -38,7 +38,7 @@ def test_another_build_gives_the_same_bytes(
         if not shutil.which(tool):
             pytest.skip(f"needs {tool}")
     program = tmp_path / "round_trip"
-    sources = [path for path in KERNEL.glob("*.c") if path.name != "module.c"]
+    sources = [path for path in KERNEL.glob("*.c") if not path.name.startswith("module")]
     sources.append(Path(__file__).with_name("round_trip.c"))
     subprocess.run([*compiler, *FLAGS, f"-I{KERNEL}", *sources, "-o", program], check=True)
 

@@ -1,9 +1,11 @@
 """Makes new versions of a checkpoint, and takes a rank through a patch as an engine would."""
 
 import mmap
-from collections.abc import Iterable, Mapping
+import tempfile
+from collections.abc import Container, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -15,30 +17,30 @@ from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.engine import PatchFile
 
-Batch = tuple[str, Any, Any, Any]  # a tensor's name, and positions with their old and new bits
-_BATCH_CHANGES = 5000
+
+class Update(NamedTuple):
+    old: Mapping[str, Any]
+    new: Mapping[str, Any]
 
 
 def bits_of(tensor: Any) -> Any:
     return tensor.view(-1).view(torch.uint8).numpy().view(f"u{tensor.itemsize}")
 
 
-def step(checkpoint: Mapping[str, Any], seed: int, share: float = 0.03) -> list[Batch]:
-    """Changes the checkpoint's floats in place, some tensors far more than others. Returns the
-    changes in batches that are out of order."""
-    random = np.random.default_rng(seed)
-    batches = []
+def step(
+    checkpoint: Mapping[str, Any],
+    seed: int,
+    share: float = 0.03,
+    only: Container[str] | None = None,
+) -> Update:
+    """Changes the checkpoint's floats in place, some tensors far more than others."""
+    random, old = np.random.default_rng(seed), copy_of(checkpoint)
     for name, tensor in checkpoint.items():
-        if tensor.is_floating_point():
+        if tensor.is_floating_point() and (only is None or name in only):
             bits = bits_of(tensor)
             positions = np.flatnonzero(random.random(len(bits)) < share * random.exponential())
-            old = bits[positions]
             bits[positions] ^= random.integers(1, 8, len(positions), bits.dtype)
-            columns = positions.astype(np.uint32), old, bits[positions]
-            for at in range(0, len(positions), _BATCH_CHANGES):
-                places, olds, news = (it[at : at + _BATCH_CHANGES] for it in columns)
-                batches.append((name, places, olds, news))
-    return [batches[at] for at in random.permutation(len(batches))]
+    return Update(old, copy_of(checkpoint))
 
 
 def layout_of(checkpoint: Mapping[str, Any]) -> Layout:
@@ -86,16 +88,20 @@ class GrowingPatch:
         return self.file
 
 
-def stage(patcher: Patcher, batches: Iterable[Batch]) -> None:
-    staging, count = patcher.begin(), 0
-    for batch in batches:
-        staging.add(*batch)
-        count += len(batch[1])
-    patcher.finish(count)
+def stage(patcher: Patcher, update: Update) -> None:
+    """The chunks arrive in three lots, and out of order."""
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(2) as pool:
+        patch = GrowingPatch(Path(folder, "patch"), *update, base_hash="")
+        staging = patcher.begin(patch.writer)
+        chunks = np.random.default_rng(1).permutation(patch.file.layout.chunk_count)
+        for some in np.array_split(chunks, 3):
+            patch.publish(some)
+            staging.advance(pool)
+    patcher.finish()
 
 
-def swap(patcher: Patcher, batches: Iterable[Batch]) -> None:
-    stage(patcher, batches)
+def swap(patcher: Patcher, update: Update) -> None:
+    stage(patcher, update)
     patcher.exchange()
     patcher.check()
     patcher.accept()

@@ -1,24 +1,36 @@
 """Patches of made-up engines, with one layout for each thing that real loaders do."""
 
+import os
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 import torch
-from torch.overrides import TorchFunctionMode
 
-from tests.engines.patch_kit import Batch, bits_of, differing, stage, step, swap
-from weightrelay.integrations.patching import links
+from tests.engines.patch_kit import (
+    GrowingPatch,
+    Update,
+    bits_of,
+    copy_of,
+    differing,
+    stage,
+    step,
+    swap,
+)
+from weightrelay.integrations.patching import links, staging
+from weightrelay.integrations.patching import patcher as patcher_module
+from weightrelay.integrations.patching.devices import Accelerator, Host, threads
 from weightrelay.integrations.patching.learning import Engine, learn, load_through_map
 from weightrelay.integrations.patching.links import NeedsFullLoad
 from weightrelay.integrations.patching.patcher import Patcher, reserve
 from weightrelay.integrations.patching.probes import CODES, Probes
-from weightrelay.integrations.weight_memory import storages_of
+from weightrelay.integrations.weight_memory import storages_of, sums_of
 
 Tensors = Mapping[str, Any]
 Layout = Callable[[Tensors], dict[str, Any]]  # from a checkpoint to an engine's tensors
@@ -31,6 +43,12 @@ def one_thread() -> Iterator[None]:
     torch.set_num_threads(1)
     yield
     torch.set_num_threads(before)
+
+
+@pytest.fixture(params=[Host, Accelerator])
+def device(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Runs a test with the native loops, and with the torch operations that a GPU would get."""
+    monkeypatch.setattr(patcher_module, "device_of", request.param)
 
 
 def checkpoint_of(dtype: Any = torch.bfloat16, shapes: Mapping[str, Any] = SHAPES) -> Tensors:
@@ -58,7 +76,8 @@ class Rank:
 
     def patcher(self, checkpoint: Tensors, *handled: str, size_bytes: int = 1 << 22) -> Patcher:
         learned = learn(self.engine, checkpoint)
-        patcher = Patcher(self.engine, learned, reserve(size_bytes, "cpu"), handled)
+        self.reserved = reserve(size_bytes, "cpu")
+        patcher = Patcher(self.engine, learned, self.reserved, handled)
         patcher.anchor()
         return patcher
 
@@ -99,6 +118,7 @@ LAYOUTS: dict[str, Layout] = {
 }
 
 
+@pytest.mark.usefixtures("device")
 @pytest.mark.parametrize("dtype", ["bfloat16", "float16", "float32", "float8_e4m3fn"])
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_twenty_patches_give_the_bits_of_a_fresh_load(layout: str, dtype: str) -> None:
@@ -112,6 +132,7 @@ def test_twenty_patches_give_the_bits_of_a_fresh_load(layout: str, dtype: str) -
     patcher.compare(checkpoint)
 
 
+@pytest.mark.usefixtures("device")
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_storages_too_large_for_32_bits_get_wide_indices(
     layout: str, monkeypatch: pytest.MonkeyPatch
@@ -124,20 +145,23 @@ def test_storages_too_large_for_32_bits_get_wide_indices(
     assert not rank.differs_from(checkpoint)
 
 
-@pytest.mark.parametrize("dtype", ["u1", "u4", "i8"])
-def test_a_link_selects_exactly_the_positions_in_its_box(dtype: str) -> None:
-    random, numbers = np.random.default_rng(1), np.arange(256).reshape(32, 8)
-    for _ in range(2000):
-        top, bottom = np.sort(random.choice(33, 2, replace=False))
-        left, right = np.sort(random.choice(9, 2, replace=False))
-        rows, columns = np.full(32, links.ABSENT), np.full(8, links.ABSENT)
-        rows[top:bottom], columns[left:right] = numbers[top:bottom, left], numbers[top, left:right]
-        link = links.Linker().link("", torch.empty(256, dtype=torch.uint8), 1, rows, columns)
-        positions = np.unique(random.integers(256, size=random.choice([1, 3, 300]))).astype(dtype)
-        inside = np.intersect1d(positions, numbers[top:bottom, left:right])
-        assert positions[link.select(positions)].tolist() == inside.tolist()
+def test_a_rank_reads_only_the_chunks_that_hold_its_rows(tmp_path: Path) -> None:
+    old = checkpoint_of(shapes={"q": (2100, 1000)})  # Row 1049 begins in the third of five chunks.
+    rank, new = Rank(lambda it: {"q": it["q"][1049:1500]}, old), copy_of(old)
+    patcher = rank.patcher(old, "q", size_bytes=1 << 23)
+    step(new, 1)
+    patch = GrowingPatch(tmp_path / "patch", old, new, "")
+    patch.publish()
+    for start in patch.writer.published()[1][[0, 1, 3, 4]]:
+        patch.memory[start] ^= 1
+    with threads(2) as pool:
+        patcher.begin(patch.writer).advance(pool)
+    patcher.finish()
+    patcher.exchange()
+    assert not rank.differs_from(new)
 
 
+@pytest.mark.usefixtures("device")
 def test_fp8_and_its_scales_may_share_a_storage() -> None:
     checkpoint = {
         **checkpoint_of(torch.float32, {"scales": (3, 5)}),
@@ -180,25 +204,44 @@ def test_ranks_take_their_own_shards_and_together_cover_the_checkpoint() -> None
     alone = learn(Rank(shard(0), checkpoint).engine, checkpoint)
     assert alone.unplaced == set(SHAPES)
     for seed in range(5):
-        batches = step(checkpoint, seed, 0.3)
+        update = step(checkpoint, seed, 0.3)
         for patcher in patchers:
-            swap(patcher, batches)
+            swap(patcher, update)
     assert not any(rank.differs_from(checkpoint) for rank in ranks)
 
 
-def test_threads_may_stage_and_exchange_at_once() -> None:
-    checkpoint = checkpoint_of(shapes={"q": (1000, 700), "k": (300, 700)})
-    rank = Rank(lambda it: {"qk": torch.cat([it["q"], it["k"]]).t()}, checkpoint)
-    patcher = rank.patcher(checkpoint, size_bytes=1 << 23)
+@pytest.mark.usefixtures("device")
+def test_threads_stage_exchange_and_sum_many_blocks_at_once(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(staging, "_ROUND_BYTES", 3 << 20)
+    monkeypatch.setattr(Host, "block_bytes", 1 << 20)
+    checkpoint = checkpoint_of(shapes={"q": (7001, 701), "k": (3000, 701), "v": (3_000_001,)})
+    rank = Rank(lambda it: {"qk": torch.cat([it["q"], it["k"]]).t(), "v": it["v"]}, checkpoint)
+    patcher = rank.patcher(checkpoint, size_bytes=1 << 25)
     torch.set_num_threads(3)
-    batches, staging = step(checkpoint, 1, 0.5), patcher.begin()
-    with ThreadPoolExecutor(3) as pool:
-        list(pool.map(lambda it: staging.add(*it), batches))
-    patcher.finish(sum(len(it[1]) for it in batches))
-    assert 3 < len(staging.blocks) < len(batches) / 4
-    patcher.exchange()
-    patcher.check()
+    swap(patcher, step(checkpoint, 1, 0.1))
     assert not rank.differs_from(checkpoint)
+
+
+def test_the_native_sums_are_torchs() -> None:
+    random = torch.Generator().manual_seed(1)
+    sizes = 1, 7, 32768, 32769, 8 * 32768, 9 * 32768 - 3, (9 << 20) + 12
+    storages = [torch.randint(256, [it], generator=random, dtype=torch.uint8) for it in sizes]
+    expected = torch.cat([sums_of(it) for it in storages]).numpy()
+    assert np.array_equal(Host(reserve(0, "cpu")).sums(storages), expected)
+
+
+def test_threads_leave_the_one_core_that_an_engine_has_pinned_its_own_to() -> None:
+    cores = os.sched_getaffinity(0)
+
+    def pinned() -> set[int]:
+        os.sched_setaffinity(0, [min(cores)])
+        with threads(2) as pool:
+            return pool.submit(os.sched_getaffinity, 0).result()
+
+    with ThreadPoolExecutor(1) as engine:
+        assert engine.submit(pinned).result() >= cores
 
 
 def test_tied_tensors_get_equal_probes_and_must_change_alike() -> None:
@@ -216,10 +259,13 @@ def test_tied_tensors_get_equal_probes_and_must_change_alike() -> None:
         rank.engine, learn(rank.engine, checkpoint, {"head": "q"}), reserve(1 << 20, "cpu")
     )
     patcher.anchor()
-    [(_, places, old, new)] = batches = step({"q": checkpoint["q"]}, 1)
-    with pytest.raises(NeedsFullLoad, match="head changes otherwise than q"):
-        stage(patcher, [*batches, ("head", places, old, new[::-1])])
-    swap(patcher, batches + [("head", places[it], old[it], new[it]) for it in np.s_[5:, :5]])
+    old = copy_of(checkpoint)
+    step(checkpoint, 1, only=["q"])
+    for head in old["q"], checkpoint["q"].roll(1), checkpoint["q"].clone():
+        bits_of(head)[7] ^= head is not old["q"]
+        with pytest.raises(NeedsFullLoad, match="head changes otherwise than q"):
+            stage(patcher, Update(old, {**checkpoint, "head": head}))
+    swap(patcher, Update(old, checkpoint))
     assert not rank.differs_from(checkpoint)
 
 
@@ -272,12 +318,12 @@ def test_a_change_to_a_hidden_tensor_or_to_indices_needs_a_full_load() -> None:
     checkpoint = {**checkpoint_of(), "order": torch.arange(80).flip(0)}
     rank = Rank(lambda it: {"q": it["q"][:, it["order"]], "k": it["k"][:20]}, checkpoint)
     patcher = rank.patcher(checkpoint)
-    swap(patcher, step({"q": checkpoint["q"]}, 1))
+    swap(patcher, step(checkpoint, 1, only=["q"]))
     assert not rank.differs_from(checkpoint)
     for name in "k", "norm", "order":
-        old = bits_of(checkpoint[name])[:1]
+        bits_of((new := copy_of(checkpoint))[name])[0] += 1
         with pytest.raises(NeedsFullLoad, match=f"{name} has changed, and the engine keeps it"):
-            stage(patcher, [(name, np.array([0]), old, old + 1)])
+            stage(patcher, Update(checkpoint, new))
 
 
 def test_the_trial_leaves_noise_in_a_copy_that_the_listing_lacks() -> None:
@@ -311,22 +357,22 @@ class Case:
         self.old, self.new = checkpoint_of(), checkpoint_of()
         self.rank = Rank(LAYOUTS["transposed"], self.old)
         self.patcher = self.rank.patcher(self.old)
-        self.batches = step(self.new, 1, 0.3)
+        self.update = step(self.new, 1, 0.3)
 
     def assert_recovers(self) -> None:
         self.patcher.undo()
         assert not self.rank.differs_from(self.old)
-        swap(self.patcher, self.batches)
+        swap(self.patcher, self.update)
         assert not self.rank.differs_from(self.new)
 
 
 @pytest.fixture
-def case() -> Case:
+def case(device: None) -> Case:
     return Case()
 
 
 def test_staging_leaves_the_weights_alone_and_a_checked_patch_can_be_undone(case: Case) -> None:
-    stage(case.patcher, case.batches)
+    stage(case.patcher, case.update)
     assert not case.rank.differs_from(case.old)
     case.patcher.exchange()
     case.patcher.check()
@@ -336,8 +382,10 @@ def test_staging_leaves_the_weights_alone_and_a_checked_patch_can_be_undone(case
 
 @pytest.mark.parametrize("raises", [True, False])
 def test_a_scatter_that_stops_halfway_is_noticed_and_undone(
-    case: Case, raises: bool, monkeypatch: pytest.MonkeyPatch
+    raises: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    monkeypatch.setattr(patcher_module, "device_of", Accelerator)
+    case = Case()
     scatter, calls = torch.Tensor.scatter_, []
 
     def halting(memory: Any, axis: int, cells: Any, values: Any) -> None:
@@ -347,7 +395,7 @@ def test_a_scatter_that_stops_halfway_is_noticed_and_undone(
         if raises and len(calls) == 2:
             raise RuntimeError("the device is lost")
 
-    stage(case.patcher, case.batches)
+    stage(case.patcher, case.update)
     monkeypatch.setattr(torch.Tensor, "scatter_", halting)
     with pytest.raises(NeedsFullLoad, match="device is lost" if raises else "checksum of"):
         case.patcher.exchange()
@@ -359,10 +407,10 @@ def test_a_scatter_that_stops_halfway_is_noticed_and_undone(
 
 
 def test_a_list_that_is_applied_twice_is_noticed_and_undone(case: Case) -> None:
-    swap(case.patcher, case.batches)
+    swap(case.patcher, case.update)
     with pytest.raises(NeedsFullLoad, match="the rank has no patch"):
         case.patcher.exchange()
-    stage(case.patcher, case.batches)
+    stage(case.patcher, case.update)
     with pytest.raises(NeedsFullLoad, match="other values than the patch replaces"):
         case.patcher.exchange()
     with pytest.raises(NeedsFullLoad, match="checksum of"):
@@ -371,50 +419,43 @@ def test_a_list_that_is_applied_twice_is_noticed_and_undone(case: Case) -> None:
     assert not case.rank.differs_from(case.new)
 
 
-def test_a_batch_that_is_sent_and_counted_twice_is_noticed_and_undone(case: Case) -> None:
-    with pytest.raises(NeedsFullLoad, match=r"checksum of|other values"):
-        swap(case.patcher, [*case.batches, case.batches[0]])
+def test_a_missing_chunk_is_refused_before_the_pause(case: Case, tmp_path: Path) -> None:
+    patch = GrowingPatch(tmp_path / "patch", *case.update, "")
+    patch.publish(range(1, 5))
+    with threads(1) as pool:
+        case.patcher.begin(patch.writer).advance(pool)
+    with pytest.raises(NeedsFullLoad, match="incomplete"):
+        case.patcher.finish()
+    with pytest.raises(NeedsFullLoad, match="is staging"):
+        case.patcher.exchange()
     case.assert_recovers()
 
 
-def test_a_missing_change_is_refused_before_the_pause(case: Case) -> None:
-    (name, *columns), *others = case.batches
-    fewer: list[Batch] = [(name, columns[0][1:], columns[1][1:], columns[2][1:]), *others]
-    staging = case.patcher.begin()
-    for batch in fewer:
-        staging.add(*batch)
-    with pytest.raises(NeedsFullLoad, match="changes have arrived"):
-        case.patcher.finish(sum(len(it[1]) for it in case.batches))
-    with pytest.raises(NeedsFullLoad, match="is staging"):
-        case.patcher.exchange()
-
-    swap(case.patcher, fewer)  # If the sender's count lacks it too, only a comparison can tell.
-    with pytest.raises(NeedsFullLoad, match=f"{name} differs from the checkpoint"):
+def test_only_a_comparison_shows_a_change_that_the_patch_lacks(case: Case) -> None:
+    swap(case.patcher, Update(case.old, {**case.new, "k": case.old["k"]}))
+    with pytest.raises(NeedsFullLoad, match="k differs from the checkpoint"):
         case.patcher.compare(case.new)
     with pytest.raises(NeedsFullLoad, match="no whole version"):
-        case.patcher.begin()
+        stage(case.patcher, case.update)
 
 
 def test_a_flipped_bit_in_an_unchanged_storage_needs_a_full_load(case: Case) -> None:
     bits_of(case.rank.tensors["k"])[77] ^= 0x100
     with pytest.raises(NeedsFullLoad, match="after the patch, the checksum of k is wrong"):
-        swap(case.patcher, [it for it in case.batches if it[0] != "k"])
+        swap(case.patcher, Update(case.old, {**case.new, "k": case.old["k"]}))
     with pytest.raises(NeedsFullLoad, match="after the undo, the checksum of k is wrong"):
         case.patcher.undo()
     with pytest.raises(NeedsFullLoad, match="no whole version"):
-        case.patcher.begin()
+        stage(case.patcher, case.update)
     case.rank.load(case.old)
     case.patcher.anchor()
     case.assert_recovers()
 
 
 def test_a_flipped_bit_in_the_reserve_is_noticed_and_undone(case: Case) -> None:
-    staging = case.patcher.begin()
-    for batch in case.batches:
-        staging.add(*batch)
-    case.patcher.finish(sum(len(it[1]) for it in case.batches))
-    with torch.inference_mode():
-        staging.blocks[0].values[0] ^= 1
+    stage(case.patcher, case.update)
+    block = case.patcher._blocks[0]
+    case.rank.reserved[block["start"] + block["count"] * block["index_bytes"]] ^= 1
     case.patcher.exchange()
     with pytest.raises(NeedsFullLoad, match="checksum of"):
         case.patcher.check()
@@ -424,7 +465,7 @@ def test_a_flipped_bit_in_the_reserve_is_noticed_and_undone(case: Case) -> None:
 def test_a_storage_that_has_moved_or_gone_is_noticed(case: Case) -> None:
     case.rank.tensors["q"] = case.rank.tensors["q"].clone()
     with pytest.raises(NeedsFullLoad, match="checksum of q is wrong"):
-        swap(case.patcher, case.batches)
+        swap(case.patcher, case.update)
     case.assert_recovers()
     del case.rank.tensors["k"]
     with pytest.raises(NeedsFullLoad, match="k is no longer the memory"):
@@ -434,62 +475,27 @@ def test_a_storage_that_has_moved_or_gone_is_noticed(case: Case) -> None:
 def test_nans_and_then_a_rollback_keep_every_bit(case: Case) -> None:
     odd = np.array([0x7FC0, 0xFFC1, 0x7F81, 0x7F80, 0xFF80, 0x8000, 0xFFFF, 1], np.uint16)
     checkpoint, places = checkpoint_of(), np.arange(len(odd)) * 901
-    old = bits_of(checkpoint["q"])[places]
     bits_of(checkpoint["q"])[places] = odd
-    swap(case.patcher, [("q", places, old, odd)])
+    swap(case.patcher, Update(case.old, checkpoint))
     assert not case.rank.differs_from(checkpoint)
     case.patcher.compare(checkpoint)
-    swap(case.patcher, [("q", places, odd, old)])
-    swap(case.patcher, [])
+    swap(case.patcher, Update(checkpoint, case.old))
+    swap(case.patcher, Update(case.old, case.old))
     assert not case.rank.differs_from(case.old)
 
 
 def test_changes_beyond_the_reserve_need_a_full_load(case: Case) -> None:
     patcher = case.rank.patcher(case.old, size_bytes=100)
     with pytest.raises(NeedsFullLoad, match="exceed the 100 bytes reserved"):
-        stage(patcher, case.batches)
+        stage(patcher, case.update)
     with pytest.raises(NeedsFullLoad):
-        patcher.finish(sum(len(it[1]) for it in case.batches))
+        patcher.finish()
     assert not case.rank.differs_from(case.old)
 
 
-@pytest.mark.parametrize(
-    ("name", "places", "dtype", "reason"),
-    [
-        ("other", [1, 2], "u2", "not in the layout"),
-        ("norm", [1, 2], "u4", "two values of 2 bytes"),
-        ("norm", [1, 2, 3], "u2", "two values of 2 bytes"),
-        *(("norm", it, "u2", "don't ascend") for it in ([2, 1], [1, 1], [-1, 2], [1, 80])),
-    ],
-)
-def test_a_bad_batch_voids_its_patch(
-    case: Case, name: str, places: list[int], dtype: str, reason: str
-) -> None:
-    staging = case.patcher.begin()
-    with pytest.raises(NeedsFullLoad, match=reason):
-        staging.add(name, np.array(places), np.zeros(2, dtype), np.ones(2, dtype))
-    with pytest.raises(NeedsFullLoad, match=reason):
-        case.patcher.finish(0)
-    case.assert_recovers()
-
-
-def test_a_late_batch_of_an_abandoned_patch_is_refused(case: Case) -> None:
-    abandoned = case.patcher.begin()
-    stage(case.patcher, case.batches)
-    with pytest.raises(NeedsFullLoad, match="abandoned"):
-        abandoned.add(*case.batches[0])
-    case.assert_recovers()
-
-
-def test_the_reserve_is_not_reused_while_a_batch_is_being_staged(case: Case) -> None:
-    class Interrupting(TorchFunctionMode):  # type: ignore[misc]
-        def __torch_function__(self, op: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
-            case.patcher.anchor()  # A full load may come meanwhile.
-            with pytest.raises(NeedsFullLoad, match="still being staged"):
-                case.patcher.begin()
-            return op(*args, **(kwargs or {}))
-
-    staging = case.patcher.begin()
-    with Interrupting():
-        staging.add(*case.batches[0])
+@pytest.mark.parametrize("norm", [None, torch.zeros(81).bfloat16(), torch.zeros(40)])
+def test_a_patch_of_another_layout_is_refused(case: Case, norm: Any) -> None:
+    other = {name: it for name, it in {**case.old, "norm": norm}.items() if it is not None}
+    with pytest.raises(NeedsFullLoad, match="norm is not the one that the map was learned for"):
+        stage(case.patcher, Update(other, other))
     case.assert_recovers()

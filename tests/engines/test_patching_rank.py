@@ -12,7 +12,15 @@ import pytest
 import torch
 
 from tests.engines.patch_kit import GrowingPatch, bits_of, copy_of, step
-from tests.engines.test_patching import LAYOUTS, Layout, Rank, checkpoint_of, one_thread, plain
+from tests.engines.test_patching import (
+    LAYOUTS,
+    SHAPES,
+    Layout,
+    Rank,
+    checkpoint_of,
+    one_thread,
+    plain,
+)
 from weightrelay.integrations.patching.patcher import reserve
 from weightrelay.integrations.patching.rank import PatchingRank
 from weightrelay.integrations.weight_memory import checksum
@@ -58,8 +66,8 @@ class Server:
         step(self.next, self.number, 0.2)
         return GrowingPatch(self.path, self.weights, self.next, str(self.number), **options)
 
-    def swap(self, patch: PatchFile, reload: Callable[[], object] | None = None) -> str:
-        failure: str = self.call(lambda it: it.swap(patch, str(self.number + 1), reload))
+    def swap(self, patch: PatchFile, **options: Any) -> str:
+        failure: str = self.call(lambda it: it.swap(patch, str(self.number + 1), **options))
         if not failure:
             self.weights, self.number = self.next, self.number + 1
         return failure
@@ -130,6 +138,33 @@ def test_a_patch_that_cannot_be_read_writes_nothing(server: Server, reason: str)
     server.assert_recovers()
 
 
+def test_tensors_that_a_patch_leaves_out_come_from_the_checkpoint(server: Server) -> None:
+    for _ in range(3):
+        patch = server.next_patch(record_limit_bytes=1000)
+        patch.publish()
+        assert 0 < len(patch.writer.left_out()) < 5
+        assert not server.swap(patch.file, checkpoint=server.next) and server.is_exact()
+    server.assert_recovers()
+
+
+def test_damage_beside_a_tensor_that_is_left_out_is_not_taken_for_the_truth(tmp_path: Path) -> None:
+    server = Server(tmp_path, [LAYOUTS["fused"]]).start()
+    bits_of(server.ranks[0].tensors["all"])[-1] ^= 1
+    patch = server.next_patch(record_limit_bytes=0).publish()
+    assert "checksum of all" in server.swap(patch, checkpoint=server.next)
+
+
+def test_tied_tensors_that_are_left_out_must_be_equal_in_the_checkpoint(tmp_path: Path) -> None:
+    server = Server(tmp_path, [lambda it: {name: it[name] for name in SHAPES}])
+    server.weights["head"] = server.weights["q"]
+    assert not server.call(lambda it: it.learn(server.weights, {"head": "q"}))
+    server.call(lambda it: it.anchor("0"))
+    patch = server.next_patch(record_limit_bytes=0).publish()
+    assert "head changes otherwise than q" in server.swap(patch, checkpoint=server.next)
+    server.next["head"] = server.next["q"]
+    assert not server.swap(patch, checkpoint=server.next) and server.is_exact()
+
+
 def test_all_ranks_undo_a_patch_that_one_finds_wrong(server: Server) -> None:
     bits_of(server.ranks[1].tensors["k"])[:] ^= 1
     assert "k" in server.swap(server.next_patch().publish())
@@ -155,9 +190,11 @@ def test_derived_layers_are_reloaded_after_the_check(tmp_path: Path) -> None:
     assert "derives k" in server.call(lambda it: it.learn(server.weights))
     [rank] = server.start("k").ranks
     patch = server.next_patch().publish()
-    assert not server.swap(patch, lambda: rank.tensors["k"].copy_(server.next["k"] + 1))
+    assert not server.swap(patch, reload=lambda: rank.tensors["k"].copy_(server.next["k"] + 1))
     assert server.is_exact()
-    assert "checksum of q" in server.swap(server.next_patch().publish(), rank.tensors["q"].zero_)
+    assert "checksum of q" in server.swap(
+        server.next_patch().publish(), reload=rank.tensors["q"].zero_
+    )
     assert "no whole version" in server.swap(server.next_patch().publish())
 
 
@@ -165,7 +202,7 @@ def test_a_tensor_beside_the_checkpoint_may_change_only_if_the_engine_handles_it
     tmp_path: Path,
 ) -> None:
     server = Server(tmp_path)
-    for handled, value, reason in ([], 0, ""), ([], 1, "not in the layout"), (["lora"], 1, ""):
+    for handled, value, reason in ([], 0, ""), ([], 1, "lora has changed"), (["lora"], 1, ""):
         old, new = ({**server.weights, "lora": torch.full([9], it)} for it in (0, value))
         server.next, server.number = server.weights, 0
         failure = server.start(*handled).swap(GrowingPatch(server.path, old, new, "0").publish())

@@ -11,7 +11,6 @@ import torch
 from weightrelay.integrations.weight_memory import (
     ROW_WORDS,
     Listing,
-    add_changes,
     checksum,
     layer_of,
     storages_of,
@@ -78,17 +77,6 @@ def test_a_list_of_changes_predicts_the_sums() -> None:
     predicted.index_add_(0, ROW_WORDS + places // 4 // ROW_WORDS, added)
     cells[places] = new
     assert sums_of(cells.to(torch.uint16)).equal(predicted)
-
-
-@pytest.mark.parametrize("dtype", [torch.int8, torch.int16, torch.int32])
-def test_added_changes_give_the_sums_of_the_changed_memory(dtype: Any) -> None:
-    random = torch.Generator().manual_seed(1)
-    count = 5 * ROW_WORDS * 8 // dtype.itemsize + 3
-    before, after = torch.randint(1 << 32, [2, count], generator=random).to(dtype)
-    cells = torch.randperm(count, generator=random).int()
-    sums = sums_of(before)
-    add_changes(sums, cells, before[cells], after[cells])
-    assert sums.equal(sums_of(after))
 
 
 def test_a_path_names_its_innermost_layer() -> None:

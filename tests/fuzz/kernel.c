@@ -2,13 +2,14 @@
  *
  * An input describes a base and an update, and then some damage to their coding. Every instruction
  * set must write the same bytes, get the update back, and make the same of the damage. The same
- * goes for a proof into a patch's record, and for damage to that record. */
+ * goes for a proof into a patch's record, for damage to it, and for a rank that takes it. */
 
 #include <assert.h>
 #include <sanitizer/asan_interface.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 
+#include "../codec/cells_trial.h"
 #include "passes.h"
 #include "quantize.h"
 
@@ -206,6 +207,9 @@ static void prove_on_each(Chunk chunk, Reader coding, const byte *new) {
         store_record(&record, each, out);
         assert(!memcmp(out, new, size_bytes));
         try_damaged_record(&chunk, collector);
+        if (noise() % 4) continue;
+        memcpy(from = place(record_room, size), first_sealed, size);
+        try_cells((Reader){from, from + size}, chunk.base, new, size_bytes, each, chunk.scratch, noise);
     }
 }
 

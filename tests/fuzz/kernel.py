@@ -45,7 +45,9 @@ def add_gaps(struct: str, path: str) -> list[str]:
 
 def build() -> None:
     shutil.rmtree(SOURCES, ignore_errors=True)
-    shutil.copytree("src/weightrelay/codec/kernel", SOURCES, ignore=lambda *_: ["module.c"])
+    shutil.copytree(
+        "src/weightrelay/codec/kernel", SOURCES, ignore=shutil.ignore_patterns("module*")
+    )
     gaps = add_gaps("Scratch", "")
     assert "classes.after_spills" in gaps
     (SOURCES / "gaps.h").write_text("".join(f"GAP({gap})\n" for gap in gaps))

@@ -56,6 +56,26 @@ def expand_records(
 ) -> tuple[bytearray, bytearray, bytearray] | None:
     """Returns one tensor's positions, old bits and new bits, or None if a record is damaged."""
 
+def stage_blocks(
+    patch: object,
+    jobs: npt.NDArray[np.void],
+    entries: npt.NDArray[np.int64],
+    blocks: npt.NDArray[np.void],
+    sums: npt.NDArray[np.int64],
+    room: object,
+    used_bytes: npt.NDArray[np.int64],
+    spare: object,
+    scratch: memoryview,
+    /,
+) -> int:
+    """This and the next two are described in cells.py."""
+
+def exchange_blocks(
+    storages: tuple[object, ...], blocks: npt.NDArray[np.void], room: object, wanted: bool, /
+) -> None: ...
+def add_spans(
+    storages: tuple[object, ...], spans: npt.NDArray[np.void], sums: npt.NDArray[np.int64], /
+) -> None: ...
 def run_blocks(
     sources: tuple[Sequence[object], bytes],
     runs: bytes,

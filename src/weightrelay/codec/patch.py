@@ -33,6 +33,7 @@ from weightrelay.weights.layout import CHUNK_BYTES, Column, Layout, as_column
 
 _MAGIC = b"WRPATCH1"
 _HEADER = struct.Struct("<8s32sQ")
+_RECORD_SIZES = struct.Struct("<24xII")  # `count` and `gap_bytes` of a record's header
 _IDENTITY_BITS = 62
 _PENDING = 0
 
@@ -104,6 +105,22 @@ class Patch:
             np.frombuffer(positions, np.int64), np.frombuffer(old, bits), np.frombuffer(new, bits)
         )
 
+    @property
+    def memory(self) -> memoryview:
+        """A record in it can be read only with its label, which is `identity` plus its chunk."""
+        return self._memory
+
+    def published(self) -> tuple[npt.NDArray[np.bool_], Column]:
+        """Says for each chunk whether it is published, and if so gives the start of its record, or
+        NO_CHANGES, or LEFT_OUT. Raises Corrupt if the patch has been replaced."""
+        entries = self._directory.copy()
+        self._check_identity()
+        return entries != _PENDING, np.where(entries == self._unchanged, NO_CHANGES, entries)
+
+    def lists_alike(self, chunk: int, other: int) -> bool:
+        """Says whether two published chunks have equal changes. It doesn't look at their seals."""
+        return self._body_of(chunk) == self._body_of(other)
+
     def left_out(self) -> Column:
         """Returns the chunks that were proved but have no record. They must be decoded in place."""
         return np.flatnonzero(self._directory == LEFT_OUT)
@@ -129,10 +146,22 @@ class Patch:
             range(len(self.layout.tensors))[tensor_number],
             self.layout.tensor_chunk_edges,
         )
-        if _HEADER.unpack_from(self._memory)[2] != self.identity:
-            raise Corrupt("the patch has been replaced by another in the same memory")
+        self._check_identity()
         first = edges.item(number)
         return first, self._directory[first : edges.item(number + 1)].copy()
+
+    def _check_identity(self) -> None:
+        if _HEADER.unpack_from(self._memory)[2] != self.identity:
+            raise Corrupt("the patch has been replaced by another in the same memory")
+
+    def _body_of(self, chunk: int) -> bytes:
+        if (start := self._directory.item(chunk)) == self._unchanged:
+            return b""
+        if not 0 < start <= len(self._memory) - _RECORD_SIZES.size:
+            raise Corrupt(f"the patch has no record of chunk {chunk}")
+        count, gap_bytes = _RECORD_SIZES.unpack_from(self._memory, start)
+        each = tables.element_bytes(self.layout.chunks[chunk].tensor.dtype)
+        return bytes(self._memory[start + _RECORD_SIZES.size :][: 2 * count * each + gap_bytes])
 
 
 class PatchWriter(Patch):

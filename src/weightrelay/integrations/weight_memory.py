@@ -149,6 +149,7 @@ def sums_of(tensor: Any) -> Any:
     No three changed words can cancel. It finds accidents, and is no defence against an attacker.
 
     It reads the memory twice, and copies it only for a tensor that has gaps or is not aligned.
+    `codec.cells` computes and predicts the same sums on the host.
     """
     by_stride = sorted(range(tensor.dim()), key=tensor.stride, reverse=True)
     bits = tensor.data.view(torch.uint8) if tensor.itemsize == 1 else tensor.data  # as for FP4
@@ -165,31 +166,11 @@ def sums_of(tensor: Any) -> Any:
     return torch.cat([rows.sum(0) + last, rows.sum(1), last.sum(0, keepdim=True)])
 
 
-def add_changes(sums: Any, cells: Any, old: Any, new: Any) -> None:
-    """Updates a storage's `sums_of` in place, to what it will be once `new` has replaced `old`.
-
-    The values are integers of 1, 2 or 4 bytes, and `cells` counts in that width. Words are taken
-    to be little-endian.
-    """
-    unsigned = {1: torch.uint8, 2: torch.uint16, 4: torch.uint32}[new.itemsize]
-    cells_per_word = WORD_BYTES // new.itemsize
-    wider = torch.int64 if new.itemsize == 4 else torch.int32
-    differences = new.view(unsigned).to(wider).sub_(old.view(unsigned).to(wider)).long()
-    differences <<= (cells & cells_per_word - 1).mul_(8 * new.itemsize)
-    words = cells >> _log2(cells_per_word)
-    sums[ROW_WORDS:].index_add_(0, words >> _log2(ROW_WORDS), differences)
-    sums.index_add_(0, words.bitwise_and_(ROW_WORDS - 1), differences)
-
-
-def _log2(power_of_two: int) -> int:
-    return power_of_two.bit_length() - 1
-
-
 def checksum(tensor: Any) -> int:
     """Returns `sums_of` as one number, for comparing. It waits for the tensor's device."""
-    return folded(sums_of(tensor))
+    return folded(sums_of(tensor).cpu().numpy())
 
 
 def folded(sums: Any) -> int:
-    """Returns the `checksum` of the memory that has these `sums_of`."""
-    return zlib.crc32(sums.cpu().numpy())
+    """Returns the `checksum` of the memory that has these `sums_of`, given as numpy's array."""
+    return zlib.crc32(sums)

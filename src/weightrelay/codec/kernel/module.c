@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <sys/random.h>
 
+#include "module_cells.h"
 #include "passes.h"
 #include "quantize.h"
 
@@ -518,6 +519,9 @@ static PyMethodDef methods[] = {
     {"decode_chunk", py_decode_chunk, METH_VARARGS, NULL},
     {"run_table", run_table, METH_VARARGS, NULL},
     {"expand_records", expand_records, METH_VARARGS, NULL},
+    {"stage_blocks", py_stage_blocks, METH_VARARGS, NULL},
+    {"exchange_blocks", py_exchange_blocks, METH_VARARGS, NULL},
+    {"add_spans", py_add_spans, METH_VARARGS, NULL},
     {"run_blocks", run_blocks, METH_VARARGS, NULL},
     {"encode_classes", py_encode_classes, METH_VARARGS, NULL},
     {"encode_planes", py_encode_planes, METH_VARARGS, NULL},

@@ -18,13 +18,14 @@ import torch
 
 from weightrelay.integrations.patching.links import (
     ABSENT,
+    INDEX_DTYPES,
     Link,
     Linker,
     Map,
     NeedsFullLoad,
     Table,
     cells_of,
-    index_dtype,
+    index_bytes,
 )
 from weightrelay.integrations.patching.probes import CODES, Probes
 from weightrelay.integrations.weight_memory import checksum
@@ -162,7 +163,7 @@ def _suggest(engine: Engine, probes: Probes) -> _Links:
 
 
 def _marked_cells(storage: Any, width: int) -> Any:
-    cells, dtype = cells_of(storage, width), index_dtype(storage, width)
+    cells, dtype = cells_of(storage, width), INDEX_DTYPES[index_bytes(len(storage), width)]
     found = [
         (part == CODES[width].marker).nonzero().view(-1).add_(at * _SCAN_CELLS).to("cpu", dtype)
         for at, part in enumerate(cells.split(_SCAN_CELLS))

@@ -17,9 +17,9 @@ from numpy.typing import NDArray
 from weightrelay.errors import WeightRelayError
 
 Table = NDArray[np.int64]
-Integers = NDArray[np.integer[Any]]
 
 CELL_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32}  # by width in bytes
+INDEX_DTYPES = {4: torch.int32, 8: torch.int64}
 ABSENT = -1  # in a `Table`, for a row or a column that the link doesn't have
 _NARROW_CELLS = 1 << 30  # Below this, the sum of any two entries of tables fits in 32 bits.
 _BLOCK_CELLS = 1 << 22  # which bounds the temporary memory of a pass over a whole tensor
@@ -51,45 +51,7 @@ class Link:
     # These two are on the storage's device. An absent entry is so negative that any sum is too.
     rows: Any
     columns: Any
-    is_full: bool  # True if the link has every element of its box.
     strides: tuple[int, int] | None  # if the box is a strided view of the storage
-
-    def select(self, positions: Integers) -> slice | Table:
-        """Returns which of these ascending positions lie in the box. It reads few of the others,
-        since each rank is sent all of a tensor's changes, and may own only an eighth of them."""
-        (rows, columns), length = self.box, self.shape[1]
-        first, last = int(positions[0]), int(positions[-1])
-        rows = range(max(rows.start, first // length), min(rows.stop, last // length + 1))
-        if not rows:
-            return slice(0)
-        if len(columns) == length:
-            firsts, count = np.array([rows.start * length]), len(rows) * length
-        else:
-            firsts, count = np.arange(rows.start, rows.stop) * length + columns.start, len(columns)
-        bounds = np.stack([firsts - 1, firsts + (count - 1)], 1)
-        # With keys of another dtype, numpy would convert all of the positions.
-        found = positions.searchsorted(bounds.clip(first, last).astype(positions.dtype), "right")
-        starts, ends = np.where(bounds < first, 0, found).T
-        if len(starts) == 1:
-            return slice(starts[0], ends[0])
-        totals = np.cumsum(ends - starts)
-        selected: Table = np.arange(totals[-1]) + np.repeat(ends - totals, ends - starts)
-        return selected
-
-    def translate(self, positions: Any) -> tuple[Any, Any | None]:
-        """Returns the cells of those positions in the box that the link has, and their indices
-        among `positions`. The indices are None if the link has them all."""
-        (rows, columns), length = self.box, self.shape[1]
-        if self.strides == (length, 1):
-            return positions + (self.base - rows.start * length - columns.start), None
-        # An integer division is not vectorized on CPUs. This one is exact below 2**50 elements.
-        row = positions.double().add_(0.5).mul_(1 / length).to(positions.dtype)
-        cells = self.columns.index_select(0, positions.sub(row, alpha=length))
-        cells += self.rows.index_select(0, row)
-        if self.is_full:
-            return cells.add_(self.base), None
-        kept = (cells >= 0).nonzero().view(-1)
-        return cells.index_select(0, kept).add_(self.base), kept
 
     def holds(self, storage: Any, tensor: Any) -> bool:
         """Returns whether the link's cells have exactly the bits of this checkpoint tensor."""
@@ -159,7 +121,6 @@ class Linker:
             box=(box_rows, box_columns),
             rows=self._shared(rows, least_row, is_wide, storage.device),
             columns=self._shared(columns, least_column, is_wide, storage.device),
-            is_full=is_full,
             strides=strides if is_full and all(strides) else None,
         )
 
@@ -184,6 +145,6 @@ def cells_of(storage: Any, width: int) -> Any:
     return storage[: len(storage) - len(storage) % width].view(CELL_DTYPES[width])
 
 
-def index_dtype(storage: Any, width: int) -> Any:
-    """Returns the narrowest dtype that can number the storage's cells."""
-    return torch.int32 if len(storage) // width < _NARROW_CELLS else torch.int64
+def index_bytes(storage_bytes: int, width: int) -> int:
+    """Returns the size of the narrowest integer that can number a storage's cells."""
+    return 4 if storage_bytes // width < _NARROW_CELLS else 8

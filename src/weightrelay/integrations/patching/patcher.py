@@ -1,32 +1,37 @@
 """Swaps a staged patch into a rank's weights, checks all of them, and can undo the swap.
 
     patcher.anchor()                      after each full load
-    staging = patcher.begin()             while the engine serves
-    staging.add(name, positions, old, new)
-    patcher.finish(change_count)
+    staging = patcher.begin(patch)        while the engine serves
+    staging.advance(pool)                 until it is whole
+    patcher.finish()
     patcher.exchange()                    in the pause
     patcher.check()
     patcher.accept() or patcher.undo()    as all ranks have voted
 
 The invariant is that the patcher knows the checksums of the loaded version, or else refuses every
-patch until the next `anchor`. It never takes them from patched memory: they follow from a full
-load's checksums and from the changes since. So damage is never taken for the truth.
+patch until the next `anchor`. They follow from a full load's checksums and from the changes since,
+so damage is never taken for the truth. Only `write_left_out` reads them from memory again, and that
+memory has just passed the check or been compared with the checkpoint.
 """
 
 import enum
-from collections.abc import Callable, Collection, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from collections.abc import Collection, Mapping
+from itertools import pairwise
+from typing import Any
 
+import numpy as np
 import torch
 
+from weightrelay.codec import cells
+from weightrelay.codec.patch import Patch
+from weightrelay.integrations.patching.devices import device_of
 from weightrelay.integrations.patching.learning import Engine, each_link, mapped_storages
 from weightrelay.integrations.patching.links import Map, NeedsFullLoad
-from weightrelay.integrations.patching.staging import Block, Staging
-from weightrelay.integrations.weight_memory import folded, sums_of
+from weightrelay.integrations.patching.plan import Plan
+from weightrelay.integrations.patching.staging import Staging
+from weightrelay.integrations.weight_memory import folded
 from weightrelay.weights.difference import some_of
-
-T = TypeVar("T")
+from weightrelay.weights.layout import Column
 
 
 class State(enum.Enum):
@@ -47,70 +52,92 @@ def reserve(size_bytes: int, device: Any) -> Any:
 
 
 class Patcher:
-    """Takes patches for one rank. Only one thread at a time may call it."""
+    """Takes patches for one rank. Only one thread at a time may call it or its staging."""
 
     def __init__(
         self, engine: Engine, learned: Map, reserved: Any, handled: Collection[str] = ()
     ) -> None:
         """`handled` names the derived storages that the engine reloads with every patch, and the
-        unplaced tensors that it reloads likewise or has no use for."""
+        tensors beyond the map's reach that it reloads likewise or has no use for."""
         if stale := learned.derived - set(handled):
             raise NeedsFullLoad(f"the engine derives {some_of(sorted(stale))} from the weights")
         if not learned.sizes_bytes:
             raise NeedsFullLoad("none of the engine's weights are in memory that can be seen")
-        self._engine, self._map, self._reserved = engine, learned, reserved
-        self._handled = frozenset(handled)
+        self._engine, self._map, self._handled = engine, learned, frozenset(handled)
+        self._place, self.device = reserved.device, device_of(reserved)
+        edges = pairwise(cells.sums_edges([*learned.sizes_bytes.values()]).tolist())
+        self._spans = {
+            name: slice(*it) for name, it in zip(learned.sizes_bytes, edges, strict=True)
+        }
+        self._plan: Plan | None = None
         self._storages: dict[str, Any] = {}
-        self._sums: dict[str, Any] = {}
-        self._staging = self._new_staging()
-        self._written: list[Block] = []  # in the order of their exchange
+        self._staging: Staging | None = None
+        self._blocks = np.zeros(0, cells.BLOCK)
+        self._sums = self._next_sums = np.zeros(0, np.int64)
+        self._left_out: set[str] = set()  # Their new values have yet to be written.
         self.state = State.UNKNOWN
 
     def forget(self) -> None:
         """Lets go of the weights. Call it before a full load, which may fail or replace them."""
-        self.state, self._storages, self._written = State.UNKNOWN, {}, []
-        if self._staging.abandon():  # Otherwise `begin` must still see that it is running.
-            self._staging = self._new_staging()
+        self.state, self._storages, self._staging = State.UNKNOWN, {}, None
 
     def anchor(self) -> None:
         """Takes the memory as it is for the loaded version. Call it straight after a full load."""
         self.forget()
         storages = mapped_storages(self._engine, self._map)
-        if apart := [name for name, it in storages.items() if it.device != self._reserved.device]:
+        if apart := [name for name, it in storages.items() if it.device != self._place]:
             raise NeedsFullLoad(f"the engine keeps {some_of(apart)} on another device")
-        self._storages, self._sums = storages, {name: sums_of(it) for name, it in storages.items()}
+        self._storages, self._sums = storages, self.device.sums([*storages.values()])
         self.state = State.READY
 
-    def begin(self) -> Staging:
+    def begin(self, patch: Patch) -> Staging:
         """Starts to stage a patch of the loaded version, and drops any that was not exchanged."""
-        self._expect(State.READY, State.STAGING, State.STAGED)
-        self.state = State.READY
-        if not self._staging.abandon():
-            raise NeedsFullLoad("a batch of an earlier patch is still being staged")
-        self._staging, self.state = self._new_staging(), State.STAGING
+        self.drop()
+        if not self._plan or self._plan.layout != patch.layout:
+            self._plan = Plan(self._map, patch.layout, self._handled)
+        self._staging = Staging(patch, self._plan, self._map.ties, self.device, self._sums)
+        self.state = State.STAGING
         return self._staging
 
-    def finish(self, change_count: int) -> None:
-        """Ends the staging, once all of the sender's `change_count` changes should have arrived."""
+    def drop(self) -> None:
+        """Drops a patch that was not exchanged, and lets go of its file."""
+        self._expect(State.READY, State.STAGING, State.STAGED)
+        self.state, self._staging = State.READY, None
+
+    def finish(self) -> None:
+        """Ends the staging, and raises unless it has seen every chunk."""
         self._expect(State.STAGING)
-        self._staging.finish(change_count)
-        self.state = State.STAGED
+        if not (staging := self._staging) or not staging.is_whole:
+            raise NeedsFullLoad("the patch is incomplete")
+        self._blocks, self._next_sums = staging.blocks(), staging.sums
+        self._left_out = staging.left_out() & self._map.tensors.keys()
+        self.state, self._staging = State.STAGED, None
+
+    def require(self, checkpoint: Mapping[str, Any] | None) -> None:
+        """Raises unless the new version's checkpoint can give what the staged patch leaves out."""
+        self._expect(State.STAGED)
+        tied = [it for it in self._map.ties.items() if not self._left_out.isdisjoint(it)]
+        if checkpoint is None:
+            if needed := [*filter(self._map.links.get, self._left_out), *(it[0] for it in tied)]:
+                raise NeedsFullLoad(
+                    f"too much of {some_of(sorted(needed))} has changed for a patch"
+                )
+            return
+        for name, first in tied:
+            if not _bits_of(checkpoint[name]).equal(_bits_of(checkpoint[first])):
+                raise NeedsFullLoad(f"{name} changes otherwise than {first}, to which it is tied")
 
     def exchange(self) -> None:
         """Writes the patch, and keeps the values that it replaces. The engine must be paused."""
         self._expect(State.STAGED)
-        self.state, self._written = State.EXCHANGED, []
+        self.state = State.EXCHANGED
         try:
-            verdicts = self._for_each(self._exchange, self._staging.blocks)
+            self.device.exchange([*self._storages.values()], self._blocks)
         except (RuntimeError, MemoryError) as error:
             raise NeedsFullLoad(f"the exchange failed: {error}") from error
-        if verdicts and (is_wrong := torch.stack(verdicts)).any():
-            names = {
-                self._staging.blocks[at].storage for at in is_wrong.nonzero().view(-1).tolist()
-            }
-            raise NeedsFullLoad(
-                f"{some_of(sorted(names))} had other values than the patch replaces"
-            )
+        if wrong := set(self._blocks["storage"][self._blocks["is_wrong"] != 0].tolist()):
+            names = [name for number, name in enumerate(self._storages) if number in wrong]
+            raise NeedsFullLoad(f"{some_of(names)} had other values than the patch replaces")
 
     def check(self) -> None:
         """Reads all mapped memory, and raises unless it has the checksums that staging predicted.
@@ -120,14 +147,31 @@ class Patcher:
         self._expect(State.EXCHANGED, State.CHECKED)
         self.state = State.EXCHANGED
         storages = mapped_storages(self._engine, self._map)
-        if wrong := self._differing(storages, self._staging.sums):
+        if wrong := self._differing(storages, self._next_sums):
             raise NeedsFullLoad(f"after the patch, the checksum of {some_of(wrong)} is wrong")
         self._storages, self.state = storages, State.CHECKED
+
+    def write_left_out(self, checkpoint: Mapping[str, Any]) -> None:
+        """Writes the tensors that the patch leaves out, whole. This can't be undone."""
+        self._expect(State.CHECKED)
+        links = {name: self._map.links.get(name, []) for name in self._left_out}
+        self.state = State.UNKNOWN
+        with torch.inference_mode():
+            for link, tensor in each_link(links, checkpoint):
+                link.write(self._storages[link.storage], tensor)
+                if not link.holds(self._storages[link.storage], tensor):
+                    raise NeedsFullLoad(f"{link.storage} differs from the checkpoint")
+        if names := [*{link.storage for some in links.values() for link in some}]:
+            places = np.r_[tuple(self._spans[it] for it in names)]
+            self._next_sums[places] = self.device.sums([self._storages[it] for it in names])
+        self._left_out, self.state = set(), State.CHECKED
 
     def accept(self) -> None:
         """Makes the checked version the base of the next patch, and gives up the undo log."""
         self._expect(State.CHECKED)
-        self._sums, self._written, self.state = self._staging.sums, [], State.READY
+        if any(map(self._map.links.get, self._left_out)):
+            raise NeedsFullLoad("the tensors that the patch leaves out have not been written")
+        self._sums, self.state = self._next_sums, State.READY
 
     def undo(self) -> None:
         """Puts back what the exchange has replaced, however far it got. It raises unless the mapped
@@ -136,10 +180,7 @@ class Patcher:
             return  # Another rank has failed before this one has written anything.
         self._expect(State.EXCHANGED, State.CHECKED)
         self.state = State.UNKNOWN
-        with torch.inference_mode():
-            while self._written:
-                block = self._written.pop()
-                block.memory.scatter_(0, block.cells.long(), block.values)
+        self.device.undo([*self._storages.values()], self._blocks)
         self._storages = mapped_storages(self._engine, self._map)
         if wrong := self._differing(self._storages, self._sums):
             raise NeedsFullLoad(f"after the undo, the checksum of {some_of(wrong)} is wrong")
@@ -148,8 +189,7 @@ class Patcher:
     def compare(self, checkpoint: Mapping[str, Any]) -> None:
         """Raises unless every mapped element equals the checkpoint's. The engine may serve.
 
-        Checksums can't show a change that the sender has neither sent nor counted. This can, at
-        about the cost of a load.
+        Checksums can't show a change that the patch lacks. This can, at about the cost of a load.
         """
         self._expect(State.READY, State.STAGING, State.STAGED)
         storages = mapped_storages(self._engine, self._map)
@@ -160,35 +200,19 @@ class Patcher:
 
     def checksums(self) -> dict[str, int]:
         """Returns the `checksum` that each mapped storage should have, without reading it."""
-        return {name: folded(it) for name, it in self._sums.items()}
-
-    def _new_staging(self) -> Staging:
-        return Staging(self._map, self._storages, self._sums, self._reserved, self._handled)
+        return {name: folded(self._sums[span]) for name, span in self._spans.items()}
 
     def _expect(self, *states: State) -> None:
         if self.state not in states:
             raise NeedsFullLoad(f"the rank {self.state.value}")
 
-    def _exchange(self, block: Block) -> Any:
-        """Returns whether the block has replaced other values than it expected, as a tensor.
+    def _differing(self, storages: Mapping[str, Any], sums: Column) -> list[str]:
+        """Returns the storages that lack these checksums."""
+        differs = self.device.sums([*storages.values()]) != sums
+        return (
+            [name for name, it in self._spans.items() if differs[it].any()] if differs.any() else []
+        )
 
-        The block is in the undo log before its first write, since a write may stop halfway.
-        """
-        with torch.inference_mode():
-            new = block.values.clone()
-            torch.index_select(block.memory, 0, block.cells, out=block.values)
-            self._written.append(block)
-            block.memory.scatter_(0, block.cells.long(), new)
-            return block.values.sum(dtype=new.dtype) != block.old_sum
 
-    def _differing(self, storages: Mapping[str, Any], sums: Mapping[str, Any]) -> list[str]:
-        """Returns the storages that lack these checksums. It waits for the device only once."""
-        differs = torch.stack([(sums_of(it) != sums[name]).any() for name, it in storages.items()])
-        return [name for name, is_wrong in zip(storages, differs.tolist(), strict=True) if is_wrong]
-
-    def _for_each(self, work: Callable[[T], Any], items: Sequence[T]) -> list[Any]:
-        """On a CPU, torch scatters on one thread, so this spreads the items over the engine's."""
-        if self._reserved.device.type != "cpu":
-            return [work(it) for it in items]
-        with ThreadPoolExecutor(torch.get_num_threads()) as pool:
-            return list(pool.map(work, items))
+def _bits_of(tensor: Any) -> Any:
+    return tensor.reshape(-1).view(torch.uint8)

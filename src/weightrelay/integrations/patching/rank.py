@@ -126,20 +126,25 @@ class PatchingRank:
         return self._reader.failure if self._reader else ""
 
     def cancel(self) -> None:
-        """Stops staging, and drops what was staged. It waits only for the batch in hand."""
+        """Stops staging, and drops what was staged. It waits only for the round in hand."""
         if self._reader:
             self._reader.cancel()
         self._reader = None
 
     def swap(
-        self, patch: PatchFile, version_hash: str, reload: Callable[[], object] | None = None
+        self,
+        patch: PatchFile,
+        version_hash: str,
+        reload: Callable[[], object] | None = None,
+        checkpoint: Mapping[str, Any] | None = None,
     ) -> str:
         """Exchanges a complete patch with the weights, and checks all of them. The engine must be
         paused. Whatever has not been staged yet is staged first.
 
-        `reload` renews the derived layers, and is called once all ranks have passed the check.
+        Once all ranks have passed the check, the tensors that the patch leaves out are copied from
+        the new version's `checkpoint`, and `reload` renews the derived layers.
         """
-        if failure := self._vote(lambda: self._finish_staging(patch)):
+        if failure := self._vote(lambda: self._finish_staging(patch, checkpoint)):
             self.cancel()
             return failure
         patcher, self._reader = self._patcher, None
@@ -148,8 +153,9 @@ class PatchingRank:
             if undo_failure := failure_of(patcher.undo):
                 self._hash, self._refusal = None, undo_failure
             return failure
-        if reload and (failure := self._vote(reload, patcher.check)):
-            self.forget()  # The derived layers can't be put back.
+        renewals = (reload, patcher.check) if reload else ()
+        if failure := self._vote(lambda: patcher.write_left_out(checkpoint or {}), *renewals):
+            self.forget()  # What these steps have written can't be put back.
             return failure
         patcher.accept()
         self._hash = version_hash
@@ -168,14 +174,15 @@ class PatchingRank:
     def _has(self, patch: PatchFile) -> bool:
         return bool(self._reader and self._reader.patch.identity == patch.identity)
 
-    def _finish_staging(self, patch: PatchFile) -> None:
+    def _finish_staging(self, patch: PatchFile, checkpoint: Mapping[str, Any] | None) -> None:
         if self._hash is None:
             raise NeedsFullLoad(self._refusal)
         if patch.base_hash != self._hash:
             raise NeedsFullLoad("the patch is for another version than the rank holds")
         self.stage(patch)
-        assert self._reader
+        assert self._reader and self._patcher
         self._reader.finish()
+        self._patcher.require(checkpoint)
         self._device.current_stream().wait_stream(self._stream)
 
     def _vote(self, *steps: Callable[[], object]) -> str:

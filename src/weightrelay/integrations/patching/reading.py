@@ -4,13 +4,14 @@ import mmap
 import threading
 from contextlib import AbstractContextManager
 
-from weightrelay.codec.patch import Patch, State
+from weightrelay.codec.patch import Patch
+from weightrelay.integrations.patching.devices import threads
 from weightrelay.integrations.patching.links import NeedsFullLoad, failure_of
 from weightrelay.integrations.patching.patcher import Patcher
 from weightrelay.worker.engine import PatchFile
 
-# It looks for more of the patch after the shortest wait, and doubles that while nothing comes.
-_SHORTEST_WAIT_S, _LONGEST_WAIT_S = 0.001, 0.05
+_THREADS = 4  # See journal/patch-maps.md for what one of them keeps up with.
+_LONGEST_WAIT_S = 0.05  # The wait for more of the patch doubles up to this while nothing comes.
 
 
 class PatchReader:
@@ -45,31 +46,27 @@ class PatchReader:
 
     def _run(self) -> None:
         self.failure = failure_of(self._stage)
+        if self.failure:
+            failure_of(self._patcher.drop)  # A file that is mapped keeps its memory.
 
     def _stage(self) -> None:
         with self.patch.path.open("rb") as file:
             patch = Patch(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ), self.patch.layout)
         if patch.identity != self.patch.identity:
             raise NeedsFullLoad("the patch has been replaced by another")
-        with self._stream:
-            staging, count = self._patcher.begin(), 0
-            pending, wait_s = list(range(len(patch.layout.tensors))), _SHORTEST_WAIT_S
-            while pending:
-                was_closed, left = self._is_closed.is_set(), []
-                for number in pending:
-                    name, state = patch.layout.tensors[number].name, patch.state(number)
-                    if self._is_cancelled:
-                        raise NeedsFullLoad("the staging was cancelled")
-                    if state is State.PENDING:
-                        left.append(number)
-                    elif state is State.LEFT_OUT:
-                        staging.leave_out(name)
-                    elif len((changes := patch.changes(number)).positions):
-                        staging.add(name, *changes)
-                        count += len(changes.positions)
-                if left and (was_closed or not self.patch.path.exists()):
-                    raise NeedsFullLoad("the patch is incomplete")
-                wait_s = min(2 * wait_s, _LONGEST_WAIT_S) if left == pending else _SHORTEST_WAIT_S
-                pending = left
-                self._is_closed.wait(wait_s if pending else 0)
-            self._patcher.finish(count)
+        rest_s = wait_s = self._patcher.device.rest_s
+        with self._stream, threads(_THREADS) as pool:
+            staging = self._patcher.begin(patch)
+            while True:
+                is_last = self._is_closed.is_set() or not self.patch.path.exists()
+                self._check_is_wanted()
+                has_grown = staging.advance(pool, self._check_is_wanted)
+                if staging.is_whole or is_last:
+                    break
+                wait_s = rest_s if has_grown else min(2 * wait_s, _LONGEST_WAIT_S)
+                self._is_closed.wait(wait_s)
+        self._patcher.finish()
+
+    def _check_is_wanted(self) -> None:
+        if self._is_cancelled:
+            raise NeedsFullLoad("the staging was cancelled")
