@@ -32,7 +32,7 @@ def measure(root: Path, name: str, rounds: int) -> None:
     from safetensors.torch import load_file
 
     from tests.engines import models, vllm_reloads
-    from weightrelay.integrations.vllm import packing, rank
+    from weightrelay.integrations.vllm import packing, reloader
 
     kind, sizes, more = _MODELS[name]
     shape: dict[str, Any] = _DENSE | dict(zip(_SIZES, sizes, strict=True)) | more
@@ -48,7 +48,7 @@ def measure(root: Path, name: str, rounds: int) -> None:
         assert vllm_reloads.load(engine, folders[at]) == ""
 
     def load_through_new_mapping(at: int) -> None:
-        with patch.object(rank._Reloader, "only_reads", return_value=False):
+        with patch.object(reloader.Reloader, "only_reads", return_value=False):
             load(at)
 
     def reload(at: int) -> None:

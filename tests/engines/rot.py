@@ -51,20 +51,22 @@ def assert_one_flip_is_found(driver: Driver, load: Load, pid: int, data: bytes, 
             await driver.engine.holds(load.token)
             await asyncio.sleep(0.1)
 
-    with (
-        patch.multiple(scrub, _LEAST_REST_S=0.1, _REST_PER_PASS=1),
-        Path(f"/proc/{pid}/mem").open("r+b", 0) as memory,
-    ):
+    with patch.multiple(scrub, _LEAST_REST_S=0.1, _REST_PER_PASS=1):
         driver.run(driver.engine.load(load))
         driver.ask(load)
-        for place in _places_of(data, pid, memory.fileno()):
-            with contextlib.suppress(OSError):  # It may have been a passing copy.
-                if os.pread(memory.fileno(), len(data), place) == data:
-                    os.pwrite(memory.fileno(), bytes([data[-1] ^ 1]), place + len(data) - 1)
+        flip_each_copy(pid, data)
         with pytest.raises(Unavailable, match=f"{said}.* on rank 0 was damaged"):
             driver.run(watch())
     with pytest.raises(Unavailable, match="damaged"):
         driver.ask(load)
+
+
+def flip_each_copy(pid: int, data: bytes) -> None:
+    with Path(f"/proc/{pid}/mem").open("r+b", 0) as memory:
+        for place in _places_of(data, pid, memory.fileno()):
+            with contextlib.suppress(OSError):  # It may have been a passing copy.
+                if os.pread(memory.fileno(), len(data), place) == data:
+                    os.pwrite(memory.fileno(), bytes([data[-1] ^ 1]), place + len(data) - 1)
 
 
 def _places_of(start: bytes, pid: int, memory: int) -> list[int]:

@@ -70,14 +70,30 @@ def test_a_patched_transformers_model_equals_a_fresh_one(kind: str, tmp_path: Pa
     assert own.logprobs().equal(fresh.logprobs()) and not own.logprobs().equal(first)
 
 
-def test_patched_vllm_engines_equal_fresh_ones_and_packed_weights_fall_back(tmp_path: Path) -> None:
+def test_patched_vllm_engines_equal_fresh_ones_and_hidden_copies_fall_back(tmp_path: Path) -> None:
     in_process = {"VLLM_ENABLE_V1_MULTIPROCESSING": "0", "TORCHDYNAMO_DISABLE": "1"}
-    cases = ["experts", "dense", "tied", "packed", "packed head"]
+    refused = {
+        "packed": "oneDNN has packed the weights",
+        "Hiding": "logprobs were off",
+        "HidingAtAStep": "logprobs were off",
+        "FailingOnProbes": "loader fails on a probe",
+    }
+    patched = ["experts", "dense", "tied", "fp8"]
+    cases = [*patched, "falcon_h1", *refused]
     command = [sys.executable, "-m", "tests.engines.vllm_patches", str(tmp_path), "1", *cases]
     subprocess.run(command, env=os.environ | vllm_kit.ENVIRONMENT | in_process, check=True)
     found = json.loads((tmp_path / "findings.json").read_text())
-    for case in cases[:3]:
-        assert found[case] == {"bits": True, "logprobs": True, "reloaded": []}
-    assert found["packed"]["unplaced"] and not found["packed"]["passes the trial"]
-    # Every element has its place in the embedding, and yet the head computes from a hidden copy.
-    assert not found["packed head"]["unplaced"] and not found["packed head"]["passes the trial"]
+    assert {case: it["bits"] and it["logprobs"] for case, it in found.items()} == dict.fromkeys(
+        cases, True
+    )
+    for case in patched:
+        assert (found[case]["loads"], found[case]["reloaded"]) == (["patch"], [])
+    assert found["falcon_h1"]["loads"] == ["patch"]
+    assert {it.rpartition(".")[2] for it in found["falcon_h1"]["reloaded"]} == {
+        "A_log",
+        "D",
+        "dt_bias",
+    }
+    for case, why in refused.items():
+        [load] = found[case]["loads"]
+        assert load.startswith("full: ") and why in load

@@ -1,169 +1,212 @@
 """Patches real vLLM engines, and compares them with engines that started on the patched weights.
 
-Servers take long to start, so these engines all run in this one process. To try other cases:
-`python -m tests.engines.vllm_patches FOLDER RANKS CASE...`, which writes FOLDER/findings.json.
+Servers take long to start, so these engines all run in this one process, under the worker's own
+`Patches`. To try other cases: `python -m tests.engines.vllm_patches FOLDER RANKS CASE...`, which
+writes FOLDER/findings.json.
 """
 
-import hashlib
+import asyncio
 import json
 import os
+import secrets
 import sys
-from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
+import msgspec
 import torch
-from safetensors.torch import load_file
-from vllm.config import set_current_vllm_config
+from safetensors.torch import load_file, save_file
+from vllm import ModelRegistry
 from vllm.model_executor.layers import utils as layers
-from vllm.model_executor.model_loader.reload import layerwise
-from vllm.utils.torch_utils import set_default_torch_dtype
+from vllm.model_executor.models.qwen2 import Qwen2ForCausalLM
 
-from tests.engines import models
-from tests.engines.patch_kit import stage, step
-from tests.engines.vllm_reloads import KINDS, answer, load, start
-from weightrelay.integrations.patching.learning import Engine, learn, load_through_map
-from weightrelay.integrations.patching.links import NeedsFullLoad
-from weightrelay.integrations.patching.patcher import Patcher, reserve
-from weightrelay.integrations.vllm import checksums, rank
-from weightrelay.integrations.weight_memory import layer_of, storages_of
+from tests.engines import models, plain_fp8
+from tests.engines.patch_kit import GrowingPatch, copy_of, layout_of, step
+from tests.engines.test_fp8 import quantize_as_vllm
+from tests.engines.vllm_reloads import KINDS, answer, logprobs_of, start
+from weightrelay.engines.patches import Observation, Patches
+from weightrelay.integrations.patch_orders import Offer, Order
+from weightrelay.integrations.vllm.wire import CPU_WORKER, RANK, UNPACKED_CPU_WORKER, Outcome
+from weightrelay.publisher.files import read_files
+from weightrelay.publisher.fp8.scheme import with_quantization
+from weightrelay.worker.engine import Load
 
 PATCHES = 20
-_CASE = "PATCHED_RANK_CASE"
 _EXPERTS = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
 CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "experts": ("qwen3_moe", _EXPERTS),  # Only if the first has experts can any.
     "dense": ("qwen2", {"num_key_value_heads": 1}),
     "tied": ("qwen3", {"tie_word_embeddings": True}),
+    "widened": ("qwen2", {}),  # The server computes in FP32.
+    "fp8": ("qwen3", {}),  # in blocks, with a kernel that runs on any processor
     "packed": ("qwen2", {}),  # by oneDNN, into memory that can't be seen
-    "packed head": ("qwen3", {"tie_word_embeddings": True}),  # likewise, but only the tied head
+    "Hiding": ("qwen2", {}),
+    "HidingAtAStep": ("qwen2", {}),
+    "FailingOnProbes": ("qwen2", {}),
     "tiled": ("qwen2", {}),  # With AMX, small matrices are packed into ordinary tensors.
+    "tiled fp8": ("qwen3", {}),  # with AMX's own kernel
     **{kind: (kind, KINDS[kind]) for kind in ("falcon_h1", "deepseek_v3", "gpt_oss")},
 }
 _pack = layers.dispatch_cpu_unquantized_gemm
+_HIDDEN: dict[int, Any] = {}  # by model. No listing leads here.
 
 
-def _pack_if_asked(layer: Any, remove_weight: bool) -> None:
-    """Unpacked, a linear layer computes from its parameter, as it does on a GPU."""
-    case = os.environ[_CASE]
-    if case == "tiled" or layer.weight.ndim != 2:
-        _pack(layer, remove_weight)
-    elif case == "packed" or (case == "packed head" and not remove_weight):
-        with mock.patch.object(layers, "check_cpu_sgl_kernel", return_value=False):
-            _pack(layer, remove_weight)
-    else:
-        layer.cpu_linear = torch.nn.functional.linear
+class Hiding(Qwen2ForCausalLM):  # type: ignore[misc]
+    """Its load keeps a copy of a weight where nothing can find it."""
+
+    def load_weights(self, weights: Any) -> Any:
+        def noting() -> Any:
+            for name, tensor in weights:
+                if name == "model.norm.weight":
+                    _HIDDEN[id(self)] = self.hide(tensor)
+                yield name, tensor
+
+        return super().load_weights(noting())
+
+    def hide(self, tensor: Any) -> Any:
+        return tensor.float().clamp(0.5, 1.5)
+
+    def compute_logits(self, hidden_states: Any) -> Any:
+        if _HIDDEN.get(id(self)) is None:
+            _HIDDEN[id(self)] = self.model.norm.weight.float().clone()
+        return super().compute_logits((hidden_states * _HIDDEN[id(self)]).to(hidden_states.dtype))
 
 
-class PatchedRank(rank.Rank):
-    def patches_learn(self: Any, path: str) -> tuple[list[str], list[str]]:
-        """Returns the derived storages and the unplaced tensors."""
+class HidingAtAStep(Hiding):
+    """Its first step after each load makes that copy."""
 
-        def storages() -> dict[str, Any]:
-            return storages_of(checksums._LISTING.tensors_of(self.get_model()))
-
-        def reload(tensors: Mapping[str, Any]) -> None:
-            with set_current_vllm_config(self.vllm_config):
-                assert not self.weightrelay_reloader.load(dict(tensors), None, False)
-
-        self.patches_weights = {name: it.clone() for name, it in load_file(path).items()}
-        self.patches_engine = Engine(storages, reload, rank._of_all_ranks)
-        self.patches_map = learned = learn(self.patches_engine, self.patches_weights)
-        return sorted(learned.derived), sorted(learned.unplaced)
-
-    def patches_try(self: Any, handled: list[str]) -> str:
-        """Returns why the rank takes no patches, if so."""
-        load_through_map(self.patches_engine, self.patches_map, self.patches_weights)
-        if handled:
-            self.patches_reload_derived()
-        room = reserve(1 << 23, "cpu")
-        try:
-            self.patches_patcher = Patcher(self.patches_engine, self.patches_map, room, handled)
-        except NeedsFullLoad as error:
-            return str(error)
-        self.patches_patcher.anchor()
-        return ""
-
-    def patches_stage(self: Any, seed: int) -> None:
-        stage(self.patches_patcher, step(self.patches_weights, seed))
-
-    def patches_swap(self: Any) -> None:
-        self.patches_patcher.exchange()
-        self.patches_reload_derived()
-        self.patches_patcher.check()
-        self.patches_patcher.accept()
-
-    def patches_reload_derived(self: Any) -> None:
-        """This is vLLM's own reload, shown only the layers that the map names."""
-        model, learned = self.get_model(), self.patches_map
-        if derived := {model.get_submodule(layer_of(model, it)) for it in learned.derived}:
-            some = SimpleNamespace(modules=lambda: iter(derived))
-            owners = tuple(it.rpartition(".")[0] for it in learned.unplaced)
-            own = {
-                n: it for n, it in self.patches_weights.items() if n.rpartition(".")[0] in owners
-            }
-            with (
-                set_current_vllm_config(self.vllm_config),
-                set_default_torch_dtype(self.model_config.dtype),
-                torch.no_grad(),
-            ):
-                layerwise.initialize_layerwise_reload(some)
-                model.load_weights(own.items())
-                layerwise.finalize_layerwise_reload(some, self.model_config)
-
-    def patches_hashes(self: Any) -> dict[str, str]:
-        listed = checksums._LISTING.tensors_of(self.get_model())
-        held = storages_of({name: it for name, it in listed.items() if it.is_floating_point()})
-        return {name: hashlib.sha256(it.numpy()).hexdigest() for name, it in held.items()}
+    def hide(self, tensor: Any) -> Any:
+        return None
 
 
-layers.dispatch_cpu_unquantized_gemm = _pack_if_asked
+class FailingOnProbes(Qwen2ForCausalLM):  # type: ignore[misc]
+    """One layer refuses made-up weights only as the reload ends, and leaves it half done."""
+
+    def __init__(self, *, vllm_config: Any, prefix: str = "") -> None:
+        super().__init__(vllm_config=vllm_config, prefix=prefix)
+        layer = self.model.layers[0].self_attn.attn
+        process = layer.process_weights_after_loading
+
+        def check_and_process(dtype: Any) -> None:
+            assert self.lm_head.weight.count_nonzero() > self.lm_head.weight.numel() / 2
+            process(dtype)
+
+        layer.process_weights_after_loading = check_and_process
 
 
-def _finding(root: Path, case: str, ranks: int) -> object:
-    kind, config = CASES[case]
-    os.environ[_CASE] = case
-    folder = models.save(models.tiny_model(1, kind, **config), root / case)
-    options: dict[str, Any] = {"tensor_parallel_size": ranks}
-    options["worker_extension_cls"] = "tests.engines.vllm_patches.PatchedRank"
-    options["worker_cls"] = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
-    engine = start(folder, load_format="dummy", **options)
-    call = engine.collective_rpc
-    assert not load(engine, folder)
-    first = answer(engine)
-    derived, unplaced = call("patches_learn", args=(f"{folder}/model.safetensors",))[0]
-    assert answer(engine) == first
-    if case.startswith("packed"):
-        refusal = call("patches_try", args=([],))[0]
-        passes = answer(engine) == first
-        assert not load(engine, folder) and answer(engine) == first
-        return {"passes the trial": passes, "refusal": refusal, "unplaced": len(unplaced)}
-    assert not any(call("patches_try", args=([*derived, *unplaced] if derived else [],)))
-    assert answer(engine) == first
-    for seed in range(PATCHES):
-        call("patches_stage", args=(seed,))
-        assert seed or answer(engine) == first
-        call("patches_swap")
+class _Ranks:
+    """Implements `engines.patches.Ranks` without a server."""
 
-    def all_steps(tensors: dict[str, Any]) -> None:
-        tensors.update({name: it.clone() for name, it in tensors.items()})
-        for seed in range(PATCHES):
-            step(tensors, seed)
+    server_id = "the only one"
 
-    fresh = start(models.edited(folder, root / f"{case}, patched", all_steps), **options)
-    pairs = zip(call("patches_hashes"), fresh.collective_rpc("patches_hashes"), strict=True)
-    return {
-        "bits": all(own.items() >= right.items() for own, right in pairs),
-        "logprobs": answer(engine) == answer(fresh) != first,
-        "reloaded": [*derived, *unplaced],
+    def __init__(self, engine: Any) -> None:
+        self._engine, self._call = engine, engine.collective_rpc
+
+    async def verdict(self, layout: str) -> str | None:
+        said: str | None = self._call("weightrelay_verdict", args=(layout,))[0]
+        return said
+
+    async def load(self, load: Load, order: Order) -> str:
+        named = {"hash": load.hash, "order": msgspec.to_builtins(order)}
+        assert not any(self._call("weightrelay_load", args=(str(load.path),), kwargs=named))
+        return msgspec.json.decode(self._call("weightrelay_outcome")[0], type=Outcome).refusal
+
+    async def observe(self, load: Load) -> Observation:
+        return _observe(self._engine)
+
+    async def stage(self, offer: Offer) -> bool:
+        return any(self._call("weightrelay_stage", args=(msgspec.to_builtins(offer),)))
+
+
+def _observe(engine: Any) -> Observation:
+    before = engine.collective_rpc("weightrelay_tensors")
+    logprobs = logprobs_of(engine, list(range(40, 80)))
+    after = enumerate(engine.collective_rpc("weightrelay_tensors"))
+    kept = {
+        f"{n} {at}": it for at, own in after for n, it in own.items() if before[at].get(n) == it
     }
+    return Observation(logprobs, kept)
+
+
+def _step(weights: dict[str, Any], seed: int) -> None:
+    step(weights, seed)
+    for tensor in weights.values():
+        if tensor.dtype == torch.float8_e4m3fn:  # A step may have made a NaN.
+            (bits := tensor.view(torch.uint8))[bits & 0x7F == 0x7F] -= 1
+
+
+def _folder_for(root: Path, case: str) -> Path:
+    kind, config = CASES[case]
+    folder = models.save(models.tiny_model(1, kind, **config), root / case)
+    if "fp8" not in case:
+        return folder
+    folder = models.edited(folder, root / f"{case}, quantized", quantize_as_vllm)
+    layout = layout_of(load_file(folder / "model.safetensors"))
+    files = with_quantization(read_files(folder), layout)
+    (folder / "config.json").write_bytes(files["config.json"])
+    return folder
+
+
+def _options_for(root: Path, case: str, ranks: int) -> dict[str, Any]:
+    layers.dispatch_cpu_unquantized_gemm = _pack
+    options: dict[str, Any] = {"tensor_parallel_size": ranks, "worker_extension_cls": RANK}
+    is_packed = case == "packed" or "tiled" in case
+    options["worker_cls"] = CPU_WORKER if is_packed else UNPACKED_CPU_WORKER
+    if case in globals():
+        ModelRegistry.register_model(case, globals()[case])
+        options["hf_overrides"] = {"architectures": [case]}
+    if case == "widened":
+        options["dtype"] = "float32"
+    if case == "fp8":
+        os.environ["USED_WEIGHTS"] = str(root)
+        plain_fp8.register()
+    return options
+
+
+async def _finding(root: Path, case: str, ranks: int) -> object:
+    folder, options = _folder_for(root, case), _options_for(root, case, ranks)
+    engine = start(folder, load_format="dummy", **options)
+    weights = copy_of(load_file(path := folder / "model.safetensors"))
+    patches, own = Patches(), _Ranks(engine)
+    load = Load("", 0, secrets.token_hex(8), path, layout_of(weights), memoryview(b""), folder, ())
+    await patches.load(own, load)
+    first, loads = answer(engine), set()
+    for seed in range(PATCHES if case[0].islower() and case != "packed" else 2):
+        old = copy_of(weights)
+        _step(weights, seed)
+        patch = GrowingPatch(root / "patch", old, weights, load.hash).publish()
+        await patches.stage(own, patch)
+        assert seed or answer(engine) == first
+        save_file(weights, root / "next", {"format": "pt"})
+        with path.open("r+b") as buffer:  # in place, as a worker writes it
+            buffer.write((root / "next").read_bytes())
+        await patches.load(own, load := replace(load, hash=secrets.token_hex(8), patch=patch))
+        loads.add(patches.last_load)
+    fresh = start(folder, **options)
+    patched, right = _observe(engine), _observe(fresh)
+    [reloaded, *_] = engine.collective_rpc(lambda it: it.weightrelay_patching._reloaded_tensors)
+    return {
+        "bits": patched.checksums.items() >= right.checksums.items(),
+        "logprobs": patched.logprobs == right.logprobs and answer(engine) == answer(fresh) != first,
+        "loads": sorted(loads),
+        "reloaded": reloaded,
+    }
+
+
+def _findings(root: Path, ranks: int, cases: list[str]) -> dict[str, object]:
+    found, has_amx = {}, layers.check_cpu_sgl_kernel
+    for case in cases:
+        takes_tiles = (lambda *_: False) if case == "packed" else has_amx
+        with mock.patch.object(layers, "check_cpu_sgl_kernel", takes_tiles):
+            found[case] = asyncio.run(_finding(root, case, ranks))
+    return found
 
 
 if __name__ == "__main__":
     _root = Path(sys.argv[1])
-    _found = {case: _finding(_root, case, int(sys.argv[2])) for case in sys.argv[3:]}
+    _found = _findings(_root, int(sys.argv[2]), sys.argv[3:])
     (_root / "findings.json").write_text(json.dumps(_found))
     sys.stdout.flush()
     if sys.argv[2] == "1":

@@ -102,7 +102,7 @@ def answer(engine: Any) -> object:
     return made.token_ids, made.cumulative_logprob
 
 
-def _logprobs(engine: Any, tokens: list[int]) -> list[float]:
+def logprobs_of(engine: Any, tokens: list[int]) -> list[float]:
     asked = SamplingParams(max_tokens=1, prompt_logprobs=0)
     rows = engine.generate([{"prompt_token_ids": tokens}], asked)[0].prompt_logprobs
     return [it.logprob for row in rows[1:] for it in row.values()]
@@ -112,7 +112,7 @@ def _is_exact(root: Path, kind: str, **config: Any) -> bool:
     folder = models.save(models.tiny_model(1, kind, **config), root / kind)
     engine = start_on_dummies(folder, dtype="float32")
     assert not load(engine, folder)
-    return _logprobs(engine, TOKENS) == pytest.approx(reference(folder).exact, abs=1e-4)
+    return logprobs_of(engine, TOKENS) == pytest.approx(reference(folder).exact, abs=1e-4)
 
 
 def _first_sample(folder: Path) -> object:
@@ -210,7 +210,7 @@ def _findings(root: Path) -> dict[str, object]:
     fault = load(engine := start_on_dummies(first), first) or load(engine, second)
     found["int8"] = fault or _differences(engine, start(second, worker_extension_cls=RANK)) or True
     known = reference(second)
-    found["int8 by transformers"] = known.unknown or known.departure(_logprobs(engine, TOKENS))
+    found["int8 by transformers"] = known.unknown or known.departure(logprobs_of(engine, TOKENS))
     found |= {kind: _is_exact(root, kind, **config) for kind, config in _CORRECTED.items()}
 
     engine = start_on_dummies(first, kv_cache_dtype="fp8")

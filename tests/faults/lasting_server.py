@@ -121,6 +121,7 @@ class FakeVllm:
         if name == "weightrelay_checksums":
             return [{}]
         answers = {"weightrelay_begin": (os.getpid(), -1), "weightrelay_weights": "loaded"}
+        answers |= {"weightrelay_outcome": "{}", "weightrelay_verdict": "it is a stand-in"}
         return [answers.get(name, "")]
 
     async def handle(self, http: web.BaseRequest) -> web.StreamResponse:

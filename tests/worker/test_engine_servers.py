@@ -18,9 +18,11 @@ from weightrelay.engines.vllm import connection
 from weightrelay.engines.vllm import engine as vllm_engine
 from weightrelay.engines.vllm import server as vllm_server
 from weightrelay.engines.vllm.answers import Exchange
+from weightrelay.engines.vllm.loading import VllmRanks
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations import asgi
 from weightrelay.integrations.vllm import gate, wire
+from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Request, Setup
 from weightrelay.worker.serving.asked import count_choices
 
@@ -215,19 +217,25 @@ def test_each_prompt_of_embeddings_has_its_own_choices(
     assert count_choices("completions", body, Mock(n=2)) == count
 
 
+def _load_without_patches(monkeypatch: pytest.MonkeyPatch, **fields: object) -> Mock:
+    monkeypatch.setattr(VllmRanks, "verdict", AsyncMock(return_value="it is a mock"))
+    return Mock(model_layout=Layout([]), patch=None, **fields)
+
+
 def test_a_warm_up_that_vllm_refuses_fails_no_load(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def post(route: str, **_: object) -> object:
         said = AsyncMock(return_value="too many logprobs")
-        return contextlib.nullcontext(Mock(status=200 if route == wire.LOAD else 400, text=said))
+        status, read = 200 if route == wire.LOAD else 400, AsyncMock(return_value=b"{}")
+        return contextlib.nullcontext(Mock(status=status, text=said, read=read))
 
     monkeypatch.setattr(vllm_engine.VllmEngine, "_model_of", AsyncMock(return_value=(Mock(), None)))
     engine = vllm_engine.VllmEngine(Setup("worker", "policy", {"self_check": False}, tmp_path))
     server = engine._server = Mock(is_warm=False, session=Mock(post=post))
     server.call = AsyncMock(return_value={})
     monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
-    asyncio.run(engine.load(Mock(token="new")))
+    asyncio.run(engine.load(_load_without_patches(monkeypatch, token="new")))
     assert server.is_warm
 
 
@@ -245,11 +253,14 @@ def test_a_vllm_that_is_busy_right_after_a_load_holds_that_load(
         setup = Setup("worker", "policy", {"self_check": False}, tmp_path)
         engine = vllm_engine.VllmEngine(setup)
         server = engine._server = vllm_server.Server(setup, vllm_server.Options(), {}, "bfloat16")
-        server.is_warm, loaded = True, contextlib.nullcontext(AsyncMock(status=200))
+        reply = Mock(status=200, read=AsyncMock(return_value=b"{}"))
+        server.is_warm, loaded = True, contextlib.nullcontext(reply)
         monkeypatch.setattr(server.session, "post", Mock(return_value=loaded))
         monkeypatch.setattr(server, "call", AsyncMock(return_value={}))
         monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
-        await engine.load(Mock(token="new", path=tmp_path / "weights"))
+        await engine.load(
+            _load_without_patches(monkeypatch, token="new", path=tmp_path / "weights")
+        )
         assert await engine.holds("new")
         await server.session.close()
 
@@ -265,7 +276,7 @@ def test_a_load_is_waited_for_only_while_vllm_takes_tensors(
     monkeypatch.setattr(vllm_engine, "_LEAST_LOAD_STEP_S", 0, raising=False)
     monkeypatch.setattr(vllm_engine, "_LOOK_S", 0.001, raising=False)
     times_ns = [*range(tensor_count), *[tensor_count] * 1000]
-    load, server = Mock(), Mock()
+    load, server = _load_without_patches(monkeypatch), Mock()
     load.path.parent.stat.side_effect = (Mock(st_mtime_ns=it) for it in times_ns)
     server.session.post.return_value = AsyncMock(__aenter__=lambda _: asyncio.Event().wait())
 

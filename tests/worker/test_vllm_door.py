@@ -209,7 +209,7 @@ class _Started(FakeVllm):
     async def collective_rpc(self, name: str, args: Any = (), kwargs: Any = None) -> list[object]:
         if name == "weightrelay_load" and args != (AS_STARTED,):
             self._said["weights"] = "loaded"
-        if name in ("weightrelay_begin", "weightrelay_checksums"):
+        if name in ("weightrelay_begin", "weightrelay_checksums", "weightrelay_outcome"):
             return await super().collective_rpc(name)
         return [self._said.get(name.removeprefix("weightrelay_"), "")]
 

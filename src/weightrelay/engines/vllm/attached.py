@@ -71,8 +71,8 @@ class AttachedVllm(Vllm[Connection]):
             raise BadConfig(
                 "the workers of a replica must start their stages of vLLM: leave out url"
             )
-        super().__init__(setup)
         self._options = setup.options_as(AttachedOptions)
+        super().__init__(setup, self._options.scratch_tensors)
         self._server = self._connection = _connect(setup, self._options)
         self._told = Description(PROTOCOL)
         self._compared: tuple[object, str | None] = None, None  # the last: of what, and its answer

@@ -16,6 +16,7 @@ from typing import Generic, NoReturn, TypeVar
 import aiohttp
 import msgspec
 
+from weightrelay.engines.patches import FULL, Observation, Patches
 from weightrelay.engines.vllm.adapter import (
     lacks_a_place,
     made_up,
@@ -26,6 +27,7 @@ from weightrelay.engines.vllm.adapter import (
 from weightrelay.engines.vllm.answers import Exchange, check_options
 from weightrelay.engines.vllm.connection import Connection
 from weightrelay.engines.vllm.fitness import Model, ask_vllm, start_failure
+from weightrelay.engines.vllm.loading import VllmRanks, order_load
 from weightrelay.engines.vllm.passing import OTHER_ROUTES, pass_on
 from weightrelay.engines.vllm.pipeline import (
     OtherStages,
@@ -45,22 +47,19 @@ from weightrelay.engines.vllm.self_check import (
 from weightrelay.engines.vllm.server import Options, Server
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable, WeightRelayError
 from weightrelay.integrations.fit import Fit
+from weightrelay.integrations.patch_orders import Order
 from weightrelay.integrations.reference import Comparisons, Question, Reference, reference_in
 from weightrelay.integrations.rotary_lengths import with_long_frequencies
 from weightrelay.integrations.scrub import Scrub
 from weightrelay.integrations.small_files import Comparer
-from weightrelay.integrations.streams import broken_as_unavailable, complaint, getting
+from weightrelay.integrations.streams import getting
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.share import write_share
 from weightrelay.integrations.vllm.wire import (
     CHECKSUMS,
-    EPOCH_HEADER,
-    HELD,
-    LOAD,
     NO_PLACE,
     PREPARE,
-    STALLED,
-    UNFIT,
+    Outcome,
     public_name,
 )
 from weightrelay.runtime.logging import logger
@@ -68,7 +67,7 @@ from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data, has_adapter
 from weightrelay.weights.layout import Layout
-from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.engine import Json, Load, PatchFile, Request, Setup
 from weightrelay.worker.passing import Call, Event
 
 S = TypeVar("S", bound=Connection)
@@ -76,7 +75,6 @@ S = TypeVar("S", bound=Connection)
 _NAME = "vLLM"
 _PREPARE_S = 5.0  # of a version's 30 s, for the ranks to map a buffer that is new to them
 _LOOK_S = 1.0  # for a load's progress
-_ASK_EVERY_S = 1.0
 _LEAST_LOAD_STEP_S = 60.0  # Whoever lowers `step_timeout_s` has short steps of generation in mind.
 
 
@@ -87,8 +85,8 @@ class Vllm(ABC, Generic[S]):
     takes_adapters = True
     other_routes = OTHER_ROUTES
 
-    def __init__(self, setup: Setup) -> None:
-        self._setup = setup
+    def __init__(self, setup: Setup, scratch_tensors: list[str]) -> None:
+        self._setup, self._scratch_tensors = setup, scratch_tensors
         self._server: S | None = None
         self._loaded: Model | None = None  # the last that fitted
         self._conditions = "{}"  # of its load, in JSON
@@ -98,6 +96,15 @@ class Vllm(ABC, Generic[S]):
         advice = "Give it --model-impl transformers, or use another engine"
         self._comparisons = Comparisons(_NAME, advice, self._folder / "checked")
         self._scrub = Scrub()
+        self._patches = Patches()
+
+    @property
+    def last_load(self) -> str:
+        return self._patches.last_load
+
+    async def stage(self, patch: PatchFile) -> None:
+        if self._server is not None:
+            await self._patches.stage(self._ranks_of(self._server), patch)
 
     async def check(self, load: Load) -> None:
         model, _ = await self._model_of(load)
@@ -115,6 +122,7 @@ class Vllm(ABC, Generic[S]):
         if self._server and self._server.running:
             with contextlib.suppress(Unavailable):  # The load says what is wrong.
                 await self._prepare(self._server, load)
+            await self._patches.finish_staging(self._ranks_of(self._server), load)
 
     async def load(self, load: Load) -> None:
         await self._scrub.end()
@@ -122,7 +130,9 @@ class Vllm(ABC, Generic[S]):
         server = await self._checked_server(model, load)
         await self._compare_with_transformers(server, model, load)
         if adapter is None:
-            await self._fill(server, load)
+            if self._scrub.found_rot:
+                self._patches.forget("the engine's weights were damaged in memory")
+            await self._patches.load(self._ranks_of(server), load)
         else:
             try:
                 await self._compare_with_transformers(server, model, load, adapter)
@@ -139,6 +149,11 @@ class Vllm(ABC, Generic[S]):
         if not server.is_warm:
             await self._warm_up(load.token)
             server.is_warm = True
+
+    async def observe(self, load: Load) -> Observation:
+        """Returns what the server computes and holds, for `engines.rehearsal`."""
+        assert self._server is not None
+        return await self._ranks_of(self._server).observe(load)
 
     async def pause(self) -> None:
         """It has a copy, so its requests go on until the gate pauses them for the next load."""
@@ -232,6 +247,7 @@ class Vllm(ABC, Generic[S]):
         wanted = await in_thread(None, base_hash, load.layout, load.chunk_hashes)
         keeps_base = is_apart and server.base_hash == wanted and not self._scrub.found_rot
         await self._fill(server, load, {"folder": str(folder), "is_apart": is_apart}, keeps_base)
+        self._patches.last_load = "adapter" if keeps_base else f"{FULL}it has an adapter"
         if keeps_base:
             server.base_hash = wanted
         elif is_apart:
@@ -240,21 +256,39 @@ class Vllm(ABC, Generic[S]):
     async def _fill(
         self, server: S, load: Load, adapter: Json | None = None, keeps_base: bool = False
     ) -> None:
-        server.base_hash = None
+        """Makes a load that no patch can follow: one for a check, or one with an adapter."""
+        self._patches.forget("the engine held an adapter" if adapter else "the server is new")
         if not keeps_base:
             self._scrub.forget()
-        order: Json = {"token": load.token, "path": str(load.path.absolute())}
-        order |= {"adapter": adapter, "keeps_base": keeps_base, "hash": load.hash}
-        order["follows"] = load.follows
+        await self._send(server, load, {"adapter": adapter, "keeps_base": keeps_base})
+
+    def _ranks_of(self, server: S) -> VllmRanks:
+        return VllmRanks(server, partial(self._carry_out, server), self._scratch_tensors)
+
+    async def _carry_out(self, server: S, load: Load, order: Order) -> str:
+        """The scrub goes on from its old checksums for the memory that a patch doesn't write."""
+        is_patched = False
         try:
-            loading = first_of(_order(server, order, load.version), _watch_for_stalls(server))
-            self._conditions = await self._watching(server, load, loading)
+            refusal = await self._send(server, load, {"order": msgspec.to_builtins(order)})
+            is_patched = bool(order.patch) and not refusal
+            return refusal
+        finally:
+            if not is_patched:
+                self._scrub.forget()
+
+    async def _send(self, server: S, load: Load, more: Json) -> str:
+        """Returns why the ranks have loaded in full, if they were asked for something else."""
+        server.base_hash = None
+        try:
+            outcome = await self._watching(server, load, order_load(server, load, more))
         except BadWeights:
             raise
         except BaseException:
             server.kill()
             raise
         server.last_held = public_name(load.token)
+        self._conditions = outcome.conditions or self._conditions
+        return outcome.refusal
 
     def _exchange(self, request: Request) -> Exchange:
         check_options(request.body)
@@ -306,7 +340,7 @@ class Vllm(ABC, Generic[S]):
     @abstractmethod
     async def _reference(self, asked: Question, server: S, load: Load) -> Reference: ...
 
-    async def _watching(self, server: S, load: Load, loading: Awaitable[str]) -> str:
+    async def _watching(self, server: S, load: Load, loading: Awaitable[Outcome]) -> Outcome:
         """Giving up before `load_timeout_s` pays only if the server can then be replaced."""
         return await loading
 
@@ -316,8 +350,8 @@ class VllmEngine(Vllm[Server]):
     broke off, for whatever reason, is killed at once."""
 
     def __init__(self, setup: Setup) -> None:
-        super().__init__(setup)
         self._options = setup.options_as(Options)
+        super().__init__(setup, self._options.scratch_tensors)
         self._comparer = Comparer(self._options.python, self._options.environment)
         self._others = OtherStages(setup)
         self._would_restart = False
@@ -438,7 +472,7 @@ class VllmEngine(Vllm[Server]):
         finally:
             await server.close()
 
-    async def _watching(self, server: Server, load: Load, loading: Awaitable[str]) -> str:
+    async def _watching(self, server: Server, load: Load, loading: Awaitable[Outcome]) -> Outcome:
         frozen = self._fail_if_frozen(load.path.parent)
         return await first_of(self._others.watching(server, load, loading), frozen)
 
@@ -474,30 +508,3 @@ class VllmEngine(Vllm[Server]):
 
     def _needs_of(self, model: Model) -> tuple[Options, dict[str, bytes], str]:
         return model.server_options(self._options), model.files, model.dtype
-
-
-async def _watch_for_stalls(server: Connection) -> NoReturn:
-    """During a load, which first waits for the last step on the old weights."""
-    try:
-        while True:
-            await asyncio.sleep(_ASK_EVERY_S)
-            with contextlib.suppress(aiohttp.ClientError, OSError):  # The load fails too.
-                async with server.session.get(HELD) as reply:
-                    server.is_stalled = reply.status == STALLED
-    finally:
-        server.is_stalled = False
-
-
-async def _order(server: Connection, order: Json, version: int) -> str:
-    """Returns the load's conditions. BadWeights leaves the server sound."""
-    with broken_as_unavailable(_NAME):
-        headers = {EPOCH_HEADER: server.epoch}
-        async with server.session.post(LOAD, json=order, headers=headers) as reply:
-            if reply.status in (200, UNFIT):
-                server.epoch = public_name(order["token"])
-            if reply.status == UNFIT:
-                why = BadWeights(await complaint(reply))
-                raise BadWeights(f"version {version} does not fit vLLM's model: {why}") from why
-            if reply.status != 200:
-                raise Unavailable(f"vLLM failed to load: {await complaint(reply)}")
-            return await reply.text()

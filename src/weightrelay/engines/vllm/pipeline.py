@@ -17,11 +17,11 @@ from weightrelay.engines.vllm.server import Options, Rendezvous, Server
 from weightrelay.errors import BadConfig, BadWeights, Unavailable
 from weightrelay.integrations.reference import Question, Reference, reference_in
 from weightrelay.integrations.vllm.conditions import Conditions
-from weightrelay.integrations.vllm.share import write_share
+from weightrelay.integrations.vllm.share import write_offer, write_share
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import has_adapter
-from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.engine import Json, Load, PatchFile, Request, Setup
 
 T = TypeVar("T")
 
@@ -122,6 +122,7 @@ class LaterStage:
 
     maps_buffer = False
     takes_adapters = True  # It refuses them.
+    last_load = "see the replica's first host"  # Its ranks load only after its `load` has returned.
 
     def __init__(self, setup: Setup) -> None:
         _check_network(setup)
@@ -131,6 +132,10 @@ class LaterStage:
         self._given: tuple[str, Model, Path] | None = None  # with its token and its file
         self._states = ""  # for the reference
         self._loaded: tuple[Model, Conditions] | None = None  # the last that fitted
+
+    async def stage(self, patch: PatchFile) -> None:
+        """Its ranks hear only from the first host, and stage this when that host stages its own."""
+        await in_thread(None, write_offer, patch, self._setup.data_dir)
 
     async def check(self, load: Load) -> None:
         """Only its values: the first host has checked the names and shapes of all parts."""

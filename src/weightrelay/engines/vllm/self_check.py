@@ -103,7 +103,7 @@ def mismatch(reloaded: Findings, fresh: Findings, scratch: Sequence[str] = ()) -
         name
         for name, it in fresh.checksums.items()
         if reloaded.checksums.get(name, it) != it
-        if not any(fnmatchcase(name, f"{pattern} on rank *") for pattern in scratch)
+        if not is_scratch(name, scratch)
     ]
     advice = "Try other arguments, such as --enforce-eager, or another engine"
     if not all(gap <= _TOLERANCE for gap in gaps):
@@ -117,6 +117,11 @@ def mismatch(reloaded: Findings, fresh: Findings, scratch: Sequence[str] = ()) -
         f"vLLM's reload is wrong for this model with these arguments: {how} a server that was"
         f" started on the same weights. {advice}"
     )
+
+
+def is_scratch(name: str, patterns: Sequence[str]) -> bool:
+    """Says whether the operator has called this tensor of some rank's scratch space."""
+    return any(fnmatchcase(name, f"{pattern} on rank *") for pattern in patterns)
 
 
 def aside(load: Load, path: Path | str) -> Load:

@@ -8,7 +8,7 @@ repairs or that never change.
 import contextlib
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
@@ -23,7 +23,7 @@ from weightrelay.integrations.weight_memory import (
     with_memory,
 )
 
-_LISTING = Listing(
+LISTING = Listing(
     packages=("vllm.", "triton_kernels."),
     shunned=("vllm.compilation", "vllm.config", "vllm.distributed"),
     skipped=("kv_cache",),
@@ -43,7 +43,7 @@ def of_every_tensor(model: Any, caches: list[Any]) -> dict[str, int]:
     cached = {address_of(it) for it in tree_leaves(caches) if torch.is_tensor(it)}
     saved = model.state_dict().keys()
     found, known = {}, dict[object, int]()
-    for name, tensor in _LISTING.tensors_of(model).items():
+    for name, tensor in LISTING.tensors_of(model).items():
         if (name in saved or tensor.is_floating_point()) and address_of(tensor) not in cached:
             view = tensor.device, tensor.data_ptr(), tensor.dtype, tensor.shape, tensor.stride()
             if view not in known:
@@ -76,16 +76,25 @@ class Scrubbed:
             if before.get((layer, name)) != after:
                 self._derived.setdefault(layer, set()).add(name)
 
-    def checksums(self, model: Any) -> dict[str, int]:
+    def checksums(self, model: Any, patched: Mapping[object, int | None]) -> dict[str, int]:
+        """Returns the checksum of each watched storage.
+
+        `patched` has the addresses of those that a patch writes, with the checksums that are known
+        without reading. Their names are marked, since the other checksums must outlast a patch.
+        """
         listed = dict(model.named_parameters()) | dict(_adapters_slots(model))
         listed |= {f"rotary table {at}": it for at, (it, _) in enumerate(self._tables.values())}
         for path, layer in model.named_modules():
             saved = layer._buffers.keys() - layer._non_persistent_buffers_set
             if names := saved | self._derived.get(layer, set()):
-                held = _LISTING.held_by(layer).items()
+                held = LISTING.held_by(layer).items()
                 listed |= {f"{path}.{n}{MAY_BE_SCRATCH}": it for n, it in held if n in names}
-        found = {name: checksum(memory) for name, memory in storages_of(listed).items()}
-        return found | _of_packed_weights(model, adds_columns=True)
+        products = _of_packed_weights(model, adds_columns=True)
+        found = {name + OF_ONE_LOAD * bool(patched): it for name, it in products.items()}
+        for name, memory in storages_of(listed).items():
+            known, mark = patched.get(at := address_of(memory)), OF_ONE_LOAD * (at in patched)
+            found[name + mark] = checksum(memory) if known is None else known
+        return found
 
     def _check_tables(self, model: Any) -> None:
         """No load makes rotary tables again, so a damaged one must end the server."""
@@ -101,7 +110,7 @@ def _of_other_tensors(model: Any) -> dict[tuple[Any, str], int]:
     parameters = {address_of(it) for _, it in with_memory(dict(model.named_parameters()))}
     found, known = {}, dict[object, int]()
     for layer in model.modules():
-        for name, tensor in _LISTING.held_by(layer).items():
+        for name, tensor in LISTING.held_by(layer).items():
             if tensor.is_floating_point() and (address := address_of(tensor)) not in parameters:
                 if address not in known:
                     known[address] = checksum(storages_of({name: tensor})[name])
@@ -127,7 +136,7 @@ def _of_packed_weights(model: Any, adds_columns: bool) -> dict[str, int]:
     """
     found = {}
     for path, layer in model.named_modules():
-        if "cpu_linear" not in vars(layer):
+        if vars(layer).get("cpu_linear") in (None, torch.nn.functional.linear):
             continue
         with contextlib.suppress(Exception):  # A layer of another kind may refuse this input.
             weight = layer.weight  # It may have been emptied.

@@ -5,6 +5,8 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import torch
+from vllm.model_executor.layers import utils as layers
 from vllm.v1.worker.cpu_worker import CPUWorker
 
 
@@ -37,3 +39,24 @@ class TidyCpuWorker(CPUWorker):  # type: ignore[misc]
             return super().sample_tokens(*given, **options)
         finally:
             generators.update(aside)
+
+
+class UnpackedCpuWorker(TidyCpuWorker):
+    """Computes each linear layer from its parameter, as a GPU does, so that it can take patches.
+
+    By default oneDNN packs such weights into memory of its own, which no patch can reach. That
+    makes steps faster, so choose this class only if short pauses matter more to you. The figures
+    are in journal/vllm-patches.md.
+    """
+
+    def init_device(self) -> None:
+        super().init_device()
+        pack = layers.dispatch_cpu_unquantized_gemm
+
+        def leave_unpacked(layer: Any, remove_weight: bool) -> None:
+            if layer.weight.ndim == 2:
+                layer.cpu_linear = torch.nn.functional.linear
+            else:  # A convolution's kernel needs its own form, which is an ordinary tensor.
+                pack(layer, remove_weight)
+
+        layers.dispatch_cpu_unquantized_gemm = leave_unpacked

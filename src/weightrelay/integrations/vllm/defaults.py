@@ -7,7 +7,7 @@ A large buffer is likely to be trained, as a router's bias is. It stays random w
 would leave it so, and `Leftovers` then refuses a version that lacks it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -60,11 +60,15 @@ class Defaults:
             for name, buffer in _persistent_buffers(layer)
         ]
 
-    def restore_buffers(self) -> None:
-        """Call it once a reload has begun. A checkpoint that has one then writes it in place."""
+    def restore_buffers(self, layers: Collection[Any]) -> None:
+        """Call it once these layers' reload has begun. A checkpoint then writes them in place."""
         for layer, name, buffer, value in self._buffers:
             built = layer._buffers.get(name)  # A kernel may have added it, or changed its form.
-            if built is not None and (built.shape, built.dtype) == (value.shape, value.dtype):
+            is_alike = built is not None and (built.shape, built.dtype) == (
+                value.shape,
+                value.dtype,
+            )
+            if is_alike and layer in layers:
                 layer._buffers[name] = buffer.copy_(value)
 
     def forget_scales(self) -> None:

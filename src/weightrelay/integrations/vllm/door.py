@@ -43,11 +43,13 @@ from weightrelay.integrations.vllm.wire import (
     PREPARE,
     RANK,
     REFERENCE,
+    STAGE,
     STEP_TIMEOUT_HEADER,
     TAKEN,
     TENSORS,
     UNMOVED,
     UNTESTED,
+    VERDICT,
     WORKER_HEADER,
     Description,
     public_name,
@@ -157,6 +159,15 @@ class Door:
             await asyncio.sleep(_POLL_S)
         return str(max(said))
 
+    async def _verdict(self, engine: Any, body: bytes) -> str | None:
+        """Says whether the ranks take patches of a layout, as `engines.patches.Ranks` asks."""
+        said = await _ask_every_rank(engine, "weightrelay_verdict", json.loads(body))
+        return next(filter(None, said), None if None in said else "")
+
+    async def _stage(self, engine: Any, body: bytes) -> bool:
+        """Says whether any rank is still staging the patch. Each does so on a thread."""
+        return any(await _ask_every_rank(engine, "weightrelay_stage", json.loads(body)))
+
     async def _compare_files(self, _: Any, body: bytes) -> str | None:
         assert self._start is not None
         return await self._start.differing_file(msgspec.json.decode(body, type=dict[str, bytes]))
@@ -188,6 +199,8 @@ class Door:
 _CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
     DESCRIBE: Door._describe,
     PREPARE: Door._prepare,
+    VERDICT: Door._verdict,
+    STAGE: Door._stage,
     COMPARE_FILES: Door._compare_files,
     FIT: Door._fit,
     REFERENCE: Door._reference,
@@ -199,12 +212,12 @@ _CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
 }
 
 
-async def _ask_every_rank(engine: Any, method: str) -> list[Any]:
+async def _ask_every_rank(engine: Any, method: str, *given: object) -> list[Any]:
     """With data parallelism, vLLM's usual call drops the answers of all but its first engine."""
     client = getattr(engine, "engine_core", None)
     if (ask_all := getattr(client, "call_utility_all_async", None)) is None:  # in older releases
-        return list(await engine.collective_rpc(method))
-    return [it for own in await ask_all("collective_rpc", method, None, (), None) for it in own]
+        return list(await engine.collective_rpc(method, args=given))
+    return [it for own in await ask_all("collective_rpc", method, None, given, None) for it in own]
 
 
 def _by_rank(answers: list[dict[str, int]]) -> dict[str, int]:

@@ -185,7 +185,7 @@ class Gate:
             faults = await engine.collective_rpc("weightrelay_load", args=(path,), kwargs=more)
             if fault := next(filter(None, faults), None):
                 return UNFIT, fault
-            conditions, *_ = await engine.collective_rpc("weightrelay_conditions")
+            outcome, *_ = await engine.collective_rpc("weightrelay_outcome")
             if hasattr(engine, "update_weight_version"):  # Older releases lack it.
                 await engine.update_weight_version(token)
             await engine.resume_generation()
@@ -193,7 +193,7 @@ class Gate:
             log.exception("the load failed")
             return 500, str(error)
         self._token = token
-        return 200, conditions
+        return 200, outcome
 
 
 def _engine(scope: Message) -> Any:

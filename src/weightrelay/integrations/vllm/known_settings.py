@@ -5,7 +5,7 @@ and keeps nothing that outlives a load. Each of that release's settings was judg
 documentation and source. journal/vllm-settings.md says why the others are left out.
 """
 
-from weightrelay.integrations.vllm.wire import CPU_WORKER, START_ON
+from weightrelay.integrations.vllm.wire import CPU_WORKER, START_ON, UNPACKED_CPU_WORKER
 
 
 def _names(*groups: str, prefix: str = "") -> frozenset[str]:
@@ -162,7 +162,7 @@ SAFE_VALUES = {
     "runner": _names("generate"),
     "convert": _names("none"),
     "offload_backend": _names("uva"),
-    "worker_cls": _names(CPU_WORKER, "vllm.v1.worker.gpu_worker.Worker"),
+    "worker_cls": _names(CPU_WORKER, UNPACKED_CPU_WORKER, "vllm.v1.worker.gpu_worker.Worker"),
     "load_format": _names(
         "hf dummy safetensors fastsafetensors instanttensor runai_streamer mistral pt npcache",
         START_ON,

@@ -20,7 +20,8 @@ import torch
 from safetensors import safe_open
 
 from weightrelay.weights.adapter import is_adapter
-from weightrelay.weights.header import LENGTH_BYTES
+from weightrelay.weights.header import LENGTH_BYTES, decode_header
+from weightrelay.weights.layout import Layout
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 
 
@@ -55,6 +56,10 @@ class Mapped:
 
         warnings.filterwarnings("ignore", "The given buffer is not writable", module=__name__)
         return {name: view_like(name, it) for name, it in tensors_in(str(self._path)).items()}
+
+    @cached_property
+    def layout(self) -> Layout:
+        return decode_header(self._header).layout
 
     def is_current(self) -> bool:
         """Whether its name still leads to the same file, with the same tensors."""

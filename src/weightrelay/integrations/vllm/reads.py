@@ -9,7 +9,7 @@ names, shapes and dtypes, so one load tells for every version that has the same.
 import re
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from fractions import Fraction
 from typing import Any, NamedTuple, Self
@@ -62,12 +62,7 @@ class Reads:
 
     def faults(self, tensors: dict[str, Any], fit: Fit) -> list[str]:
         """Where the model is not these tensors."""
-        found = [
-            f"{name} would be rounded to {dtype} (name it in the publisher's dtype)"
-            for name, casts in self.casts.items()
-            for given, dtype in casts
-            if _may_round(dtype, given) and not _has_values(dtype, tensors[name])
-        ]
+        found = self.roundings(tensors)
         unneeded = {*fit.spare, *fit.towers}
         for name, tensor in tensors.items():
             share = sum(self.parts[name].values())
@@ -81,6 +76,15 @@ class Reads:
             elif not name.endswith(".bias") or tensor.any():  # Quantizers add biases of zeros.
                 found.append(f"it has no place for {name}")
         return found
+
+    def roundings(self, tensors: Mapping[str, Any]) -> list[str]:
+        """Returns a fault for each of these tensors whose values the load's casts would change."""
+        return [
+            f"{name} would be rounded to {dtype} (name it in the publisher's dtype)"
+            for name in tensors
+            for given, dtype in self.casts.get(name, ())
+            if _may_round(dtype, given) and not _has_values(dtype, tensors[name])
+        ]
 
     def conditions(self, tensors: dict[str, Any], fit: Fit, dtype: Any) -> Conditions:
         """On which a later version has no `faults`, if this one has none."""

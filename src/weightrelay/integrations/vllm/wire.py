@@ -8,11 +8,12 @@ import hashlib
 
 import msgspec
 
-PROTOCOL = 3
+PROTOCOL = 4
 
 # These put weightrelay into a server, through its command line.
 RANK = "weightrelay.integrations.vllm.rank.Rank"
 CPU_WORKER = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
+UNPACKED_CPU_WORKER = "weightrelay.integrations.vllm.cpu_rank.UnpackedCpuWorker"
 FLAGS = (
     *("--middleware", "weightrelay.integrations.vllm.door.Door"),
     *("--worker-extension-cls", RANK),
@@ -34,6 +35,8 @@ TENSORS = "/weightrelay/tensors"
 UNMOVED = "/weightrelay/unmoved"
 UNTESTED = "/weightrelay/untested"
 CHECKED = "/weightrelay/checked"
+VERDICT = "/weightrelay/verdict"
+STAGE = "/weightrelay/stage"
 
 # The routes of `gate`.
 LOAD = "/weightrelay/load"
@@ -98,6 +101,13 @@ class Description(msgspec.Struct, frozen=True):
     epoch: str = ""
     weights: str = ""  # "own" or "dummy", as it started; "loading", "loaded" or "broken"
     is_checked: bool = False
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    """The reply to a load that has fitted."""
+
+    conditions: str | None = None  # as `Conditions` in JSON, unless the last load's still stand
+    refusal: str = ""  # why the ranks have loaded in full, if the order asked for something else
 
 
 def public_name(token: str) -> str:

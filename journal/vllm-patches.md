@@ -1,0 +1,35 @@
+# How vLLM takes patches
+
+[patch-maps](patch-maps.md) has the maps, the staging and the checksums. This page is about joining them to a real server: `engines/patches.py` on the worker's side, and `integrations/vllm/patching.py` in a rank. **Nothing has run on a GPU.**
+
+## The problem
+
+Every swap reloaded the whole model, for an estimated 4 to 35 s at 140 GB. A spike had patched vLLM exactly, but only in one process, with no worker, trial, vote or traffic.
+It had also once given wrong logprobs with every checksum right, so a server must prove on its own hardware that patches reach everything it computes from.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Who falls back to a full load? | The worker, in a second call, or the ranks, within the first. | The ranks. Under data parallelism only the first engine's answer reaches the worker, so an engine that failed alone could not be told to reload. A second call would also open the gate on nothing in between. |
+| When does a server learn? | At its first patch, or in its first load. | In its first load. Learning takes several loads' time, which would break the 30 s of a version that is being served, and would end the requests that go on across versions. |
+| What does the trial compare? | Logprobs alone, or every tensor too. | Both. The self-check already lists every tensor and every plain float of a layer, and a stale scale of a quantized cache may not move 48 logprobs. |
+| How close must the logprobs be? | Equal, or within the self-check's 0.03. | Equal, unless a second full load shows that the kernels add in any order. That load is made only if they differ. |
+| Does the trial step in the middle? | Noise and then the weights, as the spike proposed, or other weights and a step between them. | With the step. A model that copies a weight at its first step after each load passes the shorter trial, and is then wrong from the first patch on. `HidingAtAStep` in the tests is such a model. |
+| How is a hidden copy found? | Only by the trial, or by oneDNN's handles too. | Both. The handles spare every ordinary CPU server the learning and the reserve. The trial remains the guard, and the tests give it copies that no listing finds. |
+| What if the trial kills the server? | Try at each start, or give up. | Give up after two. A stale copy holds noise, and a router's kernel may die of the NaNs that follow. Without the count, that server would never serve. |
+| Which tensors feed a derived layer? | Guess from names, or watch a load. | Watch. vLLM's reload collects each layer's parts in a list, and ours notes the tensor in hand at each append. The trial reloads those layers in the same way, so a wrong note fails it. |
+| How does a replica learn? | All stages together, or each by itself. | Each by itself, with one vote afterwards. Stages have different numbers of anchors, and so of probes, and would wait for each other for ever. |
+
+**The probes must not pile up.** vLLM keeps a layer's tensors until it has all of its elements, and a padded layer's until the load ends. With padded experts, each rank would hold a whole made-up model on the host.
+So a load of probes ends each layer once it has had as many parts as in the real load. A loader that still keeps over a quarter of them is refused.
+
+**The scrub was a second pause.** After each load it read all weights again for its first checksums, between two steps. Those are now the sums that the patch has just been checked against, so it reads nothing.
+It also keeps its old checksums for the memory that no patch writes, such as rotary tables. Otherwise each patch would have made any rot there the new truth.
+
+**The reserve** is 15% of a rank's weights, and at most a quarter of the room for the cache. Without that limit, 70 GB of weights on an 80 GB GPU would have left no cache, and a server that started before would have failed.
+
+## Wrong guesses
+
+- We expected a server in FP32 to derive all of its BF16 weights. It doesn't: the two bytes are the high half of a cell whose low half stays zero, so the tables fit. The same holds for the biases that AMX widens.
+- We expected AMX's tiles and its FP8 kernel to need reloading. Both only move bytes.

@@ -1,0 +1,203 @@
+"""Decides for any engine whether a version is patched in or loaded in full, and runs the trial.
+
+A server takes patches only after a trial. It loads a version in full, and is examined. Its ranks
+then load noise, and write other weights and then that version through their maps alone. If the
+server has any copy of the weights that a patch would miss, it is now unlike the first time.
+
+A rank that can't take a patch loads in full within the same call, so a wrong guess here costs only
+time. The ranks' side is `weightrelay.integrations.patching`.
+"""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import lru_cache
+from statistics import fmean
+from typing import Protocol
+
+from weightrelay.errors import WeightRelayError
+from weightrelay.integrations.patch_orders import Offer, Order
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
+from weightrelay.weights.difference import some_of
+from weightrelay.weights.hashing import hash_chunk
+from weightrelay.weights.layout import Layout
+from weightrelay.worker.engine import Load, PatchFile, describe
+
+PATCHED, FULL = "patch", "full: "  # `last_load` is the first, or the second and a reason.
+# Each question reaches the ranks between two steps, so those that nothing waits for are rarer.
+_POLL_S, _EAGER_POLL_S = 0.1, 0.01
+_STAGING_S = 10.0  # of a version's 30 s. What is left after that is staged in the pause.
+# A trial may kill the server or outlast the load's timeout, and must not do so at every start.
+_MOST_UNFINISHED_TRIALS = 2
+# If two full loads differ in mean logprob, a patch may differ by a few times that, up to a limit.
+_TIMES_NOISE, _MOST_GAP = 3, 0.03
+
+
+@dataclass(frozen=True, slots=True)
+class Observation:
+    """What a server computes and holds."""
+
+    logprobs: Sequence[float]  # of fixed tokens, from a prompt and from the steps after it
+    checksums: Mapping[str, object]  # of as many of its tensors as it can list, less scratch space
+
+    def tensors_unlike(self, other: "Observation") -> list[str]:
+        return [name for name, it in other.checksums.items() if self.checksums.get(name, it) != it]
+
+
+class Ranks(Protocol):
+    """How the worker reaches the ranks of one server."""
+
+    @property
+    def server_id(self) -> str:
+        """Is different for every start of a server."""
+
+    async def verdict(self, layout: str) -> str | None:
+        """Returns "" if they take patches of that layout, or why not, or None before a trial."""
+
+    @property
+    def load(self) -> Callable[[Load, Order], Awaitable[str]]:
+        """Carries out an order, and returns why they have loaded in full instead, if so."""
+
+    async def observe(self, load: Load) -> Observation:
+        """Examines the server under that load's token."""
+
+    async def stage(self, offer: Offer) -> bool:
+        """Has them begin to stage the patch unless they have begun, and says if any is still at it.
+        They go on serving."""
+
+
+class Patches:
+    def __init__(self) -> None:
+        self.last_load = ""  # for `PatchingEngine`. An engine sets it after a load of its own.
+        self._tried: tuple[str, str] | None = None  # the server and the layout of the verdict
+        self._verdict: str | None = None
+        self._base_hash: str | None = None  # of the version that a patch can be applied to
+        self._why_no_base = "it is the first"
+        self._unfinished: dict[str, int] = {}  # the trials in a row, by layout
+        self._awaited: int | None = None  # the identity of the last patch that was waited for
+        self._loading = asyncio.Lock()
+
+    async def stage(self, ranks: Ranks, patch: PatchFile) -> None:
+        """Returns once the ranks have all of a growing patch, or can't use it."""
+        async with self._loading:  # The load may bring the patch's base.
+            pass
+        await self._stage(ranks, patch, _POLL_S)
+
+    async def finish_staging(self, ranks: Ranks, load: Load) -> None:
+        """Gives the ranks a while to stage the load's patch before they are paused for it."""
+        if load.patch and load.patch.identity != self._awaited:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_STAGING_S):
+                    await self._stage(ranks, load.patch, _EAGER_POLL_S)
+            if load.layout == load.model_layout:  # Another host may get its patch later.
+                self._awaited = load.patch.identity
+
+    def forget(self, why: str) -> None:
+        """Makes the next load a full one, since the ranks' weights can't be built upon."""
+        self._base_hash, self._why_no_base = None, why
+
+    async def load(self, ranks: Ranks, load: Load) -> None:
+        """Gives the ranks this version, by its patch if they can take that."""
+        async with self._loading:
+            await self._ask_for_verdict(ranks, layout := _name_of(load.model_layout))
+            await self.finish_staging(ranks, load)
+            why = self._obstacle(ranks, load.patch)
+            order = Order(layout, Offer.of(load.patch) if load.patch and not why else None)
+            self.forget("the load before it has failed")
+            if self._verdict is None and not load.follows:  # A trial would end those requests.
+                order = Order(layout, verdict=await self._try(ranks, load, layout))
+            refusal = await ranks.load(load, order)
+            if order.verdict is not None:
+                self._verdict = order.verdict
+                del self._unfinished[layout]
+            self._base_hash = load.hash
+            why = self._verdict or why or refusal
+            self.last_load = FULL + why if why else PATCHED
+            (logger.info if refusal else logger.debug)(
+                "version %d, %s", load.version, self.last_load
+            )
+
+    async def _ask_for_verdict(self, ranks: Ranks, layout: str) -> None:
+        if (ranks.server_id, layout) != self._tried:
+            if self._tried:
+                is_same_server = ranks.server_id == self._tried[0]
+                self.forget("the layout is new" if is_same_server else "the server is new")
+            self._verdict, self._tried = await ranks.verdict(layout), (ranks.server_id, layout)
+        if self._verdict is None and self._unfinished.get(layout) == _MOST_UNFINISHED_TRIALS:
+            self._verdict = "the trial of patches has twice failed to finish: see the log"
+
+    def _obstacle(self, ranks: Ranks, patch: PatchFile | None) -> str:
+        """Says why the ranks can't take this patch, if that can be told without asking them."""
+        if self._verdict:
+            return self._verdict
+        if self._base_hash is None:
+            return self._why_no_base
+        if not self._tried or self._tried[0] != ranks.server_id:
+            return "the server is new"
+        if self._verdict is None:
+            return "the server has not yet passed the trial of patches"
+        if patch is None:
+            return "the worker has no patch for it"
+        if patch.base_hash != self._base_hash:
+            return "its patch is for another version than the engine held"
+        return ""
+
+    async def _stage(self, ranks: Ranks, patch: PatchFile, poll_s: float) -> None:
+        with contextlib.suppress(WeightRelayError):  # The load says what is wrong with the server.
+            while not self._obstacle(ranks, patch) and await ranks.stage(Offer.of(patch)):
+                await asyncio.sleep(poll_s)
+
+    async def _try(self, ranks: Ranks, load: Load, layout: str) -> str | None:
+        """Returns the verdict, or None if this version can't give one. It needs a full load after.
+
+        The trial counts as unfinished until that load has succeeded.
+        """
+        began_s = now_s()
+        await ranks.load(first := _aside(load), Order(layout))
+        self._unfinished[layout] = self._unfinished.get(layout, 0) + 1
+        try:
+            loaded = await ranks.observe(first)
+        except WeightRelayError as error:
+            logger.warning("patches can't be tried on this version: %s", describe(error))
+            return None
+        if verdict := await _departure(ranks, load, layout, loaded):
+            logger.warning("the engine gets only full loads, because %s", verdict)
+        else:
+            logger.info("the engine has passed the trial of patches, in %.1f s", now_s() - began_s)
+        return verdict
+
+
+async def _departure(ranks: Ranks, load: Load, layout: str, loaded: Observation) -> str:
+    """Says how a patched server differs from that fully loaded one, or why it can't be patched."""
+    for step in "begin", "end":
+        if refusal := await ranks.load(own := _aside(load), Order(layout, trial=step)):
+            return refusal
+        try:
+            patched = await ranks.observe(own)
+        except WeightRelayError as error:
+            return f"in a trial, the patched server failed: {describe(error)}"
+    if stale := patched.tensors_unlike(loaded):
+        return f"in a trial, patching left {some_of(stale)} otherwise than a full load"
+    if (gap := _gap(loaded, patched)) == 0:
+        return ""
+    await ranks.load(again := _aside(load), Order(layout))  # Some kernels add in any order.
+    if gap <= min(_TIMES_NOISE * _gap(loaded, await ranks.observe(again)), _MOST_GAP):
+        return ""
+    return f"in a trial, the patched server's logprobs were off by {gap:.2g}"
+
+
+def _gap(one: Observation, other: Observation) -> float:
+    return fmean(abs(a - b) for a, b in zip(one.logprobs, other.logprobs, strict=True))
+
+
+def _aside(load: Load) -> Load:
+    """Returns a load of the same version whose token no client's request has."""
+    return replace(load, token=secrets.token_hex(16), follows=None, patch=None)
+
+
+@lru_cache(maxsize=2)
+def _name_of(layout: Layout) -> str:
+    return hash_chunk(layout.encoded).hex()
