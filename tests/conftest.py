@@ -1,7 +1,8 @@
 """What every test may use."""
 
+import gc
 import os
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Protocol
@@ -32,6 +33,22 @@ hypothesis_settings.load_profile("fixed")
 def pytest_xdist_auto_num_workers() -> int:
     """One test may run a dozen processes, so there are fewer tests at once than cores."""
     return min(max(len(os.sched_getaffinity(0)) * 2 // 3, 2), 8)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """Keeps the collector from running while pytest parses the source of a failure.
+
+    A finalizer that raises has its traceback parsed too. Python 3.11 can't parse within a parse,
+    and its SystemError ends the whole run, even if the failure was an expected one.
+    """
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 @pytest.fixture(autouse=True, scope="session")
