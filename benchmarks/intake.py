@@ -13,6 +13,7 @@ from pathlib import Path
 
 import uvloop
 
+from benchmarks.process import loop_cpu_s, process_cpu_s
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
@@ -24,14 +25,15 @@ from weightrelay.runtime.writing import write_file
 from weightrelay.storage.stores import Stores
 
 _STORES = ("store-1", "store-2")  # With the third stopped, each of these must take every piece.
-_CODING_BYTES = 100_000
+_CODING_BYTES = 20_000
+_BARE_THREADS = 32
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", type=parse_size, default="1.6GB")
     parser.add_argument("--piece", type=parse_size, default="1.4MB")
-    parser.add_argument("--width", type=int, default=16, help="pieces at once")
+    parser.add_argument("--width", type=int, default=128, help="pieces at once, as at 1 TB")
     parser.add_argument("--folder", type=Path, default=Path(), help="on the disk to measure")
     options = parser.parse_args()
     with (
@@ -44,16 +46,18 @@ def main() -> None:
         names = (PieceName(Attempt(1, 1, 1), n) for n in range(options.size // options.piece))
         pieces = {name: encode_piece(name, 0, coded, keys.sign) for name in names}
         size_gb = sum(map(len, pieces.values())) / 1e9
-        bare_s = _write_bare(Path(folder, "bare"), list(pieces.values()), options.width)
-        before_s = _loop_cpu_s(local.pid(_STORES[0]))
+        bare_s = _write_bare(Path(folder, "bare"), list(pieces.values()))
+        pid = local.pid(_STORES[0])
+        loop_s, all_s = -loop_cpu_s(pid), -process_cpu_s(pid)
         took_s = uvloop.run(_put(local, keys, pieces, options.width))
-        loop_s = _loop_cpu_s(local.pid(_STORES[0])) - before_s
+        loop_s, all_s = loop_s + loop_cpu_s(pid), all_s + process_cpu_s(pid)
         for store in _STORES:
             held = local.data_dir(store) / "attempts"
             assert all((held / str(name)).read_bytes() == data for name, data in pieces.items())
     print(
         f"two stores took {size_gb:.2f} GB each in {took_s:.2f} s, and bare writes {bare_s:.2f} s;"
-        f" a store's loop spent {loop_s / size_gb:.2f} s/GB (load {os.getloadavg()[0]:.0f})"
+        f" a store spent {all_s / size_gb:.2f} s/GB, and its loop {loop_s / size_gb:.2f} s/GB"
+        f" (load {os.getloadavg()[0]:.0f})"
     )
 
 
@@ -68,23 +72,17 @@ async def _put(
     return took_s
 
 
-def _write_bare(folder: Path, pieces: list[bytes], width: int) -> float:
+def _write_bare(folder: Path, pieces: list[bytes]) -> float:
     def write(number: int) -> None:
         write_file(folder / str(number), pieces[number % len(pieces)], durable=True)
 
     folder.mkdir()
-    with ThreadPoolExecutor(width * len(_STORES)) as pool:
+    with ThreadPoolExecutor(_BARE_THREADS) as pool:
         began_s = time.monotonic()
         list(pool.map(write, range(len(pieces) * len(_STORES))))
         took_s = time.monotonic() - began_s
     shutil.rmtree(folder)
     return took_s
-
-
-def _loop_cpu_s(pid: int) -> float:
-    """A node's event loop runs on its first thread."""
-    fields = Path(f"/proc/{pid}/task/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 if __name__ == "__main__":

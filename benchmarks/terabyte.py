@@ -13,6 +13,7 @@ import argparse
 import asyncio
 import tempfile
 import time
+from collections.abc import Awaitable
 
 import ml_dtypes
 import numpy as np
@@ -121,10 +122,12 @@ async def _publish(session: Session, client: Client, model: _Model) -> tuple[Man
             stores.announce(PendingVersion(attempt, base.attempt, len(runs)))
         else:
             stores.announce(PendingVersion(attempt, None, 0, make_outline(attempt, layout, sign)))
-        packer = Packer(stores, sign, attempt, layout, 16, delta=bool(base))
-        await map_bounded(
-            range(len(runs)), lambda it: packer.put(it, [model.codings(runs[it])]), width=16
-        )
+        packer = Packer(stores, sign, attempt, layout, delta=bool(base))
+
+        def put(number: int) -> Awaitable[None]:
+            return packer.put(number, [model.codings(runs[number])])
+
+        await map_bounded(range(len(runs)), put, width=packer.width)
         stored_s = time.monotonic()
         hashes = b"".join(it for _, it in sorted(packer.hashes.items()))
         pieces = [packer.sealed[index] for index in sorted(packer.sealed)]

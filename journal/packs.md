@@ -55,7 +55,7 @@ A rank's pack holds neighbouring experts of one layer, so a host gets long runs 
 
 Each can land alone.
 
-1. The publisher uploads packs, and a store checks and keeps each in one job. This is built, in [a patch](../benchmarks/alternatives/pack_uploads.patch), and [not yet in the package](#why-step-1-is-not-in-the-package-yet).
+1. The publisher uploads packs, and a store checks and keeps each in one job. This is in the package, after [some delay](#why-step-1-had-to-wait).
 2. A store keeps a pack as one file. [A second patch](../benchmarks/alternatives/pack_files.patch) has [most of it](#what-step-2-still-lacks).
 3. A reply of the subscription protocol is a pack, and the fetcher hands it to one thread. This serves repair and a relay's copy to the other relay first.
 4. Standing requests deal whole packs, so that they cross the link whole.
@@ -87,15 +87,15 @@ Step 1 starts the writing of all of a pack's files with `sync_file_range` before
 At step 2's rate a store would spend about 29 processor seconds on a delta of 1 TB, 2.5 of them on its loop, against 72 and 30 (projected).
 The closing rule was not compared with a plain timer, and no fleet was timed.
 
-## Why step 1 is not in the package yet
+## Why step 1 had to wait
 
 Packs change how many jobs the simulation's threads get, and so every later draw of its one random stream. Of its 412 tests, about 180 were run on this step, and three of those failed.
 
 - `test_a_node_that_fails_as_a_publish_begins_costs_two_seconds_at_most` took 2.51 s where 2.5 are allowed, with a frozen store. A relay's allowance for a router's queue follows the median of 16 replies, and most of those dated from when the link was slow.
-  The patch also limits it by the longest of the last four. Over 13 seeds the worst lag then fell from 2.51 s to 1.98 s, and that test passes. Without packs the worst of 12 seeds was 1.76 s.
+  It is now also limited by the slowest pace of the last four. Over 13 seeds the worst lag then fell from 2.51 s to 1.98 s, and that test passes. Without packs the worst of 12 seeds was 1.76 s.
   Part of the remaining difference may be that the lag counts from the return of `publish`, which came 0.4 s sooner in the one run that we traced.
-- `test_a_new_worker_finishes_its_copy_while_a_long_version_crosses[True]` and `test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly` still fail, and we have not traced them.
-  Both also fail without packs under most other seeds, so they probably show faults that the present seed hides. Those must be fixed first. Tuning the 2 ms until the tests pass would only choose another seed.
+- `test_a_new_worker_finishes_its_copy_while_a_long_version_crosses[True]` and `test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly` failed too.
+  Both also failed without packs under most other seeds, so they showed faults that one seed had hidden, such as [a NIC that filled with second copies](bugs/x-a-slow-nic-filled-with-copies.md). We fixed those first. Tuning the 2 ms until the tests passed would only have chosen another seed.
 
 ## What step 2 still lacks
 

@@ -3,7 +3,7 @@
 RELEASE = "0.2.0"
 # Releases work together if they share this. Raise it with any change to a message, or to what a
 # node must do with one, that the release before would misread. 0.1.0 gives no number.
-PROTOCOL = 4
+PROTOCOL = 5
 
 
 def mismatch(own: str, other: str, protocol: int | None) -> str:

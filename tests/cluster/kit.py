@@ -19,6 +19,7 @@ import tomli_w
 
 import weightrelay
 from tests.waiting import wait_until
+from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import Item
 from weightrelay.config import PORTS, Cluster, Settings, split_address
 from weightrelay.local.launcher import LocalCluster
@@ -219,6 +220,6 @@ def put(cluster: Cluster, item: Item, data: bytes) -> str:
 
     async def upload() -> str:
         async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
-            return await requests.put(client, cluster.stores[0].address, item, data)
+            return await requests.put(client, cluster.stores[0].address, Pack.of({item: data}))
 
     return asyncio.run(upload())

@@ -8,6 +8,7 @@ import pytest
 from tests.cluster.kit import Train
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings, load_cluster, split_address
 from weightrelay.errors import Corrupt, Unavailable
@@ -15,7 +16,6 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol.announcements import locate
 from weightrelay.storage import requests
 
 
@@ -70,7 +70,7 @@ def test_sending_a_piece_makes_no_copy_of_it(launch: Launch) -> None:
             name = PieceName(Attempt(1, 1, 0), 0)
             tracemalloc.start()
             with pytest.raises(Corrupt):  # The store has read all of it by then.
-                await requests.put(client, cluster.stores[0].address, name, body)
+                await requests.put(client, cluster.stores[0].address, Pack.of({name: body}))
             return tracemalloc.get_traced_memory()[1]
 
     try:
@@ -87,7 +87,7 @@ def test_a_store_reads_no_more_of_an_upload_than_it_has_given_room_for(launch: L
             Client(cluster, Keyring(cluster, Role.TRAINER)) as client,
             client.connect(cluster.stores[0].address, requests.PUT_PATH, 60) as channel,
         ):
-            await channel.send([requests.Put(*locate(PieceName(Attempt(1, 1, 0), 0)), 100)])
+            await channel.send([requests.Put.of([(PieceName(Attempt(1, 1, 0), 0), 100)])])
             assert await requests.receive(channel) == requests.Room()
             with pytest.raises(Unavailable):  # Corrupt would show that it has read it all.
                 await channel.send([requests.Part(memoryview(bytes(16 << 20)))])

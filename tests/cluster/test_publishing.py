@@ -32,7 +32,6 @@ from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import locate
 from weightrelay.protocol.reports import Publication
 from weightrelay.publisher.session import Session
 from weightrelay.storage import requests
@@ -354,7 +353,7 @@ def test_a_trainer_frozen_in_mid_upload_does_not_keep_the_next_one_out(
     launch: Launch, train: Train
 ) -> None:
     local = launch(workers=0)
-    put = requests.Put(*locate(PieceName(Attempt(1, 1, 0), 0)), 16 << 20)
+    put = requests.Put.of([(PieceName(Attempt(1, 1, 0), 0), 16 << 20)])
 
     async def freeze_and_publish() -> None:
         async with contextlib.AsyncExitStack() as stack:

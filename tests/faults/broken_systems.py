@@ -75,7 +75,7 @@ BROKEN = {
                 "storage/stores.py",
                 "        async def write(address: str)",
                 "return await requests.put(self._client, self._client.cluster.stores[0].address,"
-                " item, data) and None",
+                " pack) and None",
             ),
             before(
                 "store/node.py",

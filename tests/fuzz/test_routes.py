@@ -29,6 +29,7 @@ from tests.fuzz.values import distort
 from tests.net.stand_in import NUMBER_LINE, send_raw
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
+from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import (
     MAX_PIECE_BYTES,
     Attempt,
@@ -266,7 +267,7 @@ def test_no_upload_or_read_of_an_item_harms_a_store(fleet: Fleet) -> None:
         item, data = upload(fuzz, fleet)
         wanted = PieceName(fleet.manifest.attempt, 0, fuzz.choose([False, True]))
         asked: list[tuple[str, object]] = [
-            (requests.PUT_PATH, requests.Put(*locate(item), len(data))),
+            (requests.PUT_PATH, requests.Put.of([(item, len(data))])),
             (requests.GET_PATH, requests.Get(*locate(wanted), fuzz.choose([b"", b"\x80"]))),
         ]
         path, first = fuzz.choose(asked)
@@ -276,7 +277,7 @@ def test_no_upload_or_read_of_an_item_harms_a_store(fleet: Fleet) -> None:
                     await send_raw(channel, packed(fuzz, [first]))
                     await asyncio.wait_for(requests.receive(channel), 0.2)
             with contextlib.suppress(WeightRelayError):
-                await requests.put(client, address, item, data)
+                await requests.put(client, address, Pack.of({item: data}))
 
     @examples(40)
     @given(INPUTS)

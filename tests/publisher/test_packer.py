@@ -20,7 +20,7 @@ from weightrelay.storage.stores import Stores
 async def pieces_of(holdings: list[list[Holding]]) -> dict[int, PieceInfo]:
     """Each chunk's coding and hash are made of its number."""
     plan, codings = make_plan(holdings, delta=True), defaultdict[int, list[Codings]](list)
-    packer = Packer(Mock(Stores), envelope.unsigned, Attempt(2, 1, 1), plan.layout, 1, delta=True)
+    packer = Packer(Mock(Stores), envelope.unsigned, Attempt(2, 1, 1), plan.layout, delta=True)
     tasks = [task for each in plan.assignments for task in each.tasks]
     for task in tasks:
         for start, stop in task.runs:

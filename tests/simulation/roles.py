@@ -37,6 +37,7 @@ from tests.simulation.loop import Loop
 from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, serve
 from tests.simulation.world import World
 from weightrelay.codec import envelope
+from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.codec.tables import Decoded, Places, decode_rows
 from weightrelay.config import (
@@ -365,14 +366,15 @@ class RealFleet(Fleet):
         return handle
 
     def _watch_uploads(self, end: Socket) -> None:
-        receive, items = end.receive, list[Item]()
+        receive, puts = end.receive, list[Put]()
 
         async def receive_and_watch(kind: Any) -> Any:
             match batch := await receive(kind):
-                case [Put(series, position)]:
-                    items[:] = [series.item_at(position)]
-                case [Part(data)]:
-                    self._on_upload(end.other.name, items[0], bytes(data))
+                case [Put() as put]:
+                    puts[:] = [put]
+                case [Part(body)]:
+                    for item, data in Pack(puts[0].index, body).split().items():
+                        self._on_upload(end.other.name, item, bytes(data))
             return batch
 
         end.receive = receive_and_watch  # type: ignore[method-assign]

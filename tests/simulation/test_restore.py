@@ -29,7 +29,7 @@ from weightrelay.publisher.session import Session
 from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.storage.stores import Stores
 from weightrelay.store.durable import take_stock
-from weightrelay.store.node import Store
+from weightrelay.store.intake import Intake
 from weightrelay.store.replicator import Replicator
 from weightrelay.worker.buffers import Buffers
 
@@ -361,10 +361,10 @@ def test_a_restore_does_not_give_up_every_version_for_a_keyframe_that_was_never_
 def _restore_beside_a_keyframe_that_one_store_holds(fleet: RealFleet) -> None:
     write = DiskFiles.write
 
-    def with_room_on_one(files: DiskFiles, item: Item, *args: Any) -> None:
-        if is_compacted(item) and fleet.world.current.name in (SECOND, THIRD):
+    def with_room_on_one(files: DiskFiles, items: dict[Item, Any], *args: Any) -> None:
+        if any(map(is_compacted, items)) and fleet.world.current.name in (SECOND, THIRD):
             raise NoSpace("full")
-        write(files, item, *args)
+        write(files, items, *args)
 
     _stop_training(fleet)
     _train_until(fleet, lambda: True, keyframe=True)
@@ -381,9 +381,9 @@ def test_a_restore_does_not_insist_on_a_keyframe_that_only_one_store_has_room_fo
 
 
 def _restore_beside_a_full_store(fleet: RealFleet) -> None:
-    keep = Store._keep
+    keep = Intake._keep
 
-    async def unless_full_slowly(store: Store, *args: Any) -> None:
+    async def unless_full_slowly(store: Intake, *args: Any) -> None:
         await asyncio.sleep(0 if fleet.world.current.name in fleet.full else 0.5)
         await keep(store, *args)
 
@@ -391,7 +391,7 @@ def _restore_beside_a_full_store(fleet: RealFleet) -> None:
     head = fleet.ledger.head
     fleet.full.append(THIRD)
     fleet.lose_log({})
-    with patch.object(Store, "_keep", unless_full_slowly):
+    with patch.object(Intake, "_keep", unless_full_slowly):
         assert _restore(fleet) == str(head)
 
 

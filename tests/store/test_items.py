@@ -1,4 +1,4 @@
-"""Single items, to and from a real store."""
+"""Packs to a real store, and single pieces from it."""
 
 import asyncio
 import contextlib
@@ -8,14 +8,14 @@ from unittest.mock import patch
 
 import pytest
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName, encode_piece
+from weightrelay.codec.pack import Pack
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, encode_piece
 from weightrelay.config import Settings, split_address
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol.announcements import locate
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel
 from weightrelay.storage import requests
@@ -44,9 +44,13 @@ def piece(client: Client, index: int, chunks: int = 1) -> tuple[PieceName, bytes
     return name, encode_piece(name, 0, coded, client.keys.sign)
 
 
+def pack_of(client: Client, index: int, chunks: int = 1) -> Pack:
+    return Pack.of(dict([piece(client, index, chunks)]))
+
+
 async def put(client: Client, address: str, name: PieceName, data: bytes) -> str:
     """As the publisher does, since a store refuses an item that is two seconds late."""
-    return await retry(lambda: requests.put(client, address, name, data), 60)
+    return await retry(lambda: requests.put(client, address, Pack.of({name: data})), 60)
 
 
 def test_pieces_come_back_whole_and_each_route_needs_one_connection(local: LocalCluster) -> None:
@@ -59,6 +63,31 @@ def test_pieces_come_back_whole_and_each_route_needs_one_connection(local: Local
                 with pytest.raises(Corrupt, match="not the trainer's piece"):
                     await put(client, address, PieceName(ATTEMPT, 99), data)
         assert connect.call_count == 2
+
+    as_the_trainer(local, work)
+
+
+def test_every_piece_of_a_pack_is_kept_unless_one_of_them_is_bad(local: LocalCluster) -> None:
+    async def work(client: Client, address: str) -> None:
+        async def upload(items: dict[Item, bytes]) -> str:
+            return await retry(lambda: requests.put(client, address, Pack.of(items)), 60)
+
+        good = dict[Item, bytes](piece(client, index) for index in (96, 64, 80))
+        last = PieceName(ATTEMPT, 80)
+        for data, reason in (
+            (good[last][:-1], "checksum does not match"),
+            (encode_piece(last, 0, [b"unsigned"]), "sign"),
+            (piece(client, 81)[1], f"not the trainer's piece {last}"),
+        ):
+            with pytest.raises(Corrupt, match=reason):
+                await upload({**good, last: data})
+            assert not any((local.data_dir(STORE) / "attempts" / str(it)).exists() for it in good)
+        assert await upload(good) == STORE
+        local.kill(STORE)
+        local.start(STORE)
+        for name, data in good.items():
+            assert isinstance(name, PieceName)
+            assert await requests.get(client, address, name) == data
 
     as_the_trainer(local, work)
 
@@ -87,7 +116,7 @@ def test_the_reply_to_an_upload_that_was_given_up_answers_no_other(local: LocalC
             return reply
 
         with patch.object(requests, "receive", never_read_the_last_reply):
-            upload = asyncio.ensure_future(requests.put(client, address, *piece(client, 20)))
+            upload = asyncio.ensure_future(requests.put(client, address, pack_of(client, 20)))
             await has_room.wait()
             await cancel([upload])
         with pytest.raises(Corrupt):
@@ -104,9 +133,9 @@ def test_an_item_takes_no_more_room_than_it_was_given(
 ) -> None:
     async def work(client: Client, address: str) -> None:
         name, data = piece(client, 30)
-        false_put = requests.Put(*locate(name), size_bytes)
+        false_put = requests.Put.of([(name, size_bytes)])
         with (
-            patch.object(requests, "Put", lambda *_: false_put),
+            patch.object(requests.Put, "of", lambda _: false_put),
             pytest.raises(Corrupt, match=reason),
         ):
             await put(client, address, name, data)
@@ -145,7 +174,7 @@ def test_a_bit_flipped_on_the_way_ends_the_connection(local: LocalCluster) -> No
             with patch.object(client, "role_at", return_value=Role.STORE):
                 assert await put(client, proxy, *piece(client, 40)) == STORE
                 with pytest.raises(Unavailable):
-                    await requests.put(client, proxy, *piece(client, 41, 11))
+                    await requests.put(client, proxy, pack_of(client, 41, 11))
 
     as_the_trainer(local, work)
 
@@ -159,6 +188,6 @@ def test_an_upload_that_stalls_keeps_no_bytes_once_its_room_is_freed(local: Loca
                 patch.object(client, "role_at", return_value=Role.STORE),
                 pytest.raises(Unavailable, match="connection was lost"),
             ):
-                await asyncio.wait_for(requests.put(client, proxy, *piece(client, 50, 11)), 60)
+                await asyncio.wait_for(requests.put(client, proxy, pack_of(client, 50, 11)), 60)
 
     as_the_trainer(local, work)

@@ -19,6 +19,7 @@ import msgspec
 
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED
+from weightrelay.codec.pack import MAX_PACK_PIECES
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Missing
@@ -39,6 +40,7 @@ from weightrelay.protocol.restoring import begin_restore, finish_restore
 from weightrelay.runtime import progress
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
+from weightrelay.runtime.tasks import map_bounded
 from weightrelay.storage.chain import Supply, manifests_after
 from weightrelay.storage.stores import Stores
 
@@ -215,13 +217,17 @@ async def _upload_again(
 ) -> Manifest:
     """A delta on `old` in which nothing changes."""
     stage, pieces = progress.begin("restoring", old.layout.size_bytes), []
-    for span in dict.fromkeys(old.piece_chunks.values()):  # A chunk's slices share one span.
+
+    async def put(span: range) -> None:
         index = old.pieces_of(span.start).start
         name = PieceName(attempt, index)
         data = encode_piece(name, span.start, [UNCHANGED] * len(span), sign)
         pieces.append(PieceInfo.of(index, span, data))
         await stores.put(name, data)
         stage.done_bytes += old.layout.span_bytes(span)
+
+    spans = dict.fromkeys(old.piece_chunks.values())  # A chunk's slices share one span.
+    await map_bounded(spans, put, width=MAX_PACK_PIECES)
     labels = {**old.labels, RESTORED_FROM: str(source)}
     manifest = Manifest.make(attempt, old.entry, old.layout, old.chunk_hashes, pieces, labels, sign)
     await stores.put(attempt, manifest.encoded)

@@ -94,7 +94,7 @@ class _Undo:
 
     async def upload(self, attempt: Attempt) -> Manifest:
         good, head, runs = self.good, self.head, plan_delta_pieces(self.good.layout)
-        packer = Packer(self.stores, self.sign, attempt, good.layout, self.threads, delta=True)
+        packer = Packer(self.stores, self.sign, attempt, good.layout, delta=True)
         stage = progress.begin("rolling back", good.layout.size_bytes)
 
         async def put(number: int) -> None:

@@ -9,14 +9,17 @@ import numpy as np
 
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece, slice_payload
-from weightrelay.codec.placement import cut_range
+from weightrelay.codec.placement import MAX_RANGE_BYTES, cut_range
 from weightrelay.protocol.manifest import PieceInfo
 from weightrelay.publisher.codings import Codings
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.threads import in_thread_if_large
-from weightrelay.runtime.waiting import Notifier
+from weightrelay.runtime.waiting import ByteSemaphore, Notifier
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Layout
+
+_LEAST_TURNS, _MOST_TURNS, _RANGES_PER_TURN = 16, 128, 16
+_UPLOADING_BYTES = 96 << 20  # A store takes no more at once.
 
 
 class Packer:
@@ -26,15 +29,18 @@ class Packer:
         sign: envelope.Sign,
         attempt: Attempt,
         layout: Layout,
-        width: int,
         *,
         delta: bool,
         pool: Executor | None = None,
     ) -> None:
         self._stores, self._sign, self._attempt, self._layout = stores, sign, attempt, layout
         self._is_delta, self._pool = delta, pool
-        # If all the pieces of several ranges shared the network, none of them would arrive early.
-        self._turns = asyncio.Semaphore(width)
+        # If all the pieces of a model shared the network, none of them would arrive early. But a
+        # large model needs more of them on their way, to fill several packs.
+        ranges = layout.size_bytes // MAX_RANGE_BYTES
+        self.width = min(max(ranges // _RANGES_PER_TURN, _LEAST_TURNS), _MOST_TURNS)
+        self._turns, self._room = asyncio.Semaphore(self.width), ByteSemaphore(_UPLOADING_BYTES)
+        self._admitted, self._line = 0, asyncio.Lock()
         self.sealed: dict[int, PieceInfo] = {}  # by index
         self.hashes: dict[
             int, bytes
@@ -45,12 +51,21 @@ class Packer:
         """Waits until that many calls of `put` have only the stores left to wait for."""
         await self._changes.until(lambda: len(self.hashes) >= count)
 
-    async def put_all(self, packs: dict[int, range], codings: list[Codings]) -> None:
+    async def admit(self, count: int, most_unsealed: int) -> None:
+        """Waits until `count` more calls of `put` would leave no more than so many unsealed.
+
+        A caller gathers other ranks' chunks only after this, which bounds the memory they take.
+        """
+        async with self._line:
+            await self.has_sealed(self._admitted + count - most_unsealed)
+            self._admitted += count
+
+    async def put_all(self, runs: dict[int, range], codings: list[Codings]) -> None:
         """`put` of each run of chunks, by its number. The codings come in any order, and one may
         lie across several runs."""
-        dealt = _deal(sorted(codings, key=attrgetter("first")), list(packs.values()))
+        dealt = _deal(sorted(codings, key=attrgetter("first")), list(runs.values()))
         codings.clear()
-        await gather_or_cancel(*map(self.put, packs, dealt))
+        await gather_or_cancel(*map(self.put, runs, dealt))
 
     async def put(self, number: int, codings: list[Codings]) -> None:
         """Stores a delta's range as one piece or several, or else a keyframe's piece.
@@ -72,7 +87,7 @@ class Packer:
         async def put(index: int) -> None:
             name = PieceName(self._attempt, index)
             size_bytes = sum(len(it.body) for it in unsealed[index][1])
-            async with self._turns:
+            async with self._turns, self._room.claim(size_bytes):
                 data, self.sealed[index] = await in_thread_if_large(
                     size_bytes, self._pool, self._seal, name, *unsealed[index]
                 )

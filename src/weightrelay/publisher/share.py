@@ -40,7 +40,7 @@ from weightrelay.storage.stores import Stores
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
-_PIECES_AT_ONCE = 16
+_UNSEALED_RANGES = 16
 _MESSAGES_AT_ONCE = 8
 _THREADS_PER_SEALER = 4  # One seals a keyframe as fast as so many code it.
 # Each job costs the same handovers between threads. The outbox must have room for the largest.
@@ -186,13 +186,7 @@ class Share:
             sizes_bytes[job.task].append(job.size_bytes)
         outbox = Outbox(sizes_bytes, delta=delta)
         packer = Packer(
-            self._stores,
-            self._sign,
-            attempt,
-            self._layout,
-            _PIECES_AT_ONCE,
-            delta=delta,
-            pool=self._sealers,
+            self._stores, self._sign, attempt, self._layout, delta=delta, pool=self._sealers
         )
         uploaded = Uploaded(packer.sealed, packer.hashes, 0)
         own = [task for task in self._assignment.tasks if task.packs]
@@ -214,6 +208,7 @@ class Share:
                 await self._group.send(task.packer, message, topic_of(task))
 
         async def pack(task: Task) -> None:
+            await packer.admit(len(task.packs), max(_UNSEALED_RANGES, 2 * most_ranges))
             async with outbox.take(task.index) as codings:
                 for helper in task.helpers:
                     receiving = self._group.receive(helper, topic_of(task))
@@ -229,7 +224,7 @@ class Share:
         await gather_or_cancel(
             code(),
             map_bounded(others, hand_over, width=_MESSAGES_AT_ONCE),
-            map_bounded(own, pack, width=max(_PIECES_AT_ONCE // most_ranges, 2)),
+            map_bounded(own, pack, width=max(packer.width // most_ranges, 2)),
         )
         self._holds = self._edges.holds = attempt
         self._held_layout = self._layout

@@ -119,10 +119,7 @@ class Relay:
         )
         self._lender = Lender(self._watcher, self._link, self._cache)
         self._prefetcher.add_lent = self._lender.added_to
-        keep = partial(self._keep, has_crossed=False)
-        self._items = ItemServer(
-            node.name, self._cache, keep, self._open_requests, self._lender.obtain
-        )
+        self._items = ItemServer(self._cache, self._open_requests, self._lender.obtain)
         self._seeder.on_lacking_the_rest = self._prefetcher.fetch_the_rest
         self._watcher.on_link_restored = self._link.redial_stores
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)

@@ -4,6 +4,7 @@ One that is not `durable` is a cache: when it has no room, it evicts its oldest 
 """
 
 import contextlib
+from collections.abc import Mapping
 from pathlib import Path
 
 from weightrelay.codec.piece import Attempt, Item, attempt_of, is_compacted
@@ -41,15 +42,23 @@ class DiskBlobStore(BlobStore):
         if is_compacted(item) and attempt_of(item) in self.reservations:
             self.reservations.end(attempt_of(item))
         with contextlib.suppress(NoSpace):
-            self._write(item, data)
+            self._write({item: data})
             return
         with self.files.rearranging:
             while not self.holds(item):
                 try:
-                    self._write(item, data)
+                    self._write({item: data})
                 except NoSpace:
                     if not (self.damage.mend(item, data) or self._give_way_to(item)):
                         raise
+
+    def put_all(self, items: Mapping[Item, bytes | memoryview]) -> None:
+        """Writes the trainer's items of one attempt, with one round of syncs if they all fit."""
+        with contextlib.suppress(NoSpace):
+            self._write(items)
+            return
+        for item, data in items.items():  # Some may be held already, or have a damaged file's room.
+            self.put(item, data)
 
     def read(self, item: Item) -> bytes:
         return b"".join(self.damage.blocks(item))
@@ -75,10 +84,10 @@ class DiskBlobStore(BlobStore):
         held_bytes += sum(map(self.damage.aside_bytes, missing))  # That room goes to the good copy.
         return max(size_bytes - held_bytes - self.files.free_bytes(), 0) if missing else 0
 
-    def _write(self, item: Item, data: bytes | bytearray | memoryview) -> None:
-        waits = self._waits_for_compaction(item)
-        self.files.write(item, data, self.reservations.reserved_bytes if waits else 0)
-        if self.damage.is_set_aside(item):
+    def _write(self, items: Mapping[Item, bytes | bytearray | memoryview]) -> None:
+        waits = self._waits_for_compaction(next(iter(items)))
+        self.files.write(items, self.reservations.reserved_bytes if waits else 0)
+        for item in filter(self.damage.is_set_aside, items):
             sync_folder(self.files.path(item).parent)
             self.damage.delete_aside(item)
 

@@ -12,7 +12,7 @@ import secrets
 import shutil
 import threading
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from rich.filesize import decimal
@@ -22,7 +22,7 @@ from weightrelay.errors import Missing, NoSpace
 from weightrelay.runtime import metrics
 from weightrelay.runtime.disk_calls import WRITES
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.writing import sync_folder, write_file
+from weightrelay.runtime.writing import sync_files, sync_folder, write_file
 from weightrelay.storage.blobs import key_of
 from weightrelay.storage.rot import Rot
 
@@ -177,30 +177,35 @@ class DiskFiles:
 
     @WRITES.watched()  # Making its folder, or renaming it, may hang as well.
     def write(
-        self, item: Item, data: bytes | bytearray | memoryview, reserved_bytes: int = 0
+        self, items: Mapping[Item, bytes | bytearray | memoryview], reserved_bytes: int = 0
     ) -> None:
-        """Raises NoSpace rather than take any of `reserved_bytes`."""
+        """Writes items of one attempt. Raises NoSpace rather than take any of `reserved_bytes`.
+
+        No file gets its name before all are synced. After an error, some may have been named.
+        """
+        size_bytes = sum(map(len, items.values()))
         on_file_system_bytes = self._free_on_file_system()  # Other writers needn't wait for this.
         with self._lock:
             free_bytes = max(min(self._free_under_limit(), on_file_system_bytes), 0)
-            if len(data) > free_bytes:
+            if size_bytes > free_bytes:
                 raise self._full(self.advice())
-            if len(data) + reserved_bytes > free_bytes:
+            if size_bytes + reserved_bytes > free_bytes:
                 raise self._full(f"let the compaction that has the rest finish, or {self.advice()}")
-            self._writing_bytes += len(data)
-        partial = self._new_partial()
+            self._writing_bytes += size_bytes
+        unnamed = {item: self._new_partial() for item in items}
         try:
             try:
-                self._place(item, data, partial)
+                self._place(items, unnamed)
             except FileNotFoundError:
                 self._partial.mkdir(parents=True, exist_ok=True)
-                self.path(item).parent.mkdir(parents=True, exist_ok=True)
-                self._place(item, data, partial)
+                self.path(next(iter(items))).parent.mkdir(parents=True, exist_ok=True)
+                self._place(items, unnamed)
         except OSError as error:
             with self._lock:
-                self._writing_bytes -= len(data)
-            with contextlib.suppress(OSError):
-                partial.unlink()
+                self._writing_bytes -= sum(len(items[item]) for item in unnamed)
+            for partial in unnamed.values():
+                with contextlib.suppress(OSError):
+                    partial.unlink()
             if error.errno in _NO_ROOM:
                 raise self._full("free some space") from None
             self.write_trouble = f"can't write to its disk: {error.strerror}"
@@ -271,17 +276,26 @@ class DiskFiles:
                 self._namings[target.parent.name] = self._named_bytes
             sync_folder(target.parent)
 
-    def _place(self, item: Item, data: bytes | bytearray | memoryview, partial: Path) -> None:
-        write_file(partial, data, durable=self.durable)
-        name = self.name(item)
-        with self._name_locks[hash(name) % _NAME_LOCKS]:
-            added_bytes = 0 if self.holds(item) else len(data)
-            partial.replace(name)
-            with self._lock:
-                self.used_bytes += added_bytes
-                self._named_bytes += len(data)
-                self._writing_bytes -= len(data)
-                self._namings[str(attempt_of(item))] = self._named_bytes
+    def _place(
+        self, items: Mapping[Item, bytes | bytearray | memoryview], unnamed: dict[Item, Path]
+    ) -> None:
+        """Writes each item to its partial file, and takes it from `unnamed` as it is renamed."""
+        is_alone = len(unnamed) == 1
+        for item, partial in unnamed.items():
+            write_file(partial, items[item], durable=self.durable and is_alone)
+        if self.durable and not is_alone:
+            sync_files(unnamed.values())
+        for item, partial in list(unnamed.items()):
+            name, size_bytes = self.name(item), len(items[item])
+            with self._name_locks[hash(name) % _NAME_LOCKS]:
+                added_bytes = 0 if self.holds(item) else size_bytes
+                partial.replace(name)
+                with self._lock:
+                    self.used_bytes += added_bytes
+                    self._named_bytes += size_bytes
+                    self._writing_bytes -= size_bytes
+                    self._namings[str(attempt_of(item))] = self._named_bytes
+            del unnamed[item]
 
     @contextlib.contextmanager
     def _alone(self) -> Iterator[None]:

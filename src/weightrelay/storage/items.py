@@ -1,4 +1,4 @@
-"""The other end of `storage/requests.py`: the trainer's uploads to a store, and reads of single
+"""The other end of `storage/requests.py`: the trainer's uploads of packs, and reads of single
 pieces, from a store or a relay, by those who keep no subscription."""
 
 import asyncio
@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NoReturn, TypeVar
 
+from weightrelay.codec.pack import Pack, check_index, describe
 from weightrelay.codec.piece import Item, PieceName
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.channel import MAX_CALLER_FRAME_BYTES, Channel, ChannelRoute
@@ -24,6 +25,7 @@ from weightrelay.storage.paths import limit_of
 from weightrelay.storage.requests import Get, Part, Put, Refused, Room, Stored, expect, receive
 
 T = TypeVar("T")
+_Keep = Callable[[Pack], Awaitable[None]]
 
 _WRITING_BYTES = 96 << 20  # however many ranks send, and however slow the disk
 _STALLED_S = 2.0  # A frozen trainer must not keep that room from the next one.
@@ -33,20 +35,20 @@ _LONGEST_S = 300.0  # that a channel may be idle, or take over one request
 class ItemServer:
     def __init__(
         self,
-        name: str,
         cache: PieceCache,
-        check_and_keep: Callable[[Item, memoryview], Awaitable[None]],
         open_requests: OpenRequests,
         obtain: Callable[[Item], Awaitable[bytes | None]] | None = None,
     ) -> None:
         """`obtain` returns an item, or sees that the cache has it."""
         self._obtain = obtain or cache.obtain
-        self._name, self._cache, self._check_and_keep = name, cache, check_and_keep
+        self._cache = cache
         self._open_requests = open_requests
         self._writing = ByteSemaphore(_WRITING_BYTES)
 
-    def put_route(self) -> ChannelRoute:
-        return ChannelRoute(requests.PUT_PATH, partial(self._serve, Put, self._put))
+    def put_route(self, name: str, check_and_keep: _Keep) -> ChannelRoute:
+        """`name` is that of the store, which confirms each pack with it."""
+        put = partial(self._put, name, check_and_keep)
+        return ChannelRoute(requests.PUT_PATH, partial(self._serve, Put, put))
 
     def get_route(self) -> ChannelRoute:
         return ChannelRoute(requests.GET_PATH, partial(self._serve, Get, self._get))
@@ -65,17 +67,19 @@ class ItemServer:
                     status = STATUS_OF.get(type(error), 503)  # type: ignore[arg-type]
                     await channel.send([Refused(status, str(error)[: requests.REASON_LENGTH])])
 
-    async def _put(self, channel: Channel, put: Put) -> None:
-        item = put.series.item_at(put.position)
-        if put.size_bytes > limit_of(item):
-            raise Corrupt(f"{item} is longer than {limit_of(item)} bytes")
+    async def _put(self, name: str, check_and_keep: _Keep, channel: Channel, put: Put) -> None:
+        check_index(index := put.index)
+        for item, size_bytes in index:
+            if size_bytes > limit_of(item):
+                raise Corrupt(f"{item} is longer than {limit_of(item)} bytes")
+        size_bytes = sum(size for _, size in index)
         async with contextlib.AsyncExitStack() as room:
-            claim = self._writing.claim(put.size_bytes)
+            claim = self._writing.claim(size_bytes)
             await _while_wanted(room.enter_async_context(claim), channel)
-            if len(data := await _receive_data(channel, put.size_bytes)) != put.size_bytes:
-                raise Corrupt(f"{item} is not as long as was said")
-            await _while_wanted(self._check_and_keep(item, data), channel)
-        await channel.send([Stored(self._name)])
+            if len(data := await _receive_data(channel, size_bytes)) != size_bytes:
+                raise Corrupt(f"{describe(index)} is not as long as was said")
+            await _while_wanted(check_and_keep(Pack(index, data)), channel)
+        await channel.send([Stored(name)])
 
     async def _get(self, channel: Channel, get: Get) -> None:
         item = get.series.item_at(get.position)
@@ -113,7 +117,7 @@ async def _receive_data(channel: Channel, size_bytes: int) -> memoryview:
         async with asyncio.timeout(_STALLED_S) as deadline:
             return expect(await requests.receive_long(channel, put_off), Part, channel.host).data
     except TimeoutError:
-        raise Unavailable("the item stopped coming: send it again") from None
+        raise Unavailable("the pack stopped coming: send it again") from None
     finally:
         channel.allow_data(0)
         if channel.pending_bytes():  # The channel would hold them after their room has been freed.

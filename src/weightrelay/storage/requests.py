@@ -1,8 +1,8 @@
-"""Puts one item on a store, or gets one piece, over a channel. `storage/items.py` is the other end.
+"""Puts one pack on a store, or gets one piece, over a channel. `storage/items.py` is the other end.
 
     put:  Put -> Room -> Part -> Stored        get:  Get -> Part, Part, ...
 
-The store may answer Refused in place of any of its messages. It says Room before the item is sent,
+The store may answer Refused in place of any of its messages. It says Room before the pack is sent,
 and so holds only what it can write, however many ranks there are.
 """
 
@@ -14,7 +14,8 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 import numpy as np
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Item, PieceName
+from weightrelay.codec.pack import MAX_PACK_PIECES, Index, Pack
+from weightrelay.codec.piece import MAX_PIECE_BYTES, PieceName
 from weightrelay.codec.placement import MAX_SPAN_CHUNKS
 from weightrelay.errors import Corrupt
 from weightrelay.net.channel import Channel
@@ -38,8 +39,17 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 class Put(_Message, frozen=True):
     series: Series
-    position: Position
-    size_bytes: Natural
+    # The position and the size in bytes of each item in the pack.
+    items: Annotated[list[tuple[Position, Natural]], msgspec.Meta(max_length=MAX_PACK_PIECES)]
+
+    @classmethod
+    def of(cls, index: Index) -> "Put":
+        """The items must be of one series."""
+        return cls(locate(index[0][0])[0], [(locate(item)[1], size) for item, size in index])
+
+    @property
+    def index(self) -> Index:
+        return [(self.series.item_at(position), size) for position, size in self.items]
 
 
 class Get(_Message, frozen=True):
@@ -72,13 +82,13 @@ _Frame: Any = Annotated[
 ]
 
 
-async def put(client: Client, address: str, item: Item, data: bytes) -> str:
-    """Returns the store's name, once the item is fsynced there."""
+async def put(client: Client, address: str, pack: Pack) -> str:
+    """Returns the store's name, once every item of the pack is fsynced there."""
 
     async def talk(channel: Channel) -> _Message:
-        await channel.send([Put(*locate(item), len(data))])
+        await channel.send([Put.of(pack.contents)])
         if isinstance(reply := await receive(channel), Room):
-            await channel.send([Part(memoryview(data))])
+            await channel.send([Part(pack.body)])
             return await receive(channel)
         return reply
 

@@ -101,7 +101,7 @@ class Reservations:
                 reservation.size_bytes = self._outgrown_bytes[name.attempt] = held_bytes
             self._check_fits(name.attempt)
             try:
-                self._files.write(name, data)
+                self._files.write({name: data})
             except NoSpace:
                 self._may_have_quota = True
                 if reservation.missing:

@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from weightrelay.codec import packing
+from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import (
@@ -55,6 +56,7 @@ from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel, gather_or_cancel, mark_seen
 from weightrelay.storage import requests
 from weightrelay.storage.chain import find_kept
+from weightrelay.storage.pack_queue import PackQueue
 from weightrelay.storage.remote import Remote
 
 COPIES = 2
@@ -90,6 +92,7 @@ class Stores:
         self._sources = Sources(client, lambda now: addresses_of(now.stores))
         self._seconds = Sources(client, lambda now: addresses_of(now.stores))
         self._recording: asyncio.Future[None] | None = None
+        self._packs = PackQueue(self._put_pack)
         self.supply = Remote(self._sources)
 
     def announce(self, pending: PendingVersion) -> None:
@@ -120,11 +123,15 @@ class Stores:
         return messages.decode(plain, list[Publication])
 
     async def put(self, item: Item, data: bytes) -> None:
+        """Returns once two machines have fsynced it. Pieces that are put together share a pack."""
+        await self._packs.put(item, data)
+
+    async def _put_pack(self, pack: Pack) -> None:
         async def write(address: str) -> Answerer:
-            return Answerer(await requests.put(self._client, address, item, data))
+            return Answerer(await requests.put(self._client, address, pack))
 
         await self._on_two_making_room(
-            lambda at: retry(lambda: write(at), self._timeout_s), len(data)
+            lambda at: retry(lambda: write(at), self._timeout_s), len(pack.body)
         )
 
     async def replicate(self, wish: Replicate) -> bool:
@@ -479,7 +486,7 @@ def count_machines(boot_ids: Mapping[StoreNode, str]) -> int:
     return _count_machines(tuple(boot_ids.items()))
 
 
-@lru_cache(maxsize=256)  # It is asked five times for each piece.
+@lru_cache(maxsize=256)  # It is asked five times for each pack.
 def _count_machines(pairs: tuple[tuple[StoreNode, str], ...]) -> int:
     boot_ids = dict(pairs)
 

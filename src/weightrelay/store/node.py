@@ -14,7 +14,7 @@ from aiohttp import web
 from msgspec.structs import replace
 from rich.filesize import decimal
 
-from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.codec.piece import Item
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import BadLog, Missing, NoSpace, WeightRelayError
 from weightrelay.log.etcd import Log
@@ -28,6 +28,7 @@ from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion, may_commit
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.signed_commit import COMMITTED_PATH
@@ -38,9 +39,8 @@ from weightrelay.runtime.disk_calls import check_disk_moves
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import gather_or_cancel
-from weightrelay.runtime.threads import in_thread, in_thread_if_large
+from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
-from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.history import (
     HISTORY_PATH,
@@ -57,6 +57,7 @@ from weightrelay.store.commits import Commits
 from weightrelay.store.compactions import Compactions
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer
+from weightrelay.store.intake import Intake
 from weightrelay.store.lending import Lender
 from weightrelay.store.machine import boot_id, file_servers
 from weightrelay.store.reader import Reader
@@ -168,8 +169,15 @@ class Store:
         self._stores = Stores(cluster, client)
         self._registries = Registries(folder, client)
         self._histories_copied = {node.address}
-        self._items = ItemServer(
-            node.name, cache, self._check_and_keep, self._open_requests, self._lender.obtain
+        self._items = ItemServer(cache, self._open_requests, self._lender.obtain)
+        self._intake = Intake(
+            client.keys,
+            cache,
+            self._fresh,
+            self._for_relays,
+            self._bucket.uploads if self._bucket else None,
+            check_key=self._check_key,
+            collect_garbage=self._collect_for_upload,
         )
         metrics.HEAD_VERSION.set_function(lambda: self._high_water.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: durable.whole_version)
@@ -383,7 +391,7 @@ class Store:
                 web.post(r"/prune/{versions:[1-9][0-9]{0,17}}", counted(self._prune)),
                 web.put("/pending", self._put_pending_version),
                 web.put("/history", self._put_publication),
-                self._items.put_route(),
+                self._items.put_route(self._name, self._intake.check_and_keep),
             ],
         }
 
@@ -432,30 +440,13 @@ class Store:
             inventory = await self._bucket.with_marks(inventory)
         return web.Response(body=messages.encode(inventory))
 
-    async def _check_and_keep(self, item: Item, data: memoryview) -> None:
-        if isinstance(item, Attempt):
-            manifest = await in_thread(None, open_manifest, self._keys, item, data)
-            await self._replicator.check_key(manifest, self._high_water.seen.head)
-        else:
-            await in_thread_if_large(len(data), None, open_signed_piece, self._keys, item, data)
-        readers = self._for_relays.count_standing(item)
-        await self._keep(item, data)
-        self._fresh.put(item, data, readers)
-        if isinstance(item, PieceName):
-            self._for_relays.note_upload(item, len(data))
-        else:
-            self._for_relays.announce_now()
+    async def _check_key(self, manifest: Manifest) -> None:
+        await self._replicator.check_key(manifest, self._high_water.seen.head)
 
-    async def _keep(self, item: Item, data: memoryview) -> None:
-        try:
-            await self._cache.put(item, data)
-        except NoSpace:  # Garbage, such as a dead trainer's pieces, may not be collected yet.
-            with contextlib.suppress(BadLog):  # A restore must hear only that this store is full.
-                await self._collect_now()
-            await self._recount()
-            await self._cache.put(item, data)
-        if self._bucket:
-            self._bucket.uploads.note(item)
+    async def _collect_for_upload(self) -> None:
+        with contextlib.suppress(BadLog):  # A restore must hear only that this store is full.
+            await self._collect_now()
+        await self._recount()
 
     async def _collect_now(self) -> None:
         """The log may release a chain meanwhile. A trainer that heard Missing for that would take

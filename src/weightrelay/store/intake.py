@@ -1,0 +1,97 @@
+"""Checks and keeps the packs that the trainer uploads, with one handover to a thread for each."""
+
+import weakref
+from collections.abc import Awaitable, Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from weightrelay.codec.pack import Pack
+from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.errors import NoSpace
+from weightrelay.net.keyring import Keyring
+from weightrelay.protocol.announcements import locate
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.cache import PieceCache
+from weightrelay.storage.checks import open_manifest, open_signed_piece
+from weightrelay.store.uploads import Uploads
+from weightrelay.transfer.fresh import Fresh
+from weightrelay.transfer.uploader import LinkUploader
+
+# A piece that waits in memory for a relay keeps its whole pack there. Beyond this many bytes of
+# packs, relays are served from the disk.
+_IN_MEMORY_BYTES = 256 << 20
+
+
+class Intake:
+    def __init__(
+        self,
+        keys: Keyring,
+        cache: PieceCache,
+        fresh: Fresh,
+        for_relays: LinkUploader,
+        to_bucket: Uploads | None,
+        *,
+        check_key: Callable[[Manifest], Awaitable[None]],
+        collect_garbage: Callable[[], Awaitable[None]],
+    ) -> None:
+        self._keys, self._cache, self._fresh = keys, cache, fresh
+        self._for_relays, self._to_bucket = for_relays, to_bucket
+        self._check_key, self._collect_garbage = check_key, collect_garbage
+        self._in_memory_bytes = 0
+        self._freed_bytes = list[int]()  # Any thread may drop a pack's last view, and append here.
+
+    async def check_and_keep(self, pack: Pack) -> None:
+        """Returns once every item is fsynced. If one fails its check, none is kept."""
+        body = np.frombuffer(pack.body, np.uint8)
+        items = Pack(pack.contents, body.data).split()
+        if isinstance(first := next(iter(items)), Attempt):
+            manifest = await in_thread(None, open_manifest, self._keys, first, items[first])
+            await self._check_key(manifest)
+        readers = {item: self._for_relays.count_standing(item) for item in items}
+        try:
+            await self._keep(items)
+        except NoSpace:  # Garbage, such as a dead trainer's pieces, may not be collected yet.
+            await self._collect_garbage()
+            await self._keep(items)
+        may_stay = any(readers.values()) and self._find_memory_for(body)
+        for item, data in items.items():
+            if self._to_bucket:
+                self._to_bucket.note(item)
+            if may_stay:
+                self._fresh.put(item, data, readers[item])
+            if isinstance(item, PieceName):
+                self._for_relays.note_upload(item, len(data))
+            else:
+                self._for_relays.announce_now()
+
+    async def _keep(self, items: dict[Item, memoryview]) -> None:
+        """Announces whatever is held however the call ends, since a thread finishes its writes even
+        if the call is cancelled."""
+        blobs, held = self._cache.blobs, list(items)
+
+        def check_and_write() -> None:
+            for item, data in items.items():
+                if isinstance(item, PieceName):
+                    open_signed_piece(self._keys, item, data)
+            blobs.put_all(items)
+
+        try:
+            await in_thread(None, check_and_write)
+        except BaseException:
+            held = list(filter(blobs.holds, items))
+            raise
+        finally:
+            series = locate(next(iter(items)))[0]
+            self._cache.held[series] |= sum(1 << locate(item)[1] for item in held)
+
+    def _find_memory_for(self, body: NDArray[np.uint8]) -> bool:
+        """Counts a pack for as long as any view of it lives, unless that would exceed the limit."""
+        while self._freed_bytes:
+            self._in_memory_bytes -= self._freed_bytes.pop()
+        if self._in_memory_bytes + len(body) > _IN_MEMORY_BYTES:
+            return False
+        self._in_memory_bytes += len(body)
+        weakref.finalize(body, self._freed_bytes.append, len(body))
+        return True
