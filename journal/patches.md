@@ -5,7 +5,7 @@
 A worker decodes each delta into a second buffer, and then reads all of that buffer again. At 140 GB it needs 280 GB of memory, and its engine reloads every weight, although a step changes 1 to 3% of them.
 A *patch* lists the changed elements. With one, a worker can prove a version before the commit without writing its buffer, and an engine can take only what has changed.
 
-This page covers the codec's part: `codec/patch.py` and `kernel/records.c`. **No worker uses it yet.** The last section gives the steps.
+This page covers the codec's part: `codec/patch.py` and `kernel/records.c`. The last section gives the steps to use it, and [one-copy](one-copy.md) says how the worker took them.
 
 All figures but the spikes' were taken on a busy Xeon VM with AVX-512, at a load of over 100 on 32 cores. So they are processor seconds, they are higher than an idle core's, and only their ratios mean much.
 

@@ -4,7 +4,7 @@
 #SBATCH --job-name=workers
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
-# All of the node's memory, since the two buffers count as the job's.
+# All of the node's memory, since the buffers count as the job's.
 #SBATCH --mem=0
 #SBATCH --requeue
 #SBATCH --open-mode=append

@@ -123,6 +123,10 @@ class EngineSettings(_Section, frozen=True):
     # It is off because such requests are ordinary. Set it behind a router that drops fields, as
     # sglang-router does. See journal/routers.md.
     require_version: bool = False
+    # With it, programs may `attach` to a worker beside an engine that has its own copy, such as
+    # vLLM. It is off because the worker then needs twice the model's memory and not 1.15 times, and
+    # the engine gets full loads and no patches. See journal/one-copy.md.
+    allow_attach: bool = False
     # The kind's own settings,
     options: dict[str, Any] = {}
     # and those that differ for one worker, by its name.

@@ -91,6 +91,7 @@ class Rig:
         workers=3,
         speed=1,
         engine=False,
+        attach=False,
         long_rollouts=True,
         pinned_every=1,
         own_disks=False,
@@ -114,6 +115,7 @@ class Rig:
             key: value(self.size) if callable(value) else value
             for key, value in (settings or {}).items()
         }
+        self.has_readers, kind = attach or not engine, "standin" if engine is True else engine
         self.net = Namespaces(self.rate, ROUND_TRIPS_S)
         self.c = (partial(Lab, settings=self.settings) if lab else LocalCluster)(
             self.tmp / "cluster",
@@ -121,7 +123,7 @@ class Rig:
             workers,
             Settings(**self.settings),
             self.net,
-            engine=EngineSettings(kind="standin" if engine is True else engine) if engine else None,
+            engine=EngineSettings(kind, allow_attach=attach) if engine else None,
             bucket="local" if bucket else None,
         )
         self.c.hosts["trainer-2"] = Host("trainer-2", "trainer")
@@ -634,7 +636,7 @@ class Rig:
         while True:
             await sleep(rng.uniform(0, 12))
             seconds = min(40, rng.lognormvariate(2, 0.8))
-            if rng.random() < 0.3:
+            if rng.random() < 0.3 and self.has_readers:
                 self.pin(worker, seconds)
                 await sleep(seconds)
             else:
@@ -961,6 +963,10 @@ class Rig:
         """Flips a bit in a buffer, and pins the worker often for a while."""
 
         def flip():
+            if not self.has_readers:
+                version = self.c.status(worker)["buffer_version"]
+                self._flip(next(self.c.cluster.shm_dir(worker).glob("*.safetensors")))
+                return version
             with weightrelay.attach(self.config, worker).pin() as pinned:
                 others = [
                     p
@@ -971,7 +977,7 @@ class Rig:
                 return pinned.version
 
         async def look():
-            for _ in range(30):
+            for _ in range(30 * self.has_readers):
                 self.pin(worker)
                 await sleep(1)
 

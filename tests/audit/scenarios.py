@@ -254,7 +254,7 @@ async def crowd(r):
         await sleep(35)
 
 
-@scenario(190, regions=2, workers=2, megabytes=42, engine=True)
+@scenario(190, regions=2, workers=2, megabytes=42, engine=True, attach=True)
 async def gateway(r):
     """OpenAI's API on the stand-in engine, with minimum versions, long streams, a pause, a cut and a restart."""
 

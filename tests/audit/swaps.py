@@ -37,7 +37,7 @@ async def try_route(r, worker, route, due, **body):
     await r._request("shut", worker, route, {"prompt": "hi"} | body, read, 50, route=route, due=due)
 
 
-@scenario(170, **SWAPPING, engine="tests.audit.engine:Routed")
+@scenario(170, **SWAPPING, engine="tests.audit.engine:Routed", attach=True)
 async def paused_rollouts(r):
     """Rollouts go on across versions, beside drains and the engine's own routes. Nodes fail, a rollback comes, and then new files and tensors."""
     frozen, drained, parted, _ = r.workers()

@@ -81,6 +81,11 @@ def served_by(local: LocalCluster, name: str, version: int) -> tuple[int, bytes]
     raise AssertionError(f"{name} keeps refusing")
 
 
+def newest_buffer(local: LocalCluster, name: str) -> Path:
+    """Returns the file of the buffer that this worker has last swapped to."""
+    return (local.cluster.shm_dir(name) / "newest").resolve().with_suffix(".safetensors")
+
+
 def flatten(tensors: Mapping[str, npt.NDArray[Any]]) -> bytes:
     return b"".join(tensor.tobytes() for tensor in tensors.values())
 

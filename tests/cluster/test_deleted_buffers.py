@@ -128,7 +128,7 @@ def test_a_worker_that_cannot_make_its_folder_again_at_once_keeps_trying(launch:
 def test_an_engine_follows_the_head_after_shared_memory_is_emptied(
     tmp_path_factory: pytest.TempPathFactory, engine: str
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(engine)) as lab:
+    with running(tmp_path_factory, EngineSettings(engine, allow_attach=True)) as lab:
         lab.advance()
         _delete(lab.local.cluster.shm_dir(WORKER), "*")
         wait_until(lambda: _gives_a_whole_pin(lab.local), "a pin, with no new version")
@@ -235,14 +235,19 @@ def test_only_a_newer_version_starts_the_limit_on_a_pin(
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("pattern", ["*.safetensors", "*/model.safetensors"])
+@pytest.mark.parametrize(
+    ("pattern", "allow_attach"),
+    [("*.safetensors", True), ("*/model.safetensors", True), ("*.safetensors", False)],
+)
 def test_a_version_whose_files_are_deleted_during_its_check_is_not_skipped(
-    tmp_path_factory: pytest.TempPathFactory, pattern: str
+    tmp_path_factory: pytest.TempPathFactory, pattern: str, allow_attach: bool
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(OPENING)) as lab:
+    with running(tmp_path_factory, EngineSettings(OPENING, allow_attach=allow_attach)) as lab:
         with lab.fault("hang-check-2"):
             assert lab.build() == 2
             _delete(lab.local.cluster.shm_dir(WORKER), pattern)
         wait_until(lambda: lab.status()["version"] == 2, "the engine to have version 2")
-        wait_until(lambda: _gives_a_whole_pin(lab.local), "a pin, with no new version")
+        assert lab.assert_sound([lab.ask()]) == 2
+        if allow_attach:
+            wait_until(lambda: _gives_a_whole_pin(lab.local), "a pin, with no new version")
         assert "skipping" not in lab.local.log_path(WORKER).read_text()

@@ -77,7 +77,9 @@ def _pinned() -> tuple[Path, bytes] | None:
 def test_an_old_version_is_exported_and_served_apart_from_the_fleet(
     launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    local = launch(settings=Settings(cutoff_s=3.0), engine=EngineSettings("standin"))
+    local = launch(
+        settings=Settings(cutoff_s=3.0), engine=EngineSettings("standin", allow_attach=True)
+    )
     monkeypatch.chdir(local.dir)
     trainer = train(local, size_bytes=1_000_000)
     old, bits = trainer.publish(2), trainer.synth.data.tobytes()

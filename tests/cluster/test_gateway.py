@@ -13,7 +13,7 @@ import openai
 import pytest
 
 import weightrelay
-from tests.cluster.kit import Trainer, flip_byte, http, openai_options
+from tests.cluster.kit import Trainer, flip_byte, http, newest_buffer, openai_options
 from tests.faults.engine import FRAIL, FRAIL_MAPPING, ROUTED
 from tests.faults.reference import text_of
 from tests.waiting import wait_until
@@ -97,8 +97,7 @@ class Lab:
         return version
 
     def rot(self) -> None:
-        with weightrelay.attach(self.local.config_path, WORKER).pin() as weights:
-            path = weights._path
+        path = newest_buffer(self.local, WORKER)
         flip_byte(path, path.stat().st_size - 9)
 
 
@@ -116,7 +115,7 @@ def running(
 
 
 def test_the_api_is_openais_with_tags(tmp_path_factory: pytest.TempPathFactory) -> None:
-    with running(tmp_path_factory, EngineSettings("standin", wait_s=3)) as lab:
+    with running(tmp_path_factory, EngineSettings("standin", wait_s=3, allow_attach=True)) as lab:
         for check in (
             _completions,
             _chat,
@@ -528,7 +527,7 @@ def test_an_engine_serves_on_past_versions_that_it_knows_it_cannot_load(
 def test_an_unfit_version_that_comes_during_a_drain_does_not_displace_a_fit_one(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(FRAIL), drain_s=60) as lab:
+    with running(tmp_path_factory, EngineSettings(FRAIL, allow_attach=True), drain_s=60) as lab:
         (lab.folder / "unfit-3").touch()
         with lab.ask(stream=True, **ENDLESS):
             for _ in range(2):
@@ -557,7 +556,7 @@ def test_an_engine_that_knows_no_adapters_never_serves_a_bare_base(
 def test_a_version_that_the_engine_may_yet_skip_is_given_to_no_reader(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(FRAIL)) as lab:
+    with running(tmp_path_factory, EngineSettings(FRAIL, allow_attach=True)) as lab:
         (lab.folder / "unfit-2").touch()
         with lab.fault("hang-check-2"):
             lab.build()
@@ -573,7 +572,7 @@ def test_a_version_that_the_engine_may_yet_skip_is_given_to_no_reader(
 def test_the_engine_serves_nothing_older_than_a_reader_has_had(
     tmp_path_factory: pytest.TempPathFactory, is_fit: bool
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(FRAIL, wait_s=60)) as lab:
+    with running(tmp_path_factory, EngineSettings(FRAIL, wait_s=60, allow_attach=True)) as lab:
         if not is_fit:
             (lab.folder / "unfit-3").touch()
         with lab.fault("hang-check-3"):
@@ -594,7 +593,7 @@ def test_the_engine_serves_nothing_older_than_a_reader_has_had(
 def test_a_skipped_version_is_given_to_no_reader_while_an_older_one_loads(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(FRAIL), drain_s=60) as lab:
+    with running(tmp_path_factory, EngineSettings(FRAIL, allow_attach=True), drain_s=60) as lab:
         (lab.folder / "unfit-3").touch()
         with lab.fault("hang-load"):
             with lab.ask(stream=True, **ENDLESS):
@@ -610,7 +609,9 @@ def test_a_skipped_version_is_given_to_no_reader_while_an_older_one_loads(
 def test_a_long_load_keeps_its_buffer_and_then_skips_versions(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(FRAIL, wait_s=60), drain_s=2) as lab:
+    with running(
+        tmp_path_factory, EngineSettings(FRAIL, wait_s=60, allow_attach=True), drain_s=2
+    ) as lab:
         with lab.fault("hang-load"):
             lab.publish()
             lab.wait_for_engine("loading", 2)
@@ -627,11 +628,13 @@ def test_a_long_load_keeps_its_buffer_and_then_skips_versions(
         assert lab.assert_sound([lab.ask()]) == head
 
 
-@pytest.mark.parametrize("kind", ["standin", FRAIL])
+@pytest.mark.parametrize(
+    ("kind", "allow_attach"), [(FRAIL_MAPPING, True), (FRAIL, True), (FRAIL, False)]
+)
 def test_rot_in_the_engines_buffer_voids_its_rollouts_and_is_repaired(
-    tmp_path_factory: pytest.TempPathFactory, kind: str
+    tmp_path_factory: pytest.TempPathFactory, kind: str, allow_attach: bool
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(kind)) as lab:
+    with running(tmp_path_factory, EngineSettings(kind, allow_attach=allow_attach)) as lab:
         stream = lab.ask(stream=True, **ENDLESS)
         lab.rot()
         with pytest.raises(openai.APIError, match="damaged"):
@@ -658,7 +661,7 @@ def test_rot_that_is_found_during_a_load_is_repaired(
 def test_rot_is_repaired_although_an_older_version_waits_for_the_engine(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:
-    with running(tmp_path_factory, EngineSettings(FRAIL), drain_s=60) as lab:
+    with running(tmp_path_factory, EngineSettings(FRAIL, allow_attach=True), drain_s=60) as lab:
         with lab.fault("hang-check-3"), lab.ask(stream=True, **ENDLESS):
             for _ in range(2):
                 lab.build()

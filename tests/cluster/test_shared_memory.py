@@ -108,7 +108,8 @@ def start(tmpfs: Callable[[int], Path], launch: Launch) -> Iterator[Callable[...
                 cutoff_s=3.0, drain_s=2.0, shm_dir=str(tmpfs(2 * BUFFER_BYTES)), **more
             )
             local = launch(
-                settings=settings, engine=EngineSettings(kind=engine) if engine else None
+                settings=settings,
+                engine=EngineSettings(engine, allow_attach=True) if engine else None,
             )
             return Host(local, stack.enter_context(weightrelay.Publisher(local.config_path)))
 

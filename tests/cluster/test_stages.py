@@ -19,6 +19,7 @@ from tests.cluster.kit import (
     flip_byte,
     http,
     joined,
+    newest_buffer,
     send,
 )
 from tests.conftest import Launch
@@ -34,8 +35,15 @@ SETTINGS = Settings(cutoff_s=3.0, drain_s=1.0, scrub_pause_s=0.5)
 
 
 class Lab:
-    def __init__(self, launch: Launch, kind: str, settings: Settings = SETTINGS) -> None:
-        engine = EngineSettings(kind)
+    def __init__(
+        self,
+        launch: Launch,
+        kind: str,
+        settings: Settings = SETTINGS,
+        *,
+        allow_attach: bool = False,
+    ) -> None:
+        engine = EngineSettings(kind, allow_attach=allow_attach)
         self.local: LocalCluster = launch(settings=settings, engine=engine, hosts_per_replica=3)
         self.trainer = Trainer(self.local, size_bytes=1_000_000)
 
@@ -190,7 +198,7 @@ def test_a_later_host_that_is_stopped_waits_for_the_rollouts(launch: Launch) -> 
 
 
 def test_no_request_goes_back_after_a_pin_on_a_later_host(launch: Launch) -> None:
-    lab = Lab(launch, FRAIL, Settings(cutoff_s=6.0, drain_s=6.0))
+    lab = Lab(launch, FRAIL, Settings(cutoff_s=6.0, drain_s=6.0), allow_attach=True)
     with lab.trainer.publisher, ThreadPoolExecutor() as pool:
         lab.advance()
         for _ in range(20):  # A drain admits only what it knows to be short.
@@ -205,7 +213,7 @@ def test_no_request_goes_back_after_a_pin_on_a_later_host(launch: Launch) -> Non
 
 
 def test_every_host_pins_the_engine_s_version_during_a_skip(launch: Launch) -> None:
-    lab = Lab(launch, FRAIL, Settings(cutoff_s=9.0))
+    lab = Lab(launch, FRAIL, Settings(cutoff_s=9.0), allow_attach=True)
     with lab.trainer.publisher, lab.fault(FIRST, "unfit-2"):
         lab.advance()
         lab.trainer.publish()
@@ -222,8 +230,7 @@ def test_damage_on_a_later_host_has_every_stage_loaded_again(launch: Launch) -> 
     lab = Lab(launch, "standin")
     with lab.trainer.publisher:
         lab.advance()
-        with weightrelay.attach(lab.local.config_path, LAST).pin() as weights:
-            path = weights._path
+        path = newest_buffer(lab.local, LAST)
         flip_byte(path, path.stat().st_size - 9)
         log = lab.local.log_path(FIRST)
         wait_until(lambda: log.read_text().count("the engine has version 1") > 1, "a second load")

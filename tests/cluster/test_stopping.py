@@ -41,7 +41,9 @@ def tokens_and_end(reply: Any) -> tuple[list[int], bool]:
     return reply["tokens"], reply["finished"]
 
 
-@pytest.mark.parametrize("engine", [None, EngineSettings(kind="standin")], ids=["bare", "engine"])
+@pytest.mark.parametrize(
+    "engine", [None, EngineSettings("standin", allow_attach=True)], ids=["bare", "engine"]
+)
 def test_a_worker_lets_rollouts_finish_and_tags_those_that_outlast_the_deadline(
     launch: Launch, train: Train, engine: EngineSettings | None
 ) -> None:

@@ -82,7 +82,7 @@ class TestTheUsersServer:
     def test_each_version_is_exact_also_through_kept_mappings(self, lab: Lab) -> None:
         for _ in range(4):
             lab.assert_serves(lab.publish())
-        assert len(kit.mapped_buffers(lab.server.processes()["rank"])) == 2
+        assert len(kit.mapped_buffers(lab.server.processes()["rank"])) == 1
 
     @pytest.mark.parametrize("how", ["stop", "kill"])
     def test_it_outlives_its_worker_and_lets_go_of_the_buffers(self, lab: Lab, how: str) -> None:

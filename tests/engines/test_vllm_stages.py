@@ -10,6 +10,7 @@ import torch
 from safetensors.torch import load_file
 
 import weightrelay
+from tests.cluster.kit import newest_buffer
 from tests.conftest import Launch
 from tests.engines import models, vllm_stages
 from tests.engines import vllm_kit as kit
@@ -79,8 +80,7 @@ class TestLikeAFreshServer:
                 assert_swaps(tensors[folder], folder)
             ranks = [vllm_stages.rank_of(local, host) for host in (FIRST, SECOND)]
             for host, layers in (FIRST, {None, 0, 1}), (SECOND, {None, 2}):
-                with weightrelay.attach(local.config_path, host).pin() as weights:
-                    assert set(map(layer_of, weights.tensors)) == layers
+                assert set(map(layer_of, load_file(newest_buffer(local, host)))) == layers
 
             # With a head of its own in the version, the second host has no embedding.
             assert_swaps(tensors[two] | {"lm_head.weight": tensors[two][EMBEDDING].clone()}, two)

@@ -21,6 +21,7 @@ from tests.faults.calls import QUANTIZE_VARIABLE
 from tests.faults.campaign import Order, Outcome
 from tests.faults.history import now
 from tests.faults.machines import (
+    ATTACH_VARIABLE,
     BUCKET_VARIABLE,
     GATEWAY_VARIABLE,
     LASTING_VARIABLE,
@@ -48,6 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--crowds", action="store_true", help="give every cluster one region of 14 workers")
     add("--gateway", action="store_true", help="give every worker an engine, and fail that too")
     add("--lasting", action="store_true", help="as --gateway, with servers that outlive workers")
+    add("--attach", action="store_true", help="as --gateway, with readers and so two buffers")
     add("--bucket", action="store_true", help="keep versions in an S3 server, and fail that too")
     add(
         "--replicas",
@@ -61,7 +63,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--output", type=Path, default=Path("results/faults.json"))
     add("--keep", action="store_true", help="keep logs and histories even without a violation")
     options = parser.parse_args()
-    options.gateway |= options.lasting
+    options.gateway |= options.lasting or options.attach
     if options.replicas:
         if options.crowds or options.gateway:
             parser.error("--replicas goes with neither --crowds nor --gateway")
@@ -149,6 +151,8 @@ def main() -> int:
     options, began_s = parse_arguments(), time.monotonic()
     if options.gateway:
         os.environ[GATEWAY_VARIABLE] = "yes"
+    if options.attach:
+        os.environ[ATTACH_VARIABLE] = "yes"
     if options.lasting:
         os.environ[LASTING_VARIABLE] = "yes"
     if options.bucket:
@@ -171,6 +175,7 @@ def main() -> int:
         f"python -m tests.faults --seed {options.seed} --faults {faults} --jobs {options.jobs}"
         + " --crowds" * options.crowds
         + " --gateway" * options.gateway
+        + " --attach" * options.attach
         + " --lasting" * options.lasting
         + " --bucket" * options.bucket
         + " --replicas" * options.replicas

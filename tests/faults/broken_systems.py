@@ -237,8 +237,8 @@ BROKEN = {
             Patch("worker/building/pre_applier.py", "await self._follow_first_version()", "pass"),
             Patch(
                 "worker/building/pre_applier.py",
-                "await self._passes.apply(join_slices(slices), base, standby)\n",
-                "await self._passes.apply(join_slices(slices), base, standby);"
+                "await self._apply(join_slices(slices), base, standby)\n",
+                "await self._apply(join_slices(slices), base, standby);"
                 " made = await self._swarm.manifest(slices[0].name.attempt);"
                 " from weightrelay.storage.chain import find_route;"
                 " route = await find_route(self._swarm, base.manifest, made);"

@@ -20,6 +20,7 @@ from tests.faults.history import Published, Publishing, now
 from tests.faults.injectors.disks import back_up
 from tests.faults.injectors.processes import killed
 from tests.faults.kinds import DISKS
+from tests.faults.machines import provided
 from tests.faults.rig import (
     FLEET,
     IS_CROWD,
@@ -119,6 +120,8 @@ class Campaign:
             workers += ["--replica", *hosts]
         rate = ("--rate", _ROLLOUTS_PER_WORKER_PER_S)
         load = self._rig.start_client("load", *options, *rate, lasting=True)
+        if "one buffer" in provided():
+            return [load]
         return [load, self._rig.start_client("reader", *options, *workers, lasting=True)]
 
     def _strike(self, episode: Episode, standing: Damage) -> list[Strike]:

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 from weightrelay.errors import BadWeights, Unavailable
 from weightrelay.weights.folder import write_files
+from weightrelay.worker.copying_standin import CopyingStandin
 from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.passing import Call, Kind
 from weightrelay.worker.standin_engine import StandinEngine
@@ -17,11 +18,11 @@ FRAIL_MAPPING = "tests.faults.engine:FrailMappingEngine"
 OPENING = "tests.faults.engine:OpeningEngine"
 
 
-class FrailEngine(StandinEngine):
+class FrailEngine(CopyingStandin):
     """`fail-load` and `hang-load` do so half way. `restart` makes it forget its weights, once, and
     `freeze` stops its answers. `unfit-N` makes version N one that it knows it can't load. It says
     what it does in `loading` and `running`. `hang-check-N` keeps it from telling. With
-    `stall` it says that it is stalled."""
+    `stall` it says that it is stalled. It trusts a patch, so that a wrong one shows."""
 
     maps_buffer = takes_adapters = False
 
@@ -48,6 +49,9 @@ class FrailEngine(StandinEngine):
         await self._while("hang-load")
         await self._while("freeze")
         await super().load(replace(load, data=memoryview(first_half + load.data[half:])))
+
+    def _is_exact(self, load: Load) -> bool:
+        return True
 
     async def holds(self, token: str) -> bool:
         await self._suffer()
@@ -80,7 +84,7 @@ class FrailEngine(StandinEngine):
         await self._while("freeze")
         if (self._folder / "restart").exists():
             (self._folder / "restart").unlink()
-            self._load = None
+            self._load = self._hash = None
 
     async def _while(self, name: str) -> None:
         while (self._folder / name).exists():

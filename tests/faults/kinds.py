@@ -5,7 +5,7 @@ from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 from random import Random
-from typing import Literal
+from typing import Literal, get_args
 
 from tests.faults import holds, liar
 from tests.faults.damage import Damage, Names
@@ -16,6 +16,7 @@ from tests.faults.injectors import (
     engines,
     network,
     operators,
+    patches,
     peers,
     processes,
     streams,
@@ -107,6 +108,17 @@ def engine_fault(how: str, rng: Random) -> Fault:
     worker = _one(rng, "worker")
     inject = partial(engines.engine_failing, worker=worker, how=how)
     return Fault([worker], Damage(starved=Names([worker])), inject)
+
+
+def in_mid_patch(how: patches.How, rng: Random) -> Fault:
+    worker, seed = _one(rng, "worker"), rng.getrandbits(32)
+    inject = partial(patches.struck_in_mid_patch, worker=worker, how=how, seed=seed)
+    damage = {
+        "kill": all_killed([worker]).damage,
+        "freeze": all_frozen([worker]).damage,
+        "rot": Damage(rotted=Names([worker])),
+    }
+    return Fault([worker], damage[how], inject)
 
 
 def _lost(names: Iterable[str]) -> Damage:
@@ -379,7 +391,7 @@ KINDS: dict[str, Kind] = {
     "trainer_rolls_back": Kind(lambda _: of_trainer(processes.rolled_back, down=False), alone=True),
     "burst_of_publishes": Kind(lambda _: of_trainer(processes.burst, down=False), alone=True),
     "worker_paused_past_retention": Kind(paused_past_retention, alone=True),
-    "reader_killed_with_pin": Kind(reader_killed),
+    "reader_killed_with_pin": Kind(reader_killed, "two buffers"),
     "log_lost": Kind(partial(log_lost, False), alone=True),
     "log_rolled_back": Kind(partial(log_lost, True), alone=True),
     "kill_trainer_in_mid_stream": Kind(partial(in_mid_stream, True), moment="any"),
@@ -407,6 +419,10 @@ KINDS: dict[str, Kind] = {
     **{
         f"engine_{how.replace('-', '_')}": Kind(partial(engine_fault, how), "gateway")
         for how in ("restart", "freeze", "fail-load", "hang-load")
+    },
+    **{
+        f"{how}_in_mid_patch": Kind(partial(in_mid_patch, how), "one buffer", "any", alone=True)
+        for how in get_args(patches.How)
     },
     "kill_bucket": Kind(lambda _: all_killed([BUCKET]), "bucket"),
     "freeze_bucket": Kind(lambda _: all_frozen([BUCKET]), "bucket"),

@@ -12,9 +12,10 @@ from typing import Literal
 from weightrelay.local.namespaces import can_make_namespaces
 from weightrelay.local.network import Host, LinkBytes, Network, Placement
 
-Need = Literal["root", "libfaketime", "gateway", "bucket"]
+Need = Literal["root", "libfaketime", "gateway", "bucket", "two buffers", "one buffer"]
 
 GATEWAY_VARIABLE = "FAULTS_GATEWAY"
+ATTACH_VARIABLE = "FAULTS_ATTACH"
 LASTING_VARIABLE = "FAULTS_LASTING"
 BUCKET_VARIABLE = "FAULTS_BUCKET"
 REPLICAS_VARIABLE = "FAULTS_REPLICAS"
@@ -26,6 +27,8 @@ PRIVATE_MOUNTS = ("unshare", "--mount", "--propagation=private")
 def provided() -> frozenset[Need]:
     found: dict[Need, object] = {"root": _may_mount_and_filter(), "libfaketime": _libfaketime()}
     found["gateway"] = os.environ.get(GATEWAY_VARIABLE)
+    found["one buffer"] = found["gateway"] and not os.environ.get(ATTACH_VARIABLE)
+    found["two buffers"] = not found["one buffer"]
     found["bucket"] = os.environ.get(BUCKET_VARIABLE)
     return frozenset(need for need, there in found.items() if there)
 

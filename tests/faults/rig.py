@@ -12,12 +12,15 @@ from functools import partial
 from itertools import count
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tests.faults import history, split
 from tests.faults.damage import Damage, Fleet, excuses
 from tests.faults.engine import FRAIL
 from tests.faults.history import Opened, Published, Publishing, now
 from tests.faults.lasting_server import LASTING
 from tests.faults.machines import (
+    ATTACH_VARIABLE,
     LASTING_VARIABLE,
     REPLICAS_VARIABLE,
     OwnClocks,
@@ -52,7 +55,10 @@ SETTINGS = Settings(
     send_keyframe_every=30,
     scrub_pause_s=1.0,
 )
-ENGINE = EngineSettings(FRAIL, load_timeout_s=4.0)  # with --gateway
+# With --gateway.
+ENGINE = EngineSettings(
+    FRAIL, load_timeout_s=4.0, allow_attach=bool(os.environ.get(ATTACH_VARIABLE))
+)
 TRAINER_PAUSE_S = 1.5
 LONG_ROLLOUT_S = 5.0
 PATIENCE_S = 90.0  # the longest that the guarantees allow for anything
@@ -129,7 +135,7 @@ class Rig:
         self.clocks = OwnClocks(self.network or Loopback(), folder / "clocks")
         engine = ENGINE if "gateway" in provided() else None
         if os.environ.get(LASTING_VARIABLE):
-            engine = EngineSettings(LASTING, load_timeout_s=ENGINE.load_timeout_s)
+            engine = replace(ENGINE, kind=LASTING)
         self.local = (SplitCluster if IS_SPLIT else EditedCluster)(
             folder,
             REGIONS,

@@ -15,7 +15,7 @@ from tests.simulation.runs import run
 _ROOT = Path(__file__).parents[2]
 _MOST_SCHEDULES = {"protocol": 20_000, "roles": 600, "service": 200, "ambush": 200}
 _MOST_SCHEDULES |= {"crowd": 200, "peer": 200, "hostile": 100, "amnesia": 100, "resumes": 100}
-_MOST_SCHEDULES |= {"replicas": 400, "stages": 200}
+_MOST_SCHEDULES |= {"replicas": 400, "stages": 200, "patches": 300}
 
 
 class Mutation(NamedTuple):
@@ -171,6 +171,10 @@ MUTATIONS = [Mutation(*fields) for fields in [
      " and target in self._heads and ", " and "),
     ("a staged version is not read again after a wait", "replicas", "worker/building/builder.py",
      "if not replica.may_swap():\n                return False", "return replica.may_swap()"),
+    ("a patch is offered after a failed load", "patches", "worker/serving/patching.py",
+     "proof.base.hash == self._held_hash else", "True else"),
+    ("a patched buffer is not read back", "patches", "worker/patches.py",
+     "hashes * is_right[:, None]", "hashes"),
     ("a frozen host is noticed late", "stages", "worker/replica.py",
      "SILENCE_S = 5.0", "SILENCE_S = 7.0"),
 ]]

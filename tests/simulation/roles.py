@@ -329,13 +329,16 @@ class RealFleet(Fleet):
             await relay.run()
         else:
             cluster.shm_dir(name).mkdir(parents=True, exist_ok=True)
-            worker = Worker(cluster, self._worker_node(name), client)
+            worker = self._make_worker(cluster, self._worker_node(name), client)
             if checkpoint := self.checkpoint_for(name):
                 worker.start_from(checkpoint)
             servers[name] = self._starvable(self._forwarding(serve(worker)))
             if self.keeps_buffers:
                 await worker.take_up_leftovers()
             await self._work(name, worker)
+
+    def _make_worker(self, cluster: Cluster, node: WorkerNode, client: Client) -> Worker:
+        return Worker(cluster, node, client)
 
     def checkpoint_for(self, worker: str) -> Path | None:
         """What its `--from` names."""
@@ -555,7 +558,7 @@ class RealFleet(Fleet):
             buffer, manifest = buffers.active, buffers.manifest
             assert buffer and manifest
             self._rotten.discard(buffer)
-            self.ledger.activated(name, manifest, _tensors(buffer))
+            self.ledger.activated(name, manifest, tensors_of(buffer))
             is_timed = buffer.scrubbed_at_s <= pass_began_s
             self.world.require(is_timed, f"2: {name} times its scrub from later than its hashing")
 
@@ -586,7 +589,7 @@ class RealFleet(Fleet):
 
     def _read_pinned(self, name: str, pin: Pin) -> None:
         if not (pin.revoked.is_set() or pin.buffer in self._rotten):
-            self.ledger.check_bits(name, pin.version, _tensors(pin.buffer))
+            self.ledger.check_bits(name, pin.version, tensors_of(pin.buffer))
 
     # What schedules and the ledger ask.
 
@@ -649,5 +652,5 @@ class RealFleet(Fleet):
                     self._rotten.add(buffer)
 
 
-def _tensors(buffer: Buffer) -> dict[str, bytes]:
+def tensors_of(buffer: Buffer) -> dict[str, bytes]:
     return {chunk.tensor.name: bytes(buffer.data[chunk.in_data]) for chunk in buffer.layout.chunks}

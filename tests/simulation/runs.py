@@ -15,6 +15,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from tests.simulation.crowd import FALSE_ADVICE, PEER_LIES, SYBIL, Crowd, CrowdSchedule, worst_lag_s
+from tests.simulation.engines import Engines, EnginesSchedule, SplitEngines
 from tests.simulation.fleet import STORES, Shape
 from tests.simulation.keeping import Keeping
 from tests.simulation.quantizing import Quantizing
@@ -205,6 +206,32 @@ def _stages(world: World, shape: Shape) -> Counter[str]:
     return fleet.ledger.counts
 
 
+def _patches(world: World, shape: Shape) -> Counter[str]:
+    """A storm among workers with engines, which in half of the runs span replicas."""
+    kind, shape = _with_engines(world, shape)
+    with kind.running(world, shape) as fleet:
+        EnginesSchedule(fleet).storm()
+    return fleet.ledger.counts
+
+
+def _loads(world: World, shape: Shape) -> Counter[str]:
+    """With no trouble, engines have each version in time, and nobody is refused."""
+    kind, shape = _with_engines(world, replace(shape, lease_s=15.0))
+    with kind.running(world, shape) as fleet:
+        schedule = Schedule(fleet)
+        schedule.settle()
+        fleet.refusals.clear()
+        schedule.expect_service(fleet.workers)
+    for worker, refusal in fleet.refusals.items():
+        world.require(False, f"5: with no trouble, {worker} refused {refusal}")
+    return fleet.ledger.counts
+
+
+def _with_engines(world: World, shape: Shape) -> tuple[type[Engines], Shape]:
+    is_split = world.rng.random() < 0.5
+    return (SplitEngines, _in_replicas(world, shape)) if is_split else (Engines, shape)
+
+
 TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "protocol": _protocol,
     "roles": _roles,
@@ -219,6 +246,8 @@ TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "hostile": hostile,
     "replicas": _replicas,
     "stages": _stages,
+    "patches": _patches,
+    "loads": _loads,
 }
 
 

@@ -22,6 +22,7 @@ from weightrelay.worker.engine import Json, Load, Request
 from weightrelay.worker.serving.gateway import Gateway
 from weightrelay.worker.serving.loader import _DUE_S, Loader
 from weightrelay.worker.serving.replies import Whole
+from weightrelay.worker.single_buffer import SingleBuffer
 from weightrelay.worker.timeline import Timeline
 
 _LAYOUT = Layout([Tensor("w", DTYPES["U8"], (8,))])
@@ -30,6 +31,9 @@ _SETTINGS = Settings()
 
 class _Worker:
     """It is its own engine, builder and watcher of the head."""
+
+    buffers_kind = Buffers
+    read = Mock(lease_s=_SETTINGS.lease_s)
 
     def __init__(self, folder: Path, load_s: float, build_s: float, maps_buffer: bool) -> None:
         self.world, self.timeline = World(seed=1), Timeline()
@@ -41,7 +45,7 @@ class _Worker:
         self.built_s: dict[int, float] = {}
         self.served_s: dict[int, float] = {}
         self.cut_s: dict[int, float] = {}
-        self._buffers = Buffers(folder, _SETTINGS)
+        self._buffers = self.buffers_kind(folder, _SETTINGS)
         alone = Mock(hosts=[Mock()], lack=lambda: None, until_lost=lambda _: asyncio.Future())
         admission = Mock(replica=alone, confirm=AsyncMock(), newest_pinned=0, is_closed=False)
         me, settings = cast(Any, self), EngineSettings("unused")
@@ -62,8 +66,10 @@ class _Worker:
         asyncio._set_running_loop(None)
         loop.close()
         assert world.violation is None
+        # With one buffer, a load may hold up the next build, and that wait counts as draining.
+        replaced_s = self.published_s if self._buffers.is_single else self.built_s
         for version, cut_s in self.cut_s.items():
-            assert cut_s >= _first_from(self.built_s, version + 1) + _SETTINGS.drain_s - 0.01
+            assert cut_s >= _first_from(replaced_s, version + 1) + _SETTINGS.drain_s - 0.01
         later = list(self.published_s.items())[1:]
         return max(_first_from(self.served_s, version) - at_s for version, at_s in later)
 
@@ -83,7 +89,10 @@ class _Worker:
     async def _build(self) -> None:
         buffers = self._buffers
         while await buffers.changes.until(lambda: self.version > buffers.version):
+            began_s = self.world.now_s
             await buffers.drain_standby()
+            if self.world.now_s > began_s:
+                self.timeline.mark(self.version, "drain")
             await buffers.claim_standby(_LAYOUT)
             version = self.version
             await asyncio.sleep(
@@ -105,6 +114,10 @@ class _Worker:
                     self.cut_s[turn.load.version] = self.world.now_s
             except Stale:
                 await asyncio.sleep(1)
+
+
+class _SingleWorker(_Worker):
+    buffers_kind = SingleBuffer
 
 
 class _BusyWorker(_Worker):
@@ -165,6 +178,18 @@ def test_the_30_seconds_hold_with_slow_builds_and_a_quick_trainer(
     tmp_path: Path, load_s: float, build_s: float, maps_buffer: bool
 ) -> None:
     worker = _Worker(tmp_path, load_s, build_s, maps_buffer)
+    if (waited_s := worker.longest_wait_s(_random_publishes_s())) > 30:
+        raise TimeoutError(f"a version waited {waited_s:.0f} s")
+
+
+_T23 = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T23: a load holds the buffer")
+
+
+@pytest.mark.parametrize(
+    ("load_s", "build_s"), [(0.25, 11), (9, 3), pytest.param(13, 1, marks=_T23)]
+)
+def test_the_30_seconds_hold_with_one_buffer(tmp_path: Path, load_s: float, build_s: float) -> None:
+    worker = _SingleWorker(tmp_path, load_s, build_s, maps_buffer=False)
     if (waited_s := worker.longest_wait_s(_random_publishes_s())) > 30:
         raise TimeoutError(f"a version waited {waited_s:.0f} s")
 

@@ -27,29 +27,40 @@ def cluster_with(engine: EngineSettings | None = None, shm_dir: str = "/dev/shm"
 
 
 @pytest.mark.parametrize(
-    ("shm_bytes", "limit_bytes", "is_in_memory", "is_fit"),
+    ("shm_bytes", "limit_bytes", "is_in_memory", "is_fit", "is_single"),
     [
-        (2 * BUFFER_BYTES, 121 * MB, True, True),
-        (2 * BUFFER_BYTES - 1, 121 * MB, True, False),
-        (2 * BUFFER_BYTES, 120 * MB, True, False),
-        (2 * BUFFER_BYTES, 120 * MB, False, True),
-        (0, 121 * MB, True, True),  # a tmpfs without a limit
+        (2 * BUFFER_BYTES, 121 * MB, True, True, False),
+        (2 * BUFFER_BYTES - 1, 121 * MB, True, False, False),
+        (2 * BUFFER_BYTES, 120 * MB, True, False, False),
+        (2 * BUFFER_BYTES, 120 * MB, False, True, False),
+        (0, 121 * MB, True, True, False),  # a tmpfs without a limit
+        (int(1.121 * BUFFER_BYTES), 112 * MB, True, True, True),
+        (int(1.119 * BUFFER_BYTES), 112 * MB, True, False, True),
+        (int(1.121 * BUFFER_BYTES), 111 * MB, True, False, True),
     ],
 )
 def test_both_give_the_same_verdict(
-    tmp_path: Path, shm_bytes: int, limit_bytes: int, is_in_memory: bool, is_fit: bool
+    tmp_path: Path,
+    shm_bytes: int,
+    limit_bytes: int,
+    is_in_memory: bool,
+    is_fit: bool,
+    is_single: bool,
 ) -> None:
-    cluster, limits = cluster_with(shm_dir=str(tmp_path)), [MemoryLimit(limit_bytes, 0)]
+    engine = EngineSettings("standin", allow_attach=not is_single)
+    cluster, limits = cluster_with(engine, str(tmp_path)), [MemoryLimit(limit_bytes, 0)]
     with (
         patch("shutil.disk_usage", return_value=Mock(total=shm_bytes, free=shm_bytes)),
         patch("weightrelay.worker.room.is_in_memory", return_value=is_in_memory),
         patch("weightrelay.worker.room.memory_limits", return_value=limits),
         patch("weightrelay.doctor.host.memory_limits", return_value=limits),
     ):
-        memory = check_memory(Role.WORKER, BUFFER_BYTES, cluster.shm_dir("w"))
+        memory = check_memory(Role.WORKER, BUFFER_BYTES, cluster.shm_dir("w"), is_single=is_single)
         shared = check_shared_memory(cluster, "w", BUFFER_BYTES)
         try:
-            asyncio.run(Room(tmp_path, 0).wait_for(LAYOUT, 0, has_version=False))
+            asyncio.run(
+                Room(tmp_path, 0, is_single=is_single).wait_for(LAYOUT, 0, has_version=False)
+            )
             has_room = True
         except BadConfig:
             has_room = False
@@ -58,7 +69,7 @@ def test_both_give_the_same_verdict(
 
 @pytest.mark.parametrize(
     ("shm_mb", "options", "verdict"),
-    [(64, {}, "warn"), (430, {}, "warn"), (440, {}, "ok"), (64, {"url": "http://a"}, "ok")],
+    [(64, {}, "warn"), (425, {}, "warn"), (435, {}, "ok"), (64, {"url": "http://a"}, "ok")],
 )
 def test_a_vllm_that_the_worker_starts_needs_room_beside_the_buffers(
     shm_mb: int, options: Any, verdict: str

@@ -53,8 +53,8 @@ spec:
             - {name: WEIGHTRELAY_ADDRESS, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
           ports: [{containerPort: 7402}]
           resources:  # The buffers count as its memory, and not as vLLM's.
-            requests: {cpu: "16", memory: 280Gi}
-            limits: {memory: 280Gi}
+            requests: {cpu: "16", memory: 160Gi}
+            limits: {memory: 160Gi}
           lifecycle:  # The Service stops sending rollouts before the worker refuses them.
             preStop: {sleep: {seconds: 5}}
           startupProbe:
@@ -125,8 +125,8 @@ spec:
         - {name: keys, secret: {secretName: worker, defaultMode: 288}}  # 0440
         - {name: vllm-key, secret: {secretName: vllm, defaultMode: 288}}
         - {name: models, persistentVolumeClaim: {claimName: models, readOnly: true}}
-        # Twice 140 GB, and what vLLM's ranks share among themselves.
-        - {name: buffers, emptyDir: {medium: Memory, sizeLimit: 286Gi}}
+        # A buffer and a patch for 140 GB, and what vLLM's ranks share among themselves.
+        - {name: buffers, emptyDir: {medium: Memory, sizeLimit: 166Gi}}
         - {name: scratch, emptyDir: {}}
         - {name: vllm-scratch, emptyDir: {}}
   volumeClaimTemplates:  # The self-check's verdict must outlast the pod.

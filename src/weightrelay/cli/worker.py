@@ -57,7 +57,7 @@ EngineOptions = Annotated[
 
 _KINDS = {
     "sglang": "weightrelay.engines.sglang.engine:SglangEngine",
-    "standin": "weightrelay.worker.standin_engine:StandinEngine",
+    "standin": "weightrelay.worker.copying_standin:CopyingStandin",
     "transformers": "weightrelay.engines.transformers.engine:TransformersEngine",
     "vllm": "weightrelay.engines.vllm.kinds:make_engine",
 }

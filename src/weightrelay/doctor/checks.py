@@ -16,7 +16,7 @@ from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import SIGNERS, Keyring, Role
 from weightrelay.weights.parts import WHOLE, Selection
-from weightrelay.worker.room import footprint_bytes
+from weightrelay.worker.room import footprint_bytes, has_single_buffer
 
 _DELTA_SHARE = 0.011  # of the model, with 3% of its elements changed
 _HEAD_TIMEOUT_S = 20.0
@@ -115,7 +115,8 @@ class Doctor:
         role, node, size_bytes = self._role, self._node, self._model.size_bytes
         if isinstance(node, WorkerNode):
             buffer_bytes = self._model.buffer_bytes
-            yield host.check_memory(role, buffer_bytes, self._cluster.shm_dir(node.name))
+            folder, is_single = self._cluster.shm_dir(node.name), has_single_buffer(self._cluster)
+            yield host.check_memory(role, buffer_bytes, folder, is_single=is_single)
             yield host.check_shared_memory(self._cluster, node.name, buffer_bytes)
         else:
             yield host.check_memory(role, size_bytes, None)

@@ -24,11 +24,13 @@ _LEAST_OPEN_FILES = 4096  # A relay has a few connections for each of its region
 _TCP_BUFFER_BYTES = 128 << 20
 
 
-def check_memory(role: Role, size_bytes: int, buffers: Path | None) -> Finding:
+def check_memory(
+    role: Role, size_bytes: int, buffers: Path | None, *, is_single: bool = False
+) -> Finding:
     """`buffers` is a worker's folder. What it holds already would be freed by a new start."""
     need_bytes, held_bytes = _LARGEST_PROCESS_BYTES, 0
     if buffers:
-        need_bytes = room.least_memory_bytes(_nearest(buffers), size_bytes)
+        need_bytes = room.least_memory_bytes(_nearest(buffers), size_bytes, is_single=is_single)
         held_bytes = bytes_under(buffers)
     elif role is Role.TRAINER:  # The publisher keeps the last version.
         need_bytes += int((1 + PAGE_TABLE_SHARE) * size_bytes)
@@ -51,11 +53,11 @@ def check_shared_memory(cluster: Cluster, name: str, size_bytes: int) -> Finding
         return Finding("shared memory", "fail", f"someone else has made {folder}", advice)
     nearest, held_bytes = _nearest(folder), bytes_under(folder)
     free_bytes = room.space_in(nearest).free_bytes + held_bytes
+    need_bytes = room.least_shared_bytes(size_bytes, is_single=room.has_single_buffer(cluster))
     advice = (
-        f"run `mount -o remount,size={-(-2.1 * size_bytes // 2**20):.0f}m {folder.parent}`"
+        f"run `mount -o remount,size={-(-1.05 * need_bytes // 2**20):.0f}m {folder.parent}`"
         " and put that size in /etc/fstab; in a container, raise --shm-size or sizeLimit"
     )
-    need_bytes = room.least_shared_bytes(size_bytes)
     found = _room("shared memory", free_bytes, need_bytes, advice)
     if lack := room.lack_for_engine(cluster, name, nearest, max(need_bytes - held_bytes, 0)):
         if found.verdict == "fail":

@@ -104,6 +104,7 @@ class WorkerReport(NodeReport, kw_only=True):
     """`reason` is why it refuses, and what keeps it from the head."""
 
     seen_version: int = 0  # the last head that it has seen, while it has no version
+    last_load: str | None = None  # whether its engine took a patch or a full load, and why
     staging: bool = False  # It is building a version that has not been committed yet.
     lag_versions: int = 0
     lag_s: float = 0.0  # since the commit of the oldest version that it lacks

@@ -110,6 +110,7 @@ class _WorkerStatus(msgspec.Struct):
     first_host: Word | None = None
     waits_for: HostNames = ()
     keys_tag: Natural | None = None
+    last_load: str | None = None
 
 
 class Questions:

@@ -75,6 +75,7 @@ class Holding(_Record, frozen=True):
     is_cut_off: bool = False  # from the head. As the first host, it would hold all the others back.
     is_stuck: bool = False  # A build has failed, and none has succeeded since.
     engine_failures: Natural = 0  # in a row, of its own engine
+    only_copy: Entry | None = None  # in its single buffer, until it is ready to overwrite that
 
     def bitmap(self, entry: Entry, layout: Layout) -> bytes | None:
         """The tensors that it has of that version, as in `Selection.bitmap`."""
@@ -96,6 +97,7 @@ class Order(_Record, frozen=True):
     first_host: Host | None = None
     is_link_outdated: bool = False  # It has new keys, and will soon end this connection.
     engine_trouble: Text | None = None  # why its engine takes no request, though pins are granted
+    only_copy: Entry | None = None  # in its single buffer, until it begins to overwrite that
 
 
 class PinQuestion(_Record, frozen=True):
@@ -207,6 +209,31 @@ class Agreement:
         serving = self.order.serving if self.order else None
         return serving is not None and held.staged.version <= serving.version
 
+    def may_overwrite(self, held: Held) -> bool:
+        """Returns whether a host with a single buffer, which is ready, may give its version up.
+
+        The first host begins once all the others are ready, and they begin once it has. So while
+        one host can't get the next version, all keep this one for an engine that restarts. A host
+        that has declined the target will never be ready for it, and is not waited for.
+        """
+        if not self.is_first:
+            return self.order is not None and self.order.only_copy != held.active
+        return not self._unready(held)
+
+    def has_given_up(self, entry: Entry, held: Held) -> bool:
+        """Returns whether a later version than this target is to be built in its place."""
+        if self.is_first:
+            is_overtaken = self._state is not None and self._state.version > entry.version
+            return is_overtaken and self.was_declined(entry.version)
+        due = self.to_build(held)
+        return due is not None and due.version > entry.version and not self.is_served(entry)
+
+    def _unready(self, held: Held) -> list[Holding]:
+        if not (held.active and self._target and self._target.version > held.newest):
+            return []
+        keeping = (it for it in self.others.values() if it.only_copy == held.active)
+        return [it for it in keeping if it.declined != self._target.version]
+
     def make_order(self, held: Held, kept: Entry | None, lack: Wait | None) -> Order:
         target = self._target
         if not target or target.version < held.newest:  # It has only just become the first host.
@@ -225,6 +252,9 @@ class Agreement:
             return self.order.delay if self.order and held.staged else None
         if held.staged and (behind := self._behind(held)):
             return Wait.on([it.host.name for it in behind], f"building version {held.newest}")
+        if self._target and (unready := self._unready(held)):
+            names = [it.host.name for it in unready]
+            return Wait.on(names, f"building version {self._target.version}")
         return None
 
     def lack(self, held: Held) -> Wait | None:

@@ -84,6 +84,7 @@ class Condition(_Record, frozen=True):
     is_first: bool = True  # It takes its replica's requests, and restarts its engines.
     keys_tag: Natural | None = None
     seen_version: Natural = 0  # by its disk, while it has no version since its start
+    last_load: Text | None = None  # whether its engine took a patch or a full load, and why
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
@@ -91,7 +92,8 @@ class Condition(_Record, frozen=True):
         reason = "; ".join(filter(None, (refusal, status["delay"])))[:MAX_TEXT] or None
         rest = (status[it] for it in ("staging", "connected_s", "members_tag", "has_outdated_keys"))
         said = cls(name, status["version"], status["hash"], status["state"], reason, *rest)
-        said = replace(said, keys_tag=status.get("keys_tag"))
+        last_load = (status.get("last_load") or "")[:MAX_TEXT] or None
+        said = replace(said, keys_tag=status.get("keys_tag"), last_load=last_load)
         if (part := status["part"]) is None:
             return said
         said = replace(said, is_first=status["first_host"] == name)

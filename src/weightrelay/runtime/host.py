@@ -33,8 +33,6 @@ _MEMORY_NAMES = [
 _QUOTA_NAMES = [["cpu.max"], ["cpu.cfs_quota_us", "cpu.cfs_period_us"]]
 
 PAGE_TABLE_SHARE = 8 / 4096  # of whatever a process maps. A limit on memory counts that too.
-# Two buffers, the page tables of the worker and of one reader for both, and the cache of pieces.
-MODELS_IN_A_WORKER = 2 * (1 + 2 * PAGE_TABLE_SHARE) + 0.025
 
 
 class MemoryLimit(NamedTuple):

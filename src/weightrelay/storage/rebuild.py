@@ -5,9 +5,9 @@ Each chunk is visited once: the whole chain is applied to it while in cache. Man
 planned, decoded and hashed at one go, because threads queue for the GIL (journal/threads.md).
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -21,6 +21,8 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage.chain import Supply
 from weightrelay.weights.layout import Column, Layout, as_column
+
+T = TypeVar("T")
 
 _PIECES_PER_THREAD_BYTES = 24 << 20  # a span of a keyframe, and of each delta after it
 _LEAST_THREADS = 4  # Even one thread needs several spans on their way.
@@ -77,20 +79,25 @@ class Rebuilder:
         The first of `held` that has a chunk's base is used. It may be `out` itself.
         """
         indexes = as_column(chunks)
-        made = await self._follow(route, target.layout, chunks, out, held)
+
+        def decode(links: list[Places], base: Places) -> Decoded:
+            return decode_rows(links, base, out, target.layout.chunk_dtypes[indexes])
+
+        made = await self.follow(route, target.layout, chunks, held, decode)
         wrong = np.flatnonzero((made.hashes != target.hashes[indexes]).any(axis=1))
         for row in wrong.tolist():
             made.checks[row] = await self._repair(target, indexes.item(row), _row_of(out, row))
         return Made(made.checks, indexes[wrong].tolist())
 
-    async def _follow(
+    async def follow(
         self,
         route: Route,
         layout: Layout,
         chunks: range | Column,
-        out: Places,
         held: Sequence[Held],
-    ) -> Decoded:
+        decode: Callable[[list[Places], Places], T],
+    ) -> T:
+        """Fetches the chunks' codings, and calls `decode` on a thread with them and their bases."""
         starts, moves = trace(route, layout, chunks, [it.hashes for it in held])
         keys = [[(step, run) for run in step.runs_of(own)] for step, own in moves]
         wanted = [key for of_move in keys for key in of_move]
@@ -99,13 +106,12 @@ class Rebuilder:
         async def fetch(key: tuple[Step, range]) -> None:
             pieces[key] = join_slices(await fetch_slices(self._supply, *key))
 
-        def apply() -> Decoded:
+        def apply() -> T:
             links = [
                 places_in([pieces.pop(key) for key in of_move], own)
                 for (_, own), of_move in zip(moves, keys, strict=True)
             ]
-            dtypes = layout.chunk_dtypes[as_column(chunks)]
-            return decode_rows(links, _chosen(held, starts), out, dtypes)
+            return decode(links, _chosen(held, starts))
 
         # Calls that go on side by side share a piece that is wider than their chunks.
         size_bytes = sum(

@@ -9,6 +9,8 @@ from collections.abc import AsyncIterator, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import numpy as np
+
 from weightrelay.codec.tables import ByteRows
 from weightrelay.errors import NoSpace
 from weightrelay.protocol.manifest import Manifest
@@ -24,6 +26,8 @@ from weightrelay.worker.room import advice, header_of
 
 if TYPE_CHECKING:
     from weightrelay.worker.buffers import Pin
+
+_COPIED_BYTES = 32 << 20  # at a time
 
 
 class Buffer:
@@ -43,6 +47,8 @@ class Buffer:
         replaces: "Buffer | None" = None,
         spare: Path | None = None,
         pages: MappedFile | None = None,
+        *,
+        is_single: bool = False,
     ) -> None:
         """It takes over the weights' file of the buffer that it `replaces`, which has the same
         tensors, and what that file is known to hold. Otherwise that is made out of any `spare`,
@@ -50,6 +56,7 @@ class Buffer:
         self.layout = layout = selection.layout  # of the part
         self.folder: Path = replaces.folder if replaces else folder / secrets.token_hex(8)
         self.path = self.folder.with_suffix(".safetensors")
+        self._is_single = is_single
         self.header = header_of(layout)
         self.header_hash = hash_chunk(self.header)
         self.manifest: Manifest | None = None  # from its staging until it is claimed again
@@ -110,7 +117,7 @@ class Buffer:
 
     def take_pages(self, rows: slice) -> None:
         """Before they are first read or written."""
-        with as_no_space(self.folder.parent, self.layout):
+        with as_no_space(self.folder.parent, self.layout, is_single=self._is_single):
             if file := self._weights_file:
                 file.take_pages(*self._in_file(rows))
 
@@ -193,6 +200,21 @@ class Buffer:
         for move in moves:
             self._weights_file.move(*move)
 
+    def take_chunks_from(self, old: "Buffer") -> None:
+        """Copies a buffer of the same layout, and frees that one's memory as it goes."""
+        assert old._weights_file and old.layout == self.layout
+        contents, files = self.contents, self.layout.weights.chunk_count
+        hashes, checks = old.contents.hashes.copy(), old.contents.checks
+        old.contents.forget(contents.all_rows)
+        self.write_small_files(list(old.read_small_files().values()))
+        contents.note(slice(files, None), hashes[files:], checks[files:])
+        for rows in contents.share_out(slice(0, files), len(self.data) // _COPIED_BYTES):
+            start, stop = self._in_file(rows)
+            self.take_pages(rows)
+            np.asarray(self._file)[start:stop] = np.asarray(old._file)[start:stop]
+            old._weights_file.free_pages(start, stop)
+            contents.note(rows, hashes[rows], checks[rows])
+
     def write_header(self) -> None:
         self._file[: len(self.header)] = self.header
 
@@ -222,7 +244,7 @@ def _taken_bytes(path: Path) -> int:
 
 
 @contextlib.contextmanager
-def as_no_space(folder: Path, layout: Layout) -> Iterator[None]:
+def as_no_space(folder: Path, layout: Layout, *, is_single: bool) -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -230,4 +252,4 @@ def as_no_space(folder: Path, layout: Layout) -> Iterator[None]:
             raise
         # The room was there when it was checked, and pages are taken later.
         hint = "if it has that room, look for other files there"
-        raise NoSpace(f"{advice(folder, layout)}; {hint}") from None
+        raise NoSpace(f"{advice(folder, layout, is_single=is_single)}; {hint}") from None

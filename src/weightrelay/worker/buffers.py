@@ -66,6 +66,8 @@ class Pin:
 
 
 class Buffers:
+    is_single = False  # `single_buffer.py` has one buffer take both roles.
+
     def __init__(self, folder: Path, settings: Settings, part: Part = WHOLE) -> None:
         self.part = part
         # Where else its first version may be found, until that has been tried.
@@ -74,7 +76,7 @@ class Buffers:
         # For an engine that waits for the first version's layout and small files.
         self.first_files: asyncio.Future[tuple[Layout, dict[str, bytes]]] | None = None
         self._folder = folder
-        self._room = Room(folder, settings.drain_s)
+        self._room = Room(folder, settings.drain_s, is_single=self.is_single)
         self._settings = settings
         self._standby: Buffer | None = None
         self._pin_timer: asyncio.TimerHandle | None = None
@@ -85,10 +87,11 @@ class Buffers:
         self.staged: Manifest | None = None  # verified in the standby buffer, and not yet served
         self.rot_count = 0  # in buffers that had been served
         self.is_resuming = False  # It serves nothing yet, but has weights that need only deltas.
+        self.is_ready_to_overwrite = False  # its `only_copy`
         self._kept: Pin | None = None
         self._fallback: Pin | None = None
         self._is_falling_back = False
-        self.on_condemned: Callable[[Buffer], None] = lambda _: None
+        self.on_condemned: Callable[[Buffer, Manifest | None], None] = lambda *_: None
         self.on_deleted: Callable[[], None] = lambda: None
 
     @property
@@ -104,6 +107,16 @@ class Buffers:
         return self.active.layout.size_bytes if self.active else 0
 
     @property
+    def can_load(self) -> bool:
+        """Whether an engine can be given the active version now."""
+        return bool(self.active and self.manifest and not self.damaged)
+
+    @property
+    def only_copy(self) -> Entry | None:
+        """The active version, if the next one has to overwrite it."""
+        return None
+
+    @property
     def standby_pins(self) -> set[Pin]:
         return self._standby.pins if self._standby else set()
 
@@ -116,6 +129,10 @@ class Buffers:
     def selection(self, manifest: Manifest) -> Selection:
         """What this host holds of that version."""
         return select(self.part, manifest.layout)
+
+    def selections(self) -> dict[Entry, Selection]:
+        """Returns what this host holds of the active version, and of any other that is readable."""
+        return {it.manifest.entry: it.selection for it in self.readable() if it.manifest}
 
     async def select(self, whole: Layout) -> Selection:
         """For a layout that may be new. Its part and its header take time for each tensor, and are
@@ -195,11 +212,12 @@ class Buffers:
     def take_up_leftovers(self) -> Buffer | None:
         """Once, at the start, and on a thread. Returns the standby buffer, if that has bytes."""
         made: list[Buffer] = []
-        for path, layout, files in find_leftovers(self._folder):
+        for path, layout, files in find_leftovers(self._folder)[: 1 if self.is_single else 2]:
             # There may be no room for a third copy of the small files.
             shutil.rmtree(path.with_suffix(""), ignore_errors=True)
             with contextlib.suppress(OSError):
-                made.append(Buffer(self._folder, select(WHOLE, layout), spare=path))
+                whole = select(WHOLE, layout)
+                made.append(Buffer(self._folder, whole, spare=path, is_single=self.is_single))
                 made[-1].write_small_files(files)
         empty(self._folder, but=[buffer.path for buffer in made])
         self._standby, self.active = [*made, None, None][:2]
@@ -234,6 +252,9 @@ class Buffers:
         await self.changes.until(lambda: not standby.pins)
         return await self.claim_standby(active.selection.whole) if standby.can_be_reused() else None
 
+    async def make_writable(self, whole: Layout) -> None:
+        """Waits until a version of this layout may be written. With two buffers that is at once."""
+
     def unseal_standby(self) -> Buffer | None:
         """It has been drained, and may be written from now on."""
         if self._standby is not None:
@@ -248,6 +269,7 @@ class Buffers:
         A worker with no version makes sure of the room for both buffers, but takes each page only
         when it is first written, so that it can fetch meanwhile.
         """
+        await self.make_writable(whole)
         standby = self.unseal_standby()
         is_placed = standby and (standby.selection.part, standby.selection.whole) == (
             self.part,
@@ -334,10 +356,11 @@ class Buffers:
 
         def allocate() -> Buffer:
             # Owned on the thread, or a cancelled caller would leave a file that nothing owns.
-            own(buffer := Buffer(self._folder, selection, old, spare, pages))
+            buffer = Buffer(self._folder, selection, old, spare, pages, is_single=self.is_single)
+            own(buffer)
             return buffer
 
-        with as_no_space(self._folder, layout):
+        with as_no_space(self._folder, layout, is_single=self.is_single):
             return await in_thread(None, allocate)
 
     def stage(self, manifest: Manifest, checked_since_s: float) -> None:
@@ -392,12 +415,15 @@ class Buffers:
         for pin in buffer.pins:
             pin.unsound = True
         self._revoke(buffer)
-        self.on_condemned(buffer)
+        self.on_condemned(buffer, buffer.manifest)
 
     def report_rot_elsewhere(self) -> None:
         """An engine may have loaded the damage from another host of the replica."""
-        for buffer in filter(None, (self.active, self._standby)):
-            self.on_condemned(buffer)
+        for buffer, manifest in self._served():
+            self.on_condemned(buffer, manifest)
+
+    def _served(self) -> list[tuple[Buffer, Manifest | None]]:
+        return [(it, it.manifest) for it in (self.active, self._standby) if it]
 
     def notice_deletion(self) -> None:
         """Has the active buffer repaired if it has lost files. Its pins are sound, and stay,

@@ -69,7 +69,8 @@ class Load:
     file_names: tuple[str, ...]  # of those. A cleaner may delete them, so don't list the folder.
     undo_writes: Callable[[], None] = lambda: None  # to `data`. It blocks, so call it on a thread.
     chunk_hashes: bytes | memoryview = b""  # the manifest's, for `weights.adapter.base_hash`
-    # It is complete, and gives exactly `data`. An engine may take it instead of a full load.
+    # It leads from the engine's last load to `data`, and may be taken instead of a full load. It is
+    # complete, but may leave out a few tensors, which must then be copied from `data`.
     patch: PatchFile | None = None
     # For the tag.
     step: int | None = None

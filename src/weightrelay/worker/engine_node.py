@@ -2,11 +2,12 @@
 
 import asyncio
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from aiohttp import web
 
-from weightrelay.config import Cluster, WorkerNode, split_address
+from weightrelay.config import Cluster, Settings, WorkerNode, split_address
 from weightrelay.errors import BadConfig, Stale
 from weightrelay.net.access import ANYONE, API_KEY, OWN_REPLICA, Routes
 from weightrelay.net.client import Client
@@ -18,6 +19,9 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.weights.parts import WHOLE
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.building.builder import Builder
+from weightrelay.worker.building.in_place import InPlaceBuilder
 from weightrelay.worker.engine import (
     Engine,
     Load,
@@ -31,6 +35,7 @@ from weightrelay.worker.node import Worker
 from weightrelay.worker.serving.gateway import Gateway
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.stages import OwnStage
+from weightrelay.worker.single_buffer import SingleBuffer
 
 
 def engine_for(
@@ -63,17 +68,32 @@ class EngineWorker(Worker):
         make_engine: MakeEngine,
         version: int | None = None,
     ) -> None:
-        super().__init__(cluster, node, client, version)
         settings, drain_s = cluster.engine, cluster.settings.drain_s
         assert settings is not None
         self._engine = engine_for(cluster, node, make_engine, client.keys.shared_keys)
+        self._is_single = not (self._engine.maps_buffer or settings.allow_attach)
+        super().__init__(cluster, node, client, version)
         self._loader = Loader(
             self._engine, settings, drain_s, self.admission, self._watcher, self._buffers
         )
-        self._stage = OwnStage(self._engine, self.replica, self._buffers, settings.load_timeout_s)
+        self._patching = self._loader.patching
+        self._stage = OwnStage(
+            self._engine, self._patching, self.replica, self._buffers, settings.load_timeout_s
+        )
         self._gateway = Gateway(self._engine, self._loader, settings)
         for metric in metrics.OF_ENGINE:
             metrics.REGISTRIES["worker"].register(metric)
+
+    def _make_buffers(self, folder: Path, settings: Settings) -> Buffers:
+        kind = SingleBuffer if self._is_single else Buffers
+        return kind(folder, settings, self._node.model_part)
+
+    def _make_builder(self, settings: Settings) -> Builder:
+        if not isinstance(buffer := self._buffers, SingleBuffer):
+            return super()._make_builder(settings)
+        return InPlaceBuilder(
+            settings, self._swarm, self._watcher, self._high_water, buffer, self.replica
+        )
 
     @property
     def _version(self) -> int:
@@ -84,7 +104,8 @@ class EngineWorker(Worker):
         return self._loader.last if self.replica.is_first else self._stage.last
 
     async def run(self) -> None:
-        await gather_or_cancel(super().run(), self._run_engine())
+        staging = forever("stage a patch", self._patching.stage_next)
+        await gather_or_cancel(super().run(), self._run_engine(), staging)
 
     async def _run_engine(self) -> None:
         if isinstance(engine := self._engine, StartingEngine):
@@ -113,6 +134,7 @@ class EngineWorker(Worker):
             "version": load.version if load else 0,
             "hash": load.hash if load else None,
             "state": self._state(ready, has_served=load is not None),
+            "last_load": self._patching.last_load,
             "buffer_version": self._buffers.version,
             "swap_pause_s": self._loader.swap_pause_s,
             "delay": self._loader.delay() or self._builder.delay(),

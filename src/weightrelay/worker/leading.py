@@ -208,4 +208,5 @@ class Leading:
             first_host=self._replica.host,
             is_link_outdated=link.is_outdated(),
             engine_trouble=trouble and trouble[:MAX_TEXT],
+            only_copy=self._buffers.only_copy,
         )

@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.config import Cluster, WorkerNode, addresses_of
+from weightrelay.config import Cluster, Settings, WorkerNode, addresses_of
 from weightrelay.errors import Missing, Stale
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.access import API_KEY, OWN_REPLICA, Routes
@@ -62,7 +62,7 @@ class Worker:
             first=zlib.adler32(node.name.encode()),
         )
         self._high_water = high_water = HighWaterMark(cluster.cluster, cluster.data_dir(node))
-        self._buffers = Buffers(cluster.shm_dir(node.name), settings, node.model_part)
+        self._buffers = self._make_buffers(cluster.shm_dir(node.name), settings)
         self._buffers.on_deleted = self._wake_builder_for_repair
         self._watcher = HeadWatcher(cluster, node.address, relays, high_water, self._condition)
         self._swarm = Swarm(node, settings, relays, self._watcher, self._buffers)
@@ -77,9 +77,7 @@ class Worker:
         self._following = Following(self.replica, self._leading, client, self._buffers)
         self._builder: Builder | FixedBuilder
         if version is None:
-            self._builder = Builder(
-                settings, self._swarm, self._watcher, high_water, self._buffers, self.replica
-            )
+            self._builder = self._make_builder(settings)
             self.admission = Admission(self._watcher, self._buffers, self._builder, self.replica)
         else:
             self._watcher.read = Read(version, math.inf, settings.lease_s)  # It never runs out.
@@ -90,6 +88,14 @@ class Worker:
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.version)
         # Alerts compare this with the head.
         metrics.ACTIVE_VERSION.set_function(lambda: self._version if self._is_live else math.nan)
+
+    def _make_buffers(self, folder: Path, settings: Settings) -> Buffers:
+        return Buffers(folder, settings, self._node.model_part)
+
+    def _make_builder(self, settings: Settings) -> Builder:
+        return Builder(
+            settings, self._swarm, self._watcher, self._high_water, self._buffers, self.replica
+        )
 
     @property
     def _version(self) -> int:

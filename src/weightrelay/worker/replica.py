@@ -145,6 +145,13 @@ class Replica:
     def may_swap(self) -> bool:
         return self.agreement.may_swap(self.held())
 
+    def may_overwrite(self) -> bool:
+        return self.agreement.may_overwrite(self.held())
+
+    async def until_given_up(self, entry: Entry) -> None:
+        """Waits until the replica is to build a later version in place of this one."""
+        await self._watcher.changes.until(lambda: self._current().has_given_up(entry, self.held()))
+
     async def may_restart(self, version: int) -> bool:
         """Whether it is its engine's turn to restart. If no relay tells, it is."""
         question = messages.encode(Restart(self.host.name, version))
@@ -264,13 +271,13 @@ class Replica:
 
     def _absent_hosts(self) -> Wait | None:
         """Checking the parts against the layout takes too long to repeat for each rollout."""
-        active, manifest = self._buffers.active, self._buffers.manifest
-        if not (self.is_first and active and manifest):
+        if not (self.is_first and (manifest := self._buffers.manifest)):
             return None
         others, former = list(self.agreement.others.values()), list(self.former.values())
         known, wait = self._absent
         if known != (inputs := (others, self.listed, former, manifest.entry)):
-            present: dict[Host, bytes | None] = {self.host: active.selection.bitmap}
+            own = self._buffers.selections()[manifest.entry]
+            present: dict[Host, bytes | None] = {self.host: own.bitmap}
             present |= {it.host: it.bitmap(manifest.entry, manifest.layout) for it in others}
             self._absent = inputs, (wait := absent(present, self.listed, former, manifest.layout))
         return wait
@@ -323,7 +330,7 @@ class Replica:
     def holding(self) -> Holding:
         held, buffers = self.held(), self._buffers
         holds = held._replace(is_damaged=buffers.is_rotten).sound
-        selections = {_entry(it.manifest): it.selection for it in buffers.readable()}
+        selections = buffers.selections()
         return Holding(
             self.name,
             self.host,
@@ -336,6 +343,7 @@ class Replica:
             self._watcher.is_cut_off,
             self._failed_at == held.newest,
             self.engine_failures,
+            None if buffers.is_ready_to_overwrite or buffers.damaged else buffers.only_copy,
         )
 
 

@@ -15,7 +15,6 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.host import (
-    MODELS_IN_A_WORKER,
     PAGE_TABLE_SHARE,
     is_in_memory,
     memory_limits,
@@ -25,6 +24,9 @@ from weightrelay.weights.layout import Layout
 
 _LOOK_FOR_ROOM_S = 0.1
 _PROCESS_BYTES = 100_000_000  # that a worker needs, whatever the model's size
+PATCH_SHARE = 0.12  # of the weights. That holds a step in which 4.8% of BF16 weights change.
+_CACHE_SHARE = 0.025  # of the weights, for pieces
+_COPYING_KINDS = ("sglang", "standin", "vllm")
 _DEV_SHM = Path("/dev/shm")
 _VLLM_QUEUES_BYTES = (160 + 240) << 20  # between its core and a rank, whatever the model's size
 
@@ -32,8 +34,16 @@ header_of = lru_cache(maxsize=2)(encode_header)
 
 
 class Room:
-    def __init__(self, folder: Path, patience_s: float) -> None:
-        self._folder, self._patience_s = folder, patience_s
+    def __init__(self, folder: Path, patience_s: float, *, is_single: bool = False) -> None:
+        self._folder, self._patience_s, self._is_single = folder, patience_s, is_single
+
+    def check_for_patch(self, size_bytes: int) -> None:
+        """Raises NoSpace unless a patch fits beside what is in use."""
+        if space_in(self._folder).free_bytes < size_bytes:
+            raise NoSpace(f"{self._folder.parent} needs {size_bytes // 10**6 + 1:,} MB free for it")
+        limits = memory_limits() if is_in_memory(self._folder) else []
+        if any(limit_bytes - used_bytes < size_bytes for limit_bytes, used_bytes in limits):
+            raise NoSpace("raise the memory limit of this container or unit")
 
     async def wait_for(self, layout: Layout, reused_bytes: int, *, has_version: bool) -> None:
         """Raises NoSpace, or BadConfig if a worker with no version could never have the room."""
@@ -46,12 +56,13 @@ class Room:
     ) -> None:
         """Readers take a moment to unmap a deleted buffer, be it this process's or the last's."""
         need_bytes, deadline_s = footprint_bytes(layout), now_s() + self._patience_s
-        is_too_small = space_in(self._folder).total_bytes < least_shared_bytes(need_bytes)
+        all_bytes = least_shared_bytes(need_bytes, is_single=self._is_single)
+        is_too_small = space_in(self._folder).total_bytes < all_bytes
         if is_too_small and not has_version:  # With a version, it serves on.
-            raise BadConfig(advice(self._folder, layout))
+            raise BadConfig(advice(self._folder, layout, is_single=self._is_single))
         while space_in(self._folder).free_bytes + reused_bytes < need_bytes:
             if is_too_small:
-                raise NoSpace(advice(self._folder, layout))
+                raise NoSpace(advice(self._folder, layout, is_single=self._is_single))
             if now_s() > deadline_s:
                 raise NoSpace(
                     f"too little shared memory is free in {self._folder.parent}, though it is large"
@@ -62,14 +73,16 @@ class Room:
     def _check_memory_limits(self, layout: Layout, reused_bytes: int, has_version: bool) -> None:
         """Beyond one of these no allocation fails. The kernel kills the worker instead."""
         need_bytes = footprint_bytes(layout)
-        all_bytes = least_memory_bytes(self._folder, need_bytes)
+        all_bytes = least_memory_bytes(self._folder, need_bytes, is_single=self._is_single)
+        shared_bytes = least_shared_bytes(need_bytes, is_single=self._is_single)
+        held = "a buffer and a patch" if self._is_single else "two buffers"
         for limit_bytes, used_bytes in memory_limits():
             limit = f"the memory limit of this container or unit, {limit_bytes // 10**6:,} MB,"
             if limit_bytes < all_bytes:  # With a version, it serves on.
                 raise (NoSpace if has_version else BadConfig)(
-                    f"{limit} is too low for two buffers: raise it to"
+                    f"{limit} is too low for {held}: raise it to"
                     f" {math.ceil(all_bytes / 1e6):,} MB, and whatever the engine needs,"
-                    f" with {math.ceil(2 * PAGE_TABLE_SHARE * need_bytes / 1e6):,} MB of page"
+                    f" with {math.ceil(PAGE_TABLE_SHARE * shared_bytes / 1e6):,} MB of page"
                     " tables for each reader but the first"
                 )
             if limit_bytes - used_bytes + reused_bytes < need_bytes:
@@ -90,13 +103,25 @@ def space_in(folder: Path) -> Space:
     return Space(usage.total, usage.free) if usage.total else Space(math.inf, math.inf)
 
 
-def least_shared_bytes(buffer_bytes: int) -> int:
-    return 2 * buffer_bytes
+def has_single_buffer(cluster: Cluster) -> bool:
+    """Returns whether workers are sure to keep one buffer. Only a user's own engine can tell
+    whether it takes a copy, and `doctor` doesn't start one."""
+    engine = cluster.engine
+    return bool(engine and engine.kind in _COPYING_KINDS and not engine.allow_attach)
 
 
-def least_memory_bytes(folder: Path, buffer_bytes: int) -> int:
+def least_shared_bytes(buffer_bytes: int, *, is_single: bool) -> int:
+    return math.ceil((1 + PATCH_SHARE) * buffer_bytes) if is_single else 2 * buffer_bytes
+
+
+def least_memory_bytes(folder: Path, buffer_bytes: int, *, is_single: bool) -> int:
     """Returns the memory that a worker needs. Buffers on a disk need none that can't be dropped."""
-    return math.ceil(MODELS_IN_A_WORKER * buffer_bytes * is_in_memory(folder)) + _PROCESS_BYTES
+    # The worker and one reader each have page tables for all of it.
+    mapped_bytes = least_shared_bytes(buffer_bytes, is_single=is_single) * (
+        1 + 2 * PAGE_TABLE_SHARE
+    )
+    all_bytes = mapped_bytes + _CACHE_SHARE * buffer_bytes
+    return math.ceil(all_bytes * is_in_memory(folder)) + _PROCESS_BYTES
 
 
 def lack_for_engine(cluster: Cluster, name: str, folder: Path, coming_bytes: int) -> str | None:
@@ -118,11 +143,12 @@ def lack_for_engine(cluster: Cluster, name: str, folder: Path, coming_bytes: int
     )
 
 
-def advice(folder: Path, layout: Layout) -> str:
-    return (
-        f"too little shared memory: give {folder.parent} room for two buffers of"
-        f" {math.ceil(footprint_bytes(layout) / 1e6):,} MB, or set shm_dir"
-    )
+def advice(folder: Path, layout: Layout, *, is_single: bool) -> str:
+    size_mb = footprint_bytes(layout) / 1e6
+    room = f"two buffers of {math.ceil(size_mb):,} MB"
+    if is_single:
+        room = f"a buffer and a patch, of {math.ceil((1 + PATCH_SHARE) * size_mb):,} MB in all"
+    return f"too little shared memory: give {folder.parent} room for {room}, or set shm_dir"
 
 
 def file_bytes(layout: Layout) -> int:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from tests.faults.history import Published, Publishing, new_id, now
 from tests.faults.injectors.processes import frozen, killed
-from tests.faults.machines import shrunk
+from tests.faults.machines import provided, shrunk
 from tests.faults.rig import FLEET, PATIENCE_S, Broken, Rig, confirm, within
 
 # Enough that most long rollouts read one, so that an unnoticed fault shows in the answers.
@@ -219,7 +219,7 @@ def read_only(rig: Rig, name: str) -> Iterator[None]:
 def memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None]:
     rng = Random(seed)
     buffers = sorted(rig.local.cluster.shm_dir(worker).glob("*.safetensors"))
-    confirm(len(buffers) == 2, "the worker does not have two buffers")
+    confirm(len(buffers) == _buffer_count(), "the worker does not have all its buffers")
     with frozen(rig, [worker]):  # or it could overwrite the bits before they are read back
         for path in buffers:
             flip_bits(path, rng)
@@ -228,14 +228,15 @@ def memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None]:
 
 @contextmanager
 def left_buffers_spoiled(rig: Rig, worker: str, seed: int) -> Iterator[None]:
-    """A killed worker's buffers rot, and one of them gets its first half from the other."""
+    """A killed worker's buffers rot, and if it has two, one gets its first half from the other."""
     rng = Random(seed)
     with killed(rig, [worker]):
         buffers = sorted(rig.local.cluster.shm_dir(worker).glob("*.safetensors"))
-        confirm(len(buffers) == 2, "the worker has not left two buffers")
-        torn, other = rng.sample(buffers, 2)
-        with torn.open("r+b") as file:
-            file.write(other.read_bytes()[: torn.stat().st_size // 2])
+        confirm(len(buffers) == _buffer_count(), "the worker has not left all its buffers")
+        if len(buffers) == 2:
+            torn, other = rng.sample(buffers, 2)
+            with torn.open("r+b") as file:
+                file.write(other.read_bytes()[: torn.stat().st_size // 2])
         for path in buffers:
             confirm(_still_holds(path, _flip(path, rng, 1)), "the bit did not flip")
         yield
@@ -258,6 +259,10 @@ def replaced_by_host_with_checkpoint(rig: Rig, worker: str, seed: int) -> Iterat
         rig.kill([worker])
     finally:
         rig.start([worker], f"--from={path}")
+
+
+def _buffer_count() -> int:
+    return 1 if "one buffer" in provided() else 2
 
 
 def flip_bits(buffer: Path, rng: Random) -> None:

@@ -13,6 +13,7 @@ from tests.faults import holds, ranks
 from tests.faults.history import Published, Publishing, now
 from tests.faults.injectors.disks import flip_bits
 from tests.faults.injectors.processes import frozen, killed, stopped
+from tests.faults.machines import provided
 from tests.faults.rig import FLEET, Broken, Rig, confirm, within
 
 _PRE_APPLYING_S = 0.3
@@ -57,9 +58,10 @@ def frozen_in_mid_stream(rig: Rig, point: signal.Signals) -> Iterator[None]:
 
 @contextmanager
 def pre_applied_memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None]:
-    """The standby buffer alone, once the next version has been decoded into it and hashed."""
+    """The standby buffer or the patch alone, once the next version has been decoded into it."""
     with held(rig, rig.pid("trainer"), holds.BEFORE_COMMIT):
-        buffers = set(rig.local.cluster.shm_dir(worker).glob("*.safetensors"))
+        pattern = "*.patch" if "one buffer" in provided() else "*.safetensors"
+        buffers = set(rig.local.cluster.shm_dir(worker).glob(pattern))
         with (
             suppress(weightrelay.Stale, weightrelay.PinRevoked),
             weightrelay.attach(rig.local.config_path, worker).pin() as active,

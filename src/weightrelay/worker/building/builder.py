@@ -29,6 +29,7 @@ from weightrelay.runtime.tasks import SingleFlight, first_of, map_bounded
 from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.rebuild import Held, Rebuilder
+from weightrelay.weights.layout import Column
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
@@ -189,14 +190,11 @@ class Builder:
     ) -> None:
         target = await named_manifest(self._swarm, entry)
         route = await self._choose_route(state, gathered or held, target)
-        if gathered:
-            standby = await claim_with_chunks(self._buffers, self._passes, target.layout)
-        else:
-            standby = await self._buffers.claim_standby(target.layout)
+        if not (standby := await self._claim(route, target, is_gathered=gathered is not None)):
+            return
         lacking = len(standby.contents.unlike(target, standby.contents.all_rows))
         with self._swarm.prefetching(route.steps if len(route.steps) > 1 and not gathered else ()):
-            await self._pre_applier.finish(route, standby)
-            await self._build_the_rest(standby, route, target)
+            await self._fill(standby, route, target)
         await self._save_mark()
         if not await self._stage_and_agree(standby, route, target):  # Nothing is awaited after it.
             return
@@ -213,6 +211,16 @@ class Builder:
         built_s = self._watcher.timeline.since_s(target.version, "receive")
         ahead = 1 - lacking / max(1, standby.layout.chunk_count)
         _log_swap(target, route, now_s() - began_s, built_s, ahead, start)
+
+    async def _claim(self, route: Route, target: Manifest, *, is_gathered: bool) -> Buffer | None:
+        """Returns the buffer to build in, or None if the replica has given this version up."""
+        if is_gathered:
+            return await claim_with_chunks(self._buffers, self._passes, target.layout)
+        return await self._buffers.claim_standby(target.layout)
+
+    async def _fill(self, standby: Buffer, route: Route, target: Manifest) -> None:
+        await self._pre_applier.finish(route, standby)
+        await self._build_the_rest(standby, route, target)
 
     async def _fail_on_restore(self, before: LogState | None) -> None:
         """A restore may drop the version that is being built, whose pieces then never come."""
@@ -269,6 +277,11 @@ class Builder:
 
     async def _build_the_rest(self, standby: Buffer, route: Route, target: Manifest) -> None:
         spans = join_spans(route, target, standby.contents.lacking(target, target.spans))
+        await self._build_spans(standby, route, target, spans)
+
+    async def _build_spans(
+        self, standby: Buffer, route: Route, target: Manifest, spans: list[range]
+    ) -> None:
         build = partial(self._build, standby, route, target)
         await map_bounded(spans, build, width=min(len(spans), self._passes.width))
 
@@ -299,7 +312,7 @@ class Builder:
         `named_manifest` has matched the target's hashes with the log's."""
         for _ in range(_MOST_PASSES):
             began_s = now_s()
-            if not len(wrong := await self._passes.find_wrong(standby, target)):
+            if not len(wrong := await self._find_wrong(standby, target)):
                 return began_s
             logger.warning(
                 "%d chunks changed in memory before the swap: building them again",
@@ -312,6 +325,9 @@ class Builder:
             await self._build_the_rest(standby, route, target)
         raise Corrupt(f"version {target.version} keeps changing in memory: check this host's RAM")
 
+    async def _find_wrong(self, standby: Buffer, target: Manifest) -> Column:
+        return await self._passes.find_wrong(standby, target)
+
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
         contents, active = standby.contents, self._buffers.active
         chunks = contents.chunks[rows := contents.rows(span)]
@@ -322,11 +338,14 @@ class Builder:
             made = await self._rebuilder.make(route, target, chunks, out, held)
             contents.note(rows, target.hashes[chunks], made.checks)
         if len(made.repaired):
-            metrics.BAD_CHUNKS.labels("build").inc(len(made.repaired))
+            self._note_repairs(len(made.repaired))
         # Their base may have rotted, and rollouts are reading it.
         if len(made.repaired) and active:
             bases = active.contents.rows_for(contents)[rows]
             await self.scrubber.check(active, bases[bases >= 0])
+
+    def _note_repairs(self, count: int) -> None:
+        metrics.BAD_CHUNKS.labels("build").inc(count)
 
     async def _choose_route(
         self, state: LogState, held: Manifest | None, target: Manifest

@@ -4,10 +4,12 @@ Each share is one native call, so Python's work doesn't grow with the number of 
 See journal/worker-passes.md.
 """
 
+import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -21,6 +23,9 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.layout import Column
 from weightrelay.worker.buffer import Buffer
+
+if TYPE_CHECKING:
+    from weightrelay.worker.patches import Proof
 
 _FETCHES = 7  # that go on while every thread is busy
 _SHARE_BYTES = 128 << 20  # of a whole pass. A cancellation waits for the shares that have begun.
@@ -40,9 +45,7 @@ class Passes:
     async def apply(self, piece: Piece, base: Buffer | None, standby: Buffer) -> None:
         """Decodes the part's chunks of a piece, stores them, and notes their digests. The base has
         the same layout."""
-        contents = standby.contents
-        if not piece.span or piece.span.stop > contents.selection.whole.chunk_count:
-            raise Corrupt(f"{piece.name} does not fit the layout of its base")
+        contents, rows = standby.contents, _rows_of(piece, standby)
 
         def decode(rows: slice) -> None:
             made = decode_rows(
@@ -53,11 +56,33 @@ class Passes:
             )
             contents.note(rows, made.hashes, made.checks)
 
+        with self._counted():
+            async with standby.writing(rows):
+                await self._over_piece(piece, standby, rows, decode)
+
+    async def prove(self, piece: Piece, proof: "Proof") -> None:
+        """Decodes the part's chunks of a piece into a proof, and writes nothing to the buffer."""
+        contents, rows = proof.buffer.contents, proof.own(_rows_of(piece, proof.buffer))
+
+        def prove(rows: slice) -> None:
+            links = [places_in([piece], contents.chunks_of(rows))]
+            proof.prove(range(rows.start, rows.stop), links, contents.places(rows))
+
+        if len(proof.unproved(rows)):
+            with self._counted():
+                await self._over_piece(piece, proof.buffer, rows, prove)
+
+    async def _over_piece(
+        self, piece: Piece, buffer: Buffer, rows: slice, work: Callable[[slice], None]
+    ) -> None:
+        shares = buffer.contents.share_out(rows, self._share_count(piece, buffer, rows))
+        await gather_or_cancel(*(in_thread(self.pool, work, it) for it in shares))
+
+    @contextlib.contextmanager
+    def _counted(self) -> Iterator[None]:
         self._applying += 1
         try:
-            async with standby.writing(rows := contents.rows(piece.span)):
-                shares = contents.share_out(rows, self._share_count(piece, standby, rows))
-                await gather_or_cancel(*(in_thread(self.pool, decode, it) for it in shares))
+            yield
         finally:
             self._applying -= 1
             self._ends.announce()
@@ -76,6 +101,28 @@ class Passes:
 
         await self._over_all_of(standby, check)
         return np.unique(np.concatenate(wrong))
+
+    async def patch(self, proof: "Proof", target: Manifest) -> Column:
+        """Applies a patch to its buffer, and reads every byte back as `find_wrong` does."""
+        contents, wrong = proof.buffer.contents, [np.arange(0)]
+
+        def apply(rows: slice) -> None:
+            proof.apply(rows)
+            wrong.append(contents.unlike(target, rows))
+            if rows.stop > proof.row_count:
+                wrong.append(contents.changed(np.arange(proof.row_count, rows.stop)))
+
+        await self._over_all_of(proof.buffer, apply)
+        return np.unique(np.concatenate(wrong))
+
+    async def find_changed(self, buffer: Buffer, rows: Column) -> Column:
+        """Reads these rows, and returns those that have changed since they were hashed."""
+        changed = [np.arange(0)]
+        if len(rows):
+            await self.over_rows(
+                buffer, rows, lambda it: changed.append(buffer.contents.changed(it))
+            )
+        return np.concatenate(changed)
 
     async def find_out(self, standby: Buffer, rows: Column) -> None:
         """Hashes those of these rows whose hashes are not known. Nothing may be writing them."""
@@ -109,3 +156,9 @@ class Passes:
         # With a share queued for each thread, none waits for the loop.
         width = min(len(shares), 2 * self.threads)
         await map_bounded(shares, partial(in_thread, self.pool, work), width=width)
+
+
+def _rows_of(piece: Piece, buffer: Buffer) -> slice:
+    if not piece.span or piece.span.stop > buffer.selection.whole.chunk_count:
+        raise Corrupt(f"{piece.name} does not fit the layout of its base")
+    return buffer.contents.rows(piece.span)

@@ -60,13 +60,13 @@ class PreApplier:
             await self._apply_as_they_come(None, await self._buffers.claim_standby(layout))
 
     async def _apply_as_they_come(self, base: Buffer | None, standby: Buffer) -> None:
-        """It returns only if the first version is tried again with another layout."""
+        """It returns only if it wants no more, or the first version comes with another layout."""
         pending, width = self._swarm.pending, self._passes.width
         attempt = base.manifest.attempt if base and base.manifest else None
         taken, turn = deque[list[Piece]](), asyncio.Lock()
 
         async def work() -> None:
-            while True:
+            while self._wants_more():
                 async with turn:  # So that a piece wakes only one.
                     while not taken:
                         await pending.until_pieces(attempt)
@@ -75,6 +75,12 @@ class PreApplier:
                         taken.extend(pending.take_pieces(attempt, width))
                     slices = taken.popleft()
                 with contextlib.suppress(Corrupt):
-                    await self._passes.apply(join_slices(slices), base, standby)
+                    await self._apply(join_slices(slices), base, standby)
 
         await first_of(*(work() for _ in range(width)))
+
+    def _wants_more(self) -> bool:
+        return True
+
+    async def _apply(self, piece: Piece, base: Buffer | None, standby: Buffer) -> None:
+        await self._passes.apply(piece, base, standby)

@@ -43,6 +43,7 @@ class _Kept:
 async def claim_with_chunks(buffers: Buffers, passes: Passes, whole: Layout) -> Buffer:
     """As `Buffers.claim_standby`. It costs a pass over the buffer, which is wasted if the active
     one holds a later version."""
+    await buffers.make_writable(whole)
     old = buffers.unseal_standby()
     if old is None or is_reserved(old.path):
         return await buffers.claim_standby(whole)

@@ -57,6 +57,7 @@ class Admission:
         self._buffers.changes.announce()
 
     async def admit(self, wanted: Wanted = ANY) -> Pin:
+        self._check_has_readers()
         with counted():
             await self.confirm(arrived_at_s := now_s())
             if not self.replica.is_first:
@@ -90,6 +91,7 @@ class Admission:
     async def admit_exactly(self, version: int, hash: str) -> Pin:
         """It is a new rollout like any other, unless it is a later stage of one that still has its
         pin on the first host. A new one can pass for that, so both must be fresh."""
+        self._check_has_readers()
         arrived_at_s, manifest = now_s(), self._offered
         if self.replica.is_first:
             if self.replica.is_split and self._is_running(version, hash, here=True):
@@ -200,6 +202,13 @@ class Admission:
         if verdict is Verdict.BEHIND:
             raise Stale(f"{read.version - version} versions behind the head: catching up{trouble}")
         return read.lease_s - age_s if verdict is Verdict.ASK else None
+
+    def _check_has_readers(self) -> None:
+        if self._buffers.is_single:
+            raise Stale(
+                "this worker keeps one copy of the weights, for its engine alone: to attach to it,"
+                " set allow_attach = true under [engine] in cluster.toml, and restart it"
+            )
 
     def _check_open(self) -> None:
         if self.is_closed:

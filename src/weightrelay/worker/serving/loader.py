@@ -35,6 +35,7 @@ from weightrelay.worker.engine import Engine, Load, PausingEngine, StallingEngin
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.loads import is_like, load_of
+from weightrelay.worker.serving.patching import Patching
 from weightrelay.worker.serving.preflight import Preflight
 from weightrelay.worker.serving.stages import Stages
 from weightrelay.worker.serving.turns import LEAST_CUT_S, UNBOUNDED, Demand, Pace, Turn
@@ -90,7 +91,10 @@ class Loader:
         self._watcher = watcher
         self._buffers = buffers
         self._changes = buffers.changes
-        self._preflight = Preflight(engine, buffers, settings.load_timeout_s, self._replica)
+        self.patching = patching = Patching(engine, buffers)
+        self._preflight = Preflight(
+            engine, patching, buffers, settings.load_timeout_s, self._replica
+        )
         self._held: _Held | None = None  # from the start of its load until the next one's
         self._turns: set[Turn] = set()
         self._awaited: set[Turn] = set()  # by the drain
@@ -298,11 +302,10 @@ class Loader:
         saves_s = max(self._load_s, self._pinned_drain_s, _LEAST_CATCH_UP_S)
         spare_s = self._time_to_spare_s(buffers.version)
         patience_s = min(saves_s, self._drain_s, _CATCH_UP_SHARE * spare_s)
-        await self._changes.until(lambda: buffers.version >= head, patience_s)
+        if not (buffers.is_single and self._preflight.approved):  # That pin holds the builder up.
+            await self._changes.until(lambda: buffers.version >= head, patience_s)
         while True:
-            await self._changes.until(
-                lambda: buffers.manifest and not buffers.damaged and not self._preflight.is_pending
-            )
+            await self._changes.until(lambda: buffers.can_load and not self._preflight.is_pending)
             pin = self._preflight.end()
             if self._has_all_hosts():
                 break
@@ -313,7 +316,7 @@ class Loader:
             if self.last and self._turns and self._drain.can_pause and self._can_go_on_with(pin):
                 load = replace(load, follows=self.last.token)
             self._loaded_from[pin.buffer] = pin.manifest
-            self._held = _Held(load, pin, Stages(self._engine, self._replica, load))
+            self._held = _Held(load, pin, Stages(self._engine, self.patching, self._replica, load))
         except OSError:  # Nothing else would ever release it.
             pin.release()
             raise
@@ -446,9 +449,18 @@ class Loader:
         that lets it be in time, but lasts until `drain_s` after the old version was replaced."""
         if (approved := self._preflight.approved) is None:
             return self._drain_s
-        owed_s = self._drain_s - self._watcher.timeline.since_s(approved.version, "build")
-        spare_s = self._time_to_spare_s(approved.version)
-        return min(self._drain_s, max(owed_s, _DRAIN_SHARE * spare_s))
+        since_s = self._watcher.timeline.since_s
+        owed_s = self._drain_s - since_s(approved.version, "build")
+        allowed_s = _DRAIN_SHARE * self._time_to_spare_s(approved.version)
+        unserved = range(self.version + 1, approved.version + 1)[-_MOST_DUE:]
+        if self._buffers.is_single and any(since_s(it, "drain") for it in unserved):
+            # The last load held up the build, so the engine was behind from its start. It would be
+            # too far behind one lease after the next commit, if the trainer is at its quickest.
+            replaced_s = max(since_s(it, "hear") for it in unserved)
+            owed_s, read = self._drain_s - replaced_s, self._watcher.read
+            if read and (fresh_s := read.lease_s - replaced_s - self._load_s) > 0:
+                allowed_s = min(allowed_s, _DRAIN_SHARE * fresh_s)
+        return min(self._drain_s, max(owed_s, allowed_s))
 
     def _cut(self, turns: Iterable[Turn]) -> float:
         """Returns how long the engine may take to answer."""
@@ -484,14 +496,14 @@ class Loader:
             self._fail(f"the engine has lost version {load.version}, and is loading again: {why}")
             return
 
-    def _note_rot(self, buffer: Buffer) -> None:
+    def _note_rot(self, buffer: Buffer, manifest: Manifest | None) -> None:
         """Nothing tells whether an engine took its copy before the damage or after."""
-        if (manifest := buffer.manifest) and manifest is self._loaded_from.get(buffer):
+        if manifest and manifest is self._loaded_from.get(buffer):
             for turn in self._turns:
                 turn.unsound |= turn.has_used(manifest.version)
             self._cut(it for it in self._turns if it.unsound)
         held = self._held
-        if held and buffer is held.pin.buffer and buffer.manifest is held.pin.manifest:
+        if held and buffer is held.pin.buffer and manifest is held.pin.manifest:
             held.is_rotten = True
             self._fail(f"version {held.load.version} was damaged in memory: loading it again")
 
@@ -499,6 +511,7 @@ class Loader:
         if trouble != self._trouble:
             logger.error("%s", trouble, extra={"version": self._held and self._held.load.version})
         metrics.ENGINE_FAILURES.inc()
+        self.patching.doubt()
         self._trouble, self._closed_at_s = trouble, self._closed_at_s or now_s()
         self._cut(self._turns)
         self._changes.announce()

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections.abc import Callable
 
 from blake3 import blake3
 
@@ -15,20 +16,16 @@ from weightrelay.worker.engine import CheckingEngine, Engine, Load, check_takes
 from weightrelay.worker.serving.rollouts import step_of
 
 
-async def give(engine: Engine, load: Load) -> None:
-    await in_thread(None, load.undo_writes)  # Or they would hide this version's bits.
-    check_takes(engine, load.layout)
-    await engine.load(load)
-
-
-async def objection_of(engine: Engine, pin: Pin, timeout_s: float) -> str | None:
+async def objection_of(
+    engine: Engine, pin: Pin, timeout_s: float, make_load: Callable[[Pin], Load]
+) -> str | None:
     """Why the version won't load, if the engine can tell."""
     try:
         check_takes(engine, pin.buffer.layout)
         if not isinstance(engine, CheckingEngine):
             return None
         async with asyncio.timeout(timeout_s):
-            await in_thread(None, (load := load_of(pin)).undo_writes)
+            await in_thread(None, (load := make_load(pin)).undo_writes)
             await engine.check(load)
     except WeightRelayError as error:
         return " ".join(str(error).split())[:500]

@@ -15,7 +15,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.engine import Engine, RestartingEngine
 from weightrelay.worker.replica import Replica
-from weightrelay.worker.serving.loads import objection_of
+from weightrelay.worker.serving.patching import Patching
 from weightrelay.worker.serving.stages import objection_of_others
 
 _ASK_FOR_TURN_S = 2.0
@@ -23,9 +23,14 @@ _ASK_FOR_TURN_S = 2.0
 
 class Preflight:
     def __init__(
-        self, engine: Engine, buffers: Buffers, timeout_s: float, replica: Replica
+        self,
+        engine: Engine,
+        patching: Patching,
+        buffers: Buffers,
+        timeout_s: float,
+        replica: Replica,
     ) -> None:
-        self._replica = replica
+        self._patching, self._replica = patching, replica
         self._engine, self._buffers, self._timeout_s = engine, buffers, timeout_s
         self._serving: Pin | None = None  # the engine's own, from `begin` to `end`
         self._checked_version = 0
@@ -58,7 +63,7 @@ class Preflight:
         """Waits for a new version, and approves or refuses it."""
         buffers = self._buffers
         while not await buffers.changes.until(
-            lambda: self.approved if buffers.damaged else self.is_pending,
+            lambda: self.approved if buffers.damaged else self.is_pending and buffers.active,
             _ASK_FOR_TURN_S if self._waiting else None,
         ):
             if self._waiting and await self._has_turn(*self._waiting) and self._serving:
@@ -113,7 +118,7 @@ class Preflight:
 
     async def _ask(self, pin: Pin) -> str | None:
         """Why the version won't load, if the engine can tell on any host."""
-        own = await objection_of(self._engine, pin, self._timeout_s)
+        own = await self._patching.objection(pin, self._timeout_s)
         return own or await objection_of_others(self._replica, pin)
 
     def _pin_active(self) -> Pin:

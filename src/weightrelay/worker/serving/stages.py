@@ -24,7 +24,8 @@ from weightrelay.runtime.tasks import cancel, first_of, gather_or_cancel
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.engine import Engine, Json, Load, SpanningEngine, describe
 from weightrelay.worker.replica import Replica
-from weightrelay.worker.serving.loads import give, load_of, objection_of
+from weightrelay.worker.serving.loads import load_of
+from weightrelay.worker.serving.patching import Patching
 
 
 class _Call(msgspec.Struct, frozen=True, array_like=True):
@@ -62,8 +63,8 @@ async def _call(replica: Replica, hosts: list[Host], step: str, call: _Call) -> 
 class Stages:
     """The first host's side, for one load. With no other hosts it only passes calls on."""
 
-    def __init__(self, engine: Engine, replica: Replica, load: Load) -> None:
-        self._engine, self._replica = engine, replica
+    def __init__(self, engine: Engine, patching: Patching, replica: Replica, load: Load) -> None:
+        self._engine, self._patching, self._replica = engine, patching, replica
         own, *self._others = replica.hosts
         self._call = _Call(own, load.token, load.version, load.hash)
         self._load = replace(load, ask_others=partial(self._call_others, "answer"))
@@ -76,7 +77,7 @@ class Stages:
 
     async def _load_own(self) -> None:
         try:
-            await give(self._engine, self._load)
+            await self._patching.give(self._load)
         except BaseException:  # One that hangs is cancelled.
             self._replica.engine_failures += 1
             raise
@@ -102,10 +103,15 @@ class OwnStage:
     the first host pins it, and each later step checks that the buffer has not been written."""
 
     def __init__(
-        self, engine: Engine, replica: Replica, buffers: Buffers, timeout_s: float
+        self,
+        engine: Engine,
+        patching: Patching,
+        replica: Replica,
+        buffers: Buffers,
+        timeout_s: float,
     ) -> None:
         self._engine, self._replica, self._buffers = engine, replica, buffers
-        self._timeout_s = timeout_s
+        self._patching, self._timeout_s = patching, timeout_s
         self._loading: asyncio.Task[None] | None = None
         self._load: Load | None = None  # the one that the engine has been given
         self._rot_count = 0  # as of then
@@ -137,7 +143,7 @@ class OwnStage:
     async def _check(self, call: _Call) -> Json:
         with await self._replica.pin_exactly(call.version, call.hash) as pin:
             pin.is_firm = True
-            why = await objection_of(self._engine, pin, self._timeout_s)
+            why = await self._patching.objection(pin, self._timeout_s)
             is_sound = not pin.unsound and pin.buffer.look_for_files()
         return {"objection": why if is_sound else None}
 
@@ -159,7 +165,7 @@ class OwnStage:
             pin.is_firm, self._rot_count = True, self._buffers.rot_count
             try:
                 async with asyncio.timeout(self._timeout_s):
-                    await give(self._engine, load := replace(load_of(pin), token=call.token))
+                    await self._patching.give(load := replace(load_of(pin), token=call.token))
             except Exception as error:  # An engine's bug must not end the worker.
                 self._fail(describe(error))
             except asyncio.CancelledError:  # If it hangs, the first host gives up first.
@@ -211,6 +217,7 @@ class OwnStage:
         return load
 
     def _fail(self, why: str) -> NoReturn:
+        self._patching.doubt()
         self.trouble = f"its stage has failed: {why}"
         self._replica.engine_failures += 1
         raise Unavailable(why) from None

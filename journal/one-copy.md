@@ -1,0 +1,52 @@
+# One copy of the model in a worker
+
+## The problem
+
+A worker kept two buffers, which is 280 GB for a model of 140 GB, although vLLM and SGLang serve from a third copy of their own. They also reloaded every weight at each step.
+[patches](patches.md) built the codec's part. This page covers the worker's.
+
+## The design
+
+**One buffer takes both roles in turn.** `SingleBuffer` is the active buffer while it holds one whole version, and becomes the standby buffer for a committed version, once nothing pins it.
+So the bootstrap, chains, repairs, new layouts and restarts use the code that they had: each already went by the hashes of single chunks, and could use a chunk as its own base.
+While there is no active buffer, `manifest` still names the overwritten version, since the engine serves that one and admission must go on.
+
+| Question | Chosen | The other options |
+|---|---|---|
+| A load and a write both want the buffer | The write waits. | If a write voided the load, an engine that is slower than the trainer would finish none. |
+| A program attaches | It is refused, and told to set `allow_attach`. | Pins on the one buffer could not last `pin_limit_s`, and would hold up the engine. Taking a second buffer at the first pin would double a host's memory by surprise, and leave the hosts of a replica with different counts. |
+| When a replica overwrites | Each later host proves the version and says that it is ready. The first host then begins, and the others follow its order. | With no agreement, one starved host would cost the replica its only whole version, so a restarted engine could load nothing. If the first host swapped before the others began, the writes would take twice as long. |
+| A delta that is too dense | The proof stops once an eighth of the weights is left out. What it has proved is still applied, and the rest is decoded in place. | Proving all of it would keep the buffer whole until every piece had come, but would fetch and decode a dense delta twice. |
+| A chain | It is proved like one delta, and is a patch if it fits. | Decoding it in place is simpler by ten lines, but an engine that skipped one version would need a full load. |
+| Deleted files | The bytes move to a new file 32 MB at a time, and the old pages are freed behind them. | Fetching the model again would have every host of a region do so at once after one cleaner's run. |
+
+**A patch keeps whatever damage its base has.** So it is offered only if the engine's last load succeeded with that base, and the worker has seen no rot and no failure since.
+Rot must also be found before it is overwritten, or nothing could tell that the engine had loaded it. A proof that matches the manifest shows that its base was sound. The other chunks are read against their checks before the write,
+and any chunk that needs a repair during the write counts as rot too.
+
+**The last pass is the patch.** Chunks without a record are decoded first. One pass then stores the new bits and reads every chunk back, so it replaces the second pass of a worker with two buffers.
+
+## What it costs
+
+A load pins the only buffer, and its patch is the only patch, so the next version can't be built meanwhile. `tests/simulation/test_slow_engine.py` publishes 300 versions, 5 to 35 s apart, beside rollouts that never end.
+These are the longest waits for a version, on virtual time.
+
+| Load, s | Build, s | Two buffers | One buffer, at first | One buffer, as built |
+|---|---|---|---|---|
+| 0.25 | 1 | 12.2 | 18.4 | 11.4 |
+| 0.25 | 4 | 15.4 | 22.2 | 14.4 |
+| 0.25 | 7 | 21.9 | 29.1 | 22.6 |
+| 0.25 | 11 | 33.4 | 37.0 | 28.2 |
+| 5 | 5 | 25.1 | 33.9 | 26.4 |
+| 9 | 3 | 25.0 | 38.6 | 29.1 |
+| 11 | 1 | 24.4 | 38.6 | 29.1 |
+| 13 | 1 | 27.1 | 45.3 | 42.6 |
+
+At first a drain was counted from the moment when a second buffer would have had the version. The simulation then found a worker that refused with no fault, 4 versions behind: it had served a version that was already two behind, and drained that one in full.
+So once a load has held up a build, the drain counts from the commit that replaced the engine's version, and leaves time to load before the worker would be too far behind.
+
+The 30 s now need a load and a build to fit in 12 s, if versions may come only seconds apart. With versions a minute apart nothing changes.
+
+Letting a newer version take the buffer during a drain would restore the old figures for slow loads. We did not build that: the engine would skip a version and so lose its patch, and an unfit version could displace a fit one.
+
+A first try gave 90 s for builds of 7 s. The builder could claim the buffer again before the loader had pinned the version that it had just built, so the loader starved.

@@ -1,0 +1,116 @@
+"""Gives this host's engine its loads, each with a patch if the engine can take one.
+
+A patch changes only what differs from its base, so it would keep any damage that the engine holds.
+It is therefore offered only if the engine's last load was of that base and succeeded, and nothing
+has cast doubt on that load since.
+"""
+
+from dataclasses import replace
+
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.threads import in_thread
+from weightrelay.worker.buffers import Buffers, Pin
+from weightrelay.worker.engine import Engine, Load, PatchFile, PatchingEngine, check_takes, describe
+from weightrelay.worker.serving.loads import load_of, objection_of
+from weightrelay.worker.single_buffer import SingleBuffer
+
+_STAGING_S = 10.0  # for which a complete patch waits until the engine has staged it
+
+
+class Patching:
+    def __init__(self, engine: Engine, buffers: Buffers) -> None:
+        self._engine, self._buffers, self._changes = engine, buffers, buffers.changes
+        self._patches = buffers.patches if isinstance(buffers, SingleBuffer) else None
+        self._held_hash: str | None = None  # of the engine's weights, unless they are in doubt
+        self._rot_count = 0  # of the buffer, when the last load began
+        self._staging: PatchFile | None = None
+        self._staged: PatchFile | None = None
+        self._why_no_base = "it is the engine's first"
+        self.last_load: str | None = None  # for `status`
+
+    def doubt(self) -> None:
+        """The engine has failed, so its next load is a full one."""
+        if self._held_hash:
+            self._held_hash, self._why_no_base = None, "the engine had failed"
+
+    async def objection(self, pin: Pin, timeout_s: float) -> str | None:
+        """Returns why the version won't load, if the engine can tell. Requests go on meanwhile, so
+        this is also the time for the engine to finish staging."""
+        if (patch := self._offer(pin.hash)) and isinstance(self._engine, PatchingEngine):
+            await self._changes.until(
+                lambda: self._staged is patch or self._usable() is not patch, _STAGING_S
+            )
+        return await objection_of(self._engine, pin, timeout_s, self._load_of)
+
+    async def give(self, load: Load) -> None:
+        patches, patch, why = self._patches, self._offer(load.hash), self._why_no_patch()
+        self._held_hash, self._why_no_base = None, "the last load had failed"
+        self._rot_count, self._staged = self._buffers.rot_count, None
+        self._changes.announce()
+        try:
+            await self._changes.until(lambda: not self._staging)
+            await in_thread(None, load.undo_writes)  # Or they would hide this version's bits.
+            check_takes(self._engine, load.layout)
+            await self._engine.load(replace(load, patch=patch))
+            self._held_hash = load.hash
+        finally:
+            if patches and patches.proof and patches.proof.gives:
+                patches.drop("the engine has been given the patch before")
+            self._changes.announce()
+        if patch and isinstance(self._engine, PatchingEngine):
+            self.last_load = self._engine.last_load
+        else:
+            self.last_load = f"full: {why}"
+
+    async def stage_next(self) -> None:
+        """Waits for a patch that the engine has yet to stage, and has it read that as it grows."""
+        engine = self._engine
+        await self._changes.until(
+            lambda: (
+                isinstance(engine, PatchingEngine) and self._usable() not in (None, self._staged)
+            )
+        )
+        patch = self._staging = self._usable()
+        assert patch and isinstance(engine, PatchingEngine)
+        try:
+            await first_of(self._stage(engine, patch), self._until_unusable(patch))
+        finally:
+            self._staging = None
+            self._changes.announce()
+
+    async def _stage(self, engine: PatchingEngine, patch: PatchFile) -> None:
+        try:
+            await engine.stage(patch)
+        except Exception as error:  # An engine's bug must not end the worker, which feeds others.
+            logger.warning("the engine could not stage a patch: %s", describe(error))
+        self._staged = patch
+
+    async def _until_unusable(self, patch: PatchFile) -> None:
+        await self._changes.until(lambda: self._usable() is not patch)
+
+    def _load_of(self, pin: Pin) -> Load:
+        return replace(load_of(pin), patch=self._offer(pin.hash))
+
+    def _usable(self) -> PatchFile | None:
+        """Returns the patch, complete or not, if the engine holds its base."""
+        proof = self._patches.proof if self._patches else None
+        is_sound = self._rot_count == self._buffers.rot_count
+        return proof.file if proof and is_sound and proof.base.hash == self._held_hash else None
+
+    def _offer(self, version_hash: str) -> PatchFile | None:
+        proof = self._patches.proof if self._patches else None
+        return self._usable() if proof and proof.gives == version_hash else None
+
+    def _why_no_patch(self) -> str:
+        if not isinstance(self._engine, PatchingEngine):
+            return "this engine takes no patches"
+        if self._patches is None:
+            return "the worker keeps two buffers, for programs that attach"
+        if self._held_hash is None:
+            return self._why_no_base
+        if self._rot_count != self._buffers.rot_count:
+            return "a chunk was found damaged in memory"
+        if self._patches.proof is None:
+            return self._patches.why_none
+        return "the engine did not have the patch's base"
