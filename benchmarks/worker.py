@@ -29,10 +29,12 @@ from weightrelay.codec.tables import (
     Buffer,
     ByteRows,
     Places,
+    RecordSpace,
     check_rows,
     decode_rows,
     encode_rows,
     hash_rows,
+    prove_rows,
 )
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
@@ -41,6 +43,7 @@ from weightrelay.net.compatibility import HEADERS
 from weightrelay.protocol.timing import TIMING
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
+from weightrelay.worker.room import PATCH_SHARE
 
 WORKER, NEWCOMER = "us-worker-1", "us-worker-2"
 _TILE_BYTES = 256 << 20
@@ -113,6 +116,19 @@ class BareKernel:
             assert np.array_equal(made.hashes, call.hashes)
 
         return self._pass_s(cores, decode)
+
+    def prove_s(self, cores: list[int]) -> float:
+        """Times the one pass of a worker with one buffer, into a patch whose pages exist."""
+        memory = np.ones(int(PATCH_SHARE * self._model.size_bytes), np.uint8).data
+        space = RecordSpace(memory, np.ones(1, np.int64) * 8, CHUNK_BYTES)
+
+        def prove(call: _Call) -> None:
+            made = prove_rows(
+                [call.delta], call.base, self._sizes, self._dtypes, self._sizes, space
+            )
+            assert np.array_equal(made.hashes, call.hashes) and min(made.record_starts) > 0
+
+        return self._pass_s(cores, prove)
 
     def hash_s(self, cores: list[int]) -> float:
         return self._pass_s(cores, lambda it: hash_rows(it.out))
