@@ -29,6 +29,23 @@ It also keeps its old checksums for the memory that no patch writes, such as rot
 
 **The reserve** is 15% of a rank's weights, and at most a quarter of the room for the cache. Without that limit, 70 GB of weights on an 80 GB GPU would have left no cache, and a server that started before would have failed.
 
+## What learning costs
+
+Each rank is given every tensor of every probe, though under tensor parallelism it reads an eighth of each. So the first probes, which filled each tensor anew, cost every rank as much as the whole model.
+`pools.py` now lends the same zeroed matrices again and rewrites only their anchors. Noise, and the trial's other weights, are copy-on-write mappings of one pool, so a loader may write to them.
+
+These are processor seconds on one thread of a busy Xeon VM, for the 1.59 GB of experts in `benchmarks/patches.py`, with one run each. The new learning was timed under a profiler.
+
+| | Learning | The trial's noise | Its other weights | A load |
+|---|---|---|---|---|
+| The first of eight ranks, before | 4.5 | 0.96 | 3.25 | 0.05 |
+| The same, with pools | 2.9 | 0.14 | 0.15 | 0.06 |
+| The only rank, before | 14.0 | 1.21 | 3.10 | 0.36 |
+| The same, with pools | 13.6 | 0.51 | 0.53 | 0.35 |
+
+Before, 140 GB on eight ranks would have taken about 13 minutes, and every server would have given up. About 1.3 s of what is left would stay on the host beside a GPU: the anchors' values, their decoding, and page faults.
+That projects to two minutes for 140 GB of small experts, and to much less for a dense model, which has a tenth as many anchors. The rest is scans of the rank's own memory, which a GPU does itself.
+
 ## Wrong guesses
 
 - We expected a server in FP32 to derive all of its BF16 weights. It doesn't: the two bytes are the high half of a cell whose low half stays zero, so the tables fit. The same holds for the biases that AMX widens.

@@ -29,7 +29,7 @@ from weightrelay.integrations.patching.devices import Accelerator, Host, threads
 from weightrelay.integrations.patching.learning import Engine, learn, load_through_map
 from weightrelay.integrations.patching.links import NeedsFullLoad
 from weightrelay.integrations.patching.patcher import Patcher, reserve
-from weightrelay.integrations.patching.probes import CODES, Probes
+from weightrelay.integrations.patching.probes import CODES, Probes, disturbed
 from weightrelay.integrations.weight_memory import storages_of, sums_of
 
 Tensors = Mapping[str, Any]
@@ -348,6 +348,20 @@ def test_probes_are_finite_and_never_all_in_memory() -> None:
 
     assert not learn(replace(rank.engine, load=load), checkpoint).unplaced
     assert max(counts) == 1
+
+
+def test_a_loader_that_writes_to_made_up_tensors_or_keeps_them_changes_no_others() -> None:
+    checkpoint = checkpoint_of(shapes=dict.fromkeys("abc", (300, 300)))
+    probes = Probes(checkpoint, {})
+    for made in probes.noise(), disturbed(checkpoint):
+        first = made["b"].clone()
+        made["a"].zero_(), made["b"].zero_()
+        assert made["b"].equal(first) and first.isfinite().all() and len(first.unique()) > 100
+    assert not probes.noise()["a"].equal(probes.noise()["b"])
+    last = probes.digits(probes.digit_count - 1)
+    kept = last["a"][1:]  # A view keeps the whole matrix from being lent again.
+    before, others = kept.clone(), [last["b"].data_ptr(), last["c"].data_ptr()]
+    assert kept.equal(before) and others[0] == others[1]
 
 
 class Case:

@@ -8,7 +8,6 @@ finite.
 """
 
 import math
-import zlib
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache
@@ -18,8 +17,11 @@ import numpy as np
 import torch
 
 from weightrelay.integrations.patching.links import ABSENT, CELL_DTYPES, Table
+from weightrelay.integrations.patching.pools import MatrixPool, RandomPool
 
 _ANCHORS = 16  # Every slice of an eighth of a matrix's rows, or of its columns, has at least one.
+_NOISE_SHIFT_BYTES = 64  # Each tensor's noise begins this much later in the pool than the last's.
+_MANY_ELEMENTS, _SMALL = 1 << 16, 2.0**-6  # for `disturbed`
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +80,9 @@ class Probes:
         self.crosses: dict[str, Cross] = {}
         self.names: dict[int, list[str]] = {}  # by width, in the order of their numbers
         self._firsts: dict[str, int] = {}  # each tensor's first number
+        self._matrices = MatrixPool()
+        self._noise_pool = cache(_noise_pool)
+        self._noise_starts = {name: at * _NOISE_SHIFT_BYTES for at, name in enumerate(checkpoint)}
         counts = dict.fromkeys(CODES, 0)
         for name, it in checkpoint.items():
             can_vary = it.is_floating_point() or it.dtype in (torch.int8, torch.uint8)
@@ -104,7 +109,13 @@ class Probes:
 
     def noise(self) -> Mapping[str, Any]:
         """Returns random bits in every element, which a loader that computes would not keep."""
-        return self._made(_noise)
+
+        def noise(name: str, like: Any) -> Any:
+            own = self._noise_pool(like.dtype).bytes_at(self._noise_starts[name], like.nbytes)
+            return own.view(like.dtype).view(like.shape)
+
+        self._matrices = MatrixPool()  # The probes are over.
+        return self._made(noise)
 
     def zeros(self) -> Mapping[str, Any]:
         def zero(_: str, like: Any) -> Any:
@@ -122,13 +133,11 @@ class Probes:
 
     def _probe(self, name: str, like: Any, power: int | None) -> Any:
         cross, code = self.crosses[name], CODES[like.itemsize]
-        matrix = np.zeros(cross.shape, f"i{like.itemsize}")
+        matrix = self._matrices.borrow(cross.shape, like.itemsize, tuple(like.shape))
         if power is None:
             values = np.full(cross.size, code.marker, matrix.dtype)
         else:
-            numbers = np.arange(cross.size) + self._firsts[name]
-            digits = numbers >> min(power * code.digit_bits, 63) & (1 << code.digit_bits) - 1
-            values = (digits + code.zero).astype(matrix.dtype)
+            values = _digits(self._firsts[name], cross.size, power, code, matrix.dtype)
         across = len(cross.rows) * cross.shape[1]
         matrix[:, cross.columns] = values[across:].reshape(cross.shape[0], -1)
         matrix[cross.rows] = values[:across].reshape(len(cross.rows), -1)
@@ -137,18 +146,22 @@ class Probes:
 
 def disturbed(checkpoint: Mapping[str, Any]) -> Mapping[str, Any]:
     """Returns other weights that a model can still compute with. Even zeros and ones change."""
+    pool_of = cache(_pool_of_small_values)
 
     def tensor(name: str) -> Any:
-        it = checkpoint[name]
-        return it.float().mul(0.5).add_(2**-8).to(it.dtype) if _has_floats(it) else it
+        if not _has_floats((it := checkpoint[name]).dtype):
+            return it
+        if it.dim() < 2 or it.numel() < _MANY_ELEMENTS or it.itemsize not in CELL_DTYPES:
+            return it.float().mul(0.5).add_(2**-8).to(it.dtype)
+        return pool_of(it.dtype).bytes_at(0, it.nbytes).view(it.dtype).view(it.shape)
 
     return _Lazy(checkpoint, tensor)
 
 
-def _has_floats(tensor: Any) -> bool:
+def _has_floats(dtype: Any) -> bool:
     """Returns whether each element is one float."""
-    is_packed = tensor.dtype == getattr(torch, "float4_e2m1fn_x2", None)
-    return bool(tensor.is_floating_point()) and not is_packed
+    is_packed = dtype == getattr(torch, "float4_e2m1fn_x2", None)
+    return bool(dtype.is_floating_point) and not is_packed
 
 
 class _Lazy(Mapping[str, Any]):
@@ -185,9 +198,27 @@ def _spread(length: int, count: int) -> Table:
     return picks
 
 
-def _noise(name: str, like: Any) -> Any:
-    words = np.random.SFC64(zlib.crc32(name.encode())).random_raw(-(-like.nbytes // 8))
-    bits = words.view(f"i{like.itemsize}")[: like.numel()]
-    if _has_floats(like):
-        bits &= ~round(1 / torch.finfo(like.dtype).eps)  # An even exponent is never NaN's.
-    return torch.from_numpy(bits).view(like.shape)
+def _digits(first: int, count: int, power: int, code: Code, dtype: Any) -> Any:
+    """Returns the bits for one digit of `count` consecutive numbers, without listing those."""
+    shift, mask = power * code.digit_bits, (1 << code.digit_bits) - 1
+    low, high = first >> shift, first + count - 1 >> shift
+    period = np.arange(low, min(high, low + mask) + 1) & mask
+    digits = np.resize((period + code.zero).astype(dtype), high - low + 1)
+    if not shift:
+        return digits
+    edges = [first, *(it << shift for it in range(low + 1, high + 1)), first + count]
+    return digits.repeat(np.diff(edges))
+
+
+def _noise_pool(dtype: Any) -> RandomPool:
+    # An even exponent is never NaN's.
+    mask = ~round(1 / torch.finfo(dtype).eps) if _has_floats(dtype) else -1
+    return RandomPool(dtype.itemsize, lambda bits: np.bitwise_and(bits, mask, out=bits))
+
+
+def _pool_of_small_values(dtype: Any) -> RandomPool:
+    """Its values have one exponent, and a random sign and mantissa."""
+    sign = -(1 << 8 * dtype.itemsize - 1) if torch.finfo(dtype).min < 0 else 0
+    kept = sign | round(1 / torch.finfo(dtype).eps) - 1
+    exponent = int(torch.tensor(_SMALL, device="cpu").to(dtype).view(CELL_DTYPES[dtype.itemsize]))
+    return RandomPool(dtype.itemsize, lambda bits: np.copyto(bits, bits & kept | exponent))
