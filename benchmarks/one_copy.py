@@ -1,8 +1,9 @@
 """One real worker with one buffer and a patch, beside its bare kernel, and its peak memory.
 
 A version is timed as in `benchmarks.worker`: from the thaw of the relays that hold it, until the
-patch is proved, and until the engine is given the load. The engine only watches, so that neither
-its copy nor its cores are counted. Every byte of the buffer is then compared with the trainer's.
+patch is proved, until the engine is given the load, and until the buffer is written. The engine
+only watches, so that neither its copy nor its cores are counted. Every byte of the buffer is then
+compared with the trainer's.
 """
 
 import asyncio
@@ -32,9 +33,9 @@ from weightrelay.worker.standin_engine import StandinEngine
 
 
 class WatchingEngine(StandinEngine):
-    """It writes to files when a patch was complete, and when it was given a load."""
+    """It writes to files when a patch was complete, its load came, and the buffer was written."""
 
-    maps_buffer, last_load = False, "patch"
+    maps_buffer, awaits_data, last_load = False, True, "patch"
 
     def __init__(self, setup: Setup) -> None:
         super().__init__(setup)
@@ -50,6 +51,8 @@ class WatchingEngine(StandinEngine):
 
     async def load(self, load: Load) -> None:
         (self._folder / "loaded").write_text(str(time.monotonic()))
+        await load.until_written()
+        (self._folder / "written").write_text(str(time.monotonic()))
         await super().load(load)
 
 
@@ -87,10 +90,10 @@ def _check(local: LocalCluster, model: Model, version: int) -> str:
 
 def _time_version(
     local: LocalCluster, publisher: weightrelay.Publisher, model: Model
-) -> tuple[float, float, float]:
-    """Returns the seconds until the proof and until the load, and the worker's processor time."""
+) -> tuple[float, ...]:
+    """Returns the seconds until the proof, the load and the write, and the processor time."""
     relays, folder = [it.name for it in local.cluster.relays], local.data_dir(WORKER)
-    (folder / "loaded").unlink()
+    (folder / "written").unlink()
     local.pause(WORKER)
     version = publish(local, publisher, model)
     for relay in relays:
@@ -100,11 +103,11 @@ def _time_version(
     began_s, began_cpu_s = time.monotonic(), process_cpu_s(local.pid(WORKER))
     for relay in relays:
         local.resume(relay)
-    wait((folder / "loaded").exists)
+    wait((folder / "written").exists)
     cpu_s = process_cpu_s(local.pid(WORKER)) - began_cpu_s
     assert _check(local, model, version) == "patch"
-    proved_s, loaded_s = (float((folder / it).read_text()) - began_s for it in ("proved", "loaded"))
-    return proved_s, loaded_s, cpu_s
+    ends_s = (float((folder / it).read_text()) for it in ("proved", "loaded", "written"))
+    return *(end_s - began_s for end_s in ends_s), cpu_s
 
 
 def main(
@@ -158,7 +161,7 @@ def main(
                 assert "too many" in _check(local, model, publish(local, publisher, model))
     print(f"{model.size_bytes / 1e9:.1f} GB in {tensors} tensors, on {threads} threads")
     print("peak memory", *peaks, sep="\n  ")
-    names = "bare proof", "until proved", "until the load", "processor time"
+    names = "bare proof", "until proved", "until the load", "until written", "processor time"
     for name, times_s in zip(names, (bare_s, *zip(*times, strict=True)), strict=True):
         at_full_s = median(times_s) * 140e9 / model.size_bytes
         print(f"{name}: {', '.join(f'{it:.2f}' for it in times_s)} s; {at_full_s:.1f} s at 140 GB")

@@ -26,6 +26,11 @@ and any chunk that needs a repair during the write counts as rot too.
 
 **The last pass is the patch.** Chunks without a record are decoded first. One pass then stores the new bits and reads every chunk back, so it replaces the second pass of a worker with two buffers.
 
+**The engine may swap before that pass.** It touches most cache lines of the model, so memory's speed bounds it: 3 to 9 s at 140 GB, which is as long as the proof.
+A complete patch has been verified by BLAKE3 against the manifest, and an engine checks its own memory, so the worker swaps first and writes behind. `Load.until_written` waits for the write.
+Engines read the buffer in their checks and their fallbacks, so the worker makes that call for every engine that doesn't say `awaits_data`. If the read-back finds rot, the load is void as for any rot.
+Peers are offered the new version only after the write, since a snapshot piece that is refused is not announced again.
+
 ## What it costs
 
 A load pins the only buffer, and its patch is the only patch, so the next version can't be built meanwhile. `tests/simulation/test_slow_engine.py` publishes 300 versions, 5 to 35 s apart, beside rollouts that never end.

@@ -23,7 +23,8 @@ def buffer_of(lab: Lab) -> Path:
 def assert_serves(lab: Lab, version: int, how: str) -> None:
     lab.local.wait_for_version(version)
     assert lab.assert_sound([lab.ask(max_tokens=200)]) == version
-    assert buffer_of(lab).read_bytes().endswith(lab.trainer.history[version].tobytes())
+    bits = lab.trainer.history[version].tobytes()
+    wait_until(lambda: buffer_of(lab).read_bytes().endswith(bits), "the buffer to be written")
     assert how in lab.status()["last_load"]
 
 

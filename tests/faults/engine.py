@@ -42,13 +42,15 @@ class FrailEngine(CopyingStandin):
         self._load = None
         self._say("loading", load.version)
         await self.check(load)
-        half = len(load.data) // 2
+        half = 0 if load.patch else len(load.data) // 2  # A patch may be ready before the data.
         first_half = bytes(load.data[:half])
         if (self._folder / "fail-load").exists():
             raise RuntimeError("out of memory")
         await self._while("hang-load")
         await self._while("freeze")
-        await super().load(replace(load, data=memoryview(first_half + load.data[half:])))
+        await super().load(
+            replace(load, data=memoryview(first_half + load.data[half:])) if half else load
+        )
 
     def _is_exact(self, load: Load) -> bool:
         return True

@@ -17,6 +17,7 @@ from tests.simulation.schedule import Schedule, Undo
 from weightrelay.config import Cluster, EngineSettings, WorkerNode
 from weightrelay.errors import Stale, Unavailable
 from weightrelay.net.client import Client
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import metrics
 from weightrelay.worker.copying_standin import CopyingStandin
 from weightrelay.worker.engine import Load, Setup
@@ -37,9 +38,10 @@ class _Engine(CopyingStandin):
             raise Unavailable("out of memory")
         await asyncio.sleep(fleet.shape.lease_s / 5 * fleet.rng.random() ** 4)
         rots = fleet.rots_of(self._name)
+        rot_count = (buffers := fleet._workers[self._name]._buffers).rot_count
         await super().load(load)
         fleet.ledger.counts[f"loads: {self.last_load.partition(':')[0]}"] += 1
-        if not (rots or fleet.rots_of(self._name)):
+        if not (rots or fleet.rots_of(self._name) or buffers.rot_count != rot_count):
             starts = load.layout.starts_bytes
             bits = {
                 it.name: self._weights[starts[it.name] :][: it.size_bytes].tobytes()
@@ -90,23 +92,31 @@ class Engines(RealFleet):
         return EngineWorker(cluster, node, client, lambda setup: _Engine(setup, self))
 
     def rots_of(self, name: str) -> bool:
-        """Returns whether this worker's buffer has rotted since its last swap."""
-        return name in self._workers and self._workers[name]._buffers.active in self._rotten
+        """Returns whether this worker's buffer has rotted since its last swap, or is in repair."""
+        buffers = self._workers[name]._buffers
+        return buffers.is_rotten or buffers.active in self._rotten
 
     def rot_now(self, name: str) -> None:
         """Flips a bit in a chunk that is still to be patched, and so to be read back."""
-        if buffer := self._workers[name]._buffers._standby:
+        buffers = self._workers[name]._buffers
+        if buffer := buffers._standby or buffers.active:
             buffer.data[-1] ^= 1
 
     async def _work(self, name: str, worker: Worker) -> None:
         buffers, passes = worker._buffers, worker._builder._passes
+        offer = worker._swarm.on_swap
         swap, unseal, patch = buffers.swap, buffers.unseal_standby, passes.patch
 
         def watched_swap() -> None:
             swap()
-            assert buffers.active and buffers.manifest
+            assert buffers.active
             self._rotten.discard(buffers.active)
-            self.ledger.activated(name, buffers.manifest, tensors_of(buffers.active))
+
+        def watched_offer(manifest: Manifest, former_version: int) -> None:
+            offer(manifest, former_version)
+            assert buffers.active
+            bits = None if self.rots_of(name) else tensors_of(buffers.active)
+            self.ledger.activated(name, manifest, bits)
 
         def watched_unseal() -> Any:
             is_due = buffers.damaged or buffers.version < self.ledger.true_head
@@ -119,6 +129,7 @@ class Engines(RealFleet):
             return await patch(*args)
 
         vars(buffers).update(swap=watched_swap, unseal_standby=watched_unseal)
+        vars(worker._swarm).update(on_swap=watched_offer)
         vars(passes).update(patch=counted_patch)
         self._workers[name] = worker
         self._spawn(worker.run())

@@ -260,7 +260,8 @@ class Ledger:
             f"2: {worker} activated {manifest.attempt}, which was never committed",
         )
         self._use(manifest.entry, f"{worker} activated")
-        self.check_bits(worker, version, bits)
+        if bits is not None:  # They may have rotted while they were patched.
+            self.check_bits(worker, version, bits)
         oldest = max(self.active.get(worker, 0), min(self._head_at_start[worker], self.true_head))
         self._require(version >= oldest, f"3: {worker} went back from {oldest} to {version}")
         self.active[worker] = version

@@ -1,5 +1,6 @@
 """One buffer in shared memory: its files and their pages. `buffers.py` swaps and pins the two."""
 
+import asyncio
 import contextlib
 import errno
 import secrets
@@ -62,6 +63,11 @@ class Buffer:
         self.manifest: Manifest | None = None  # from its staging until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
+        self.written = (
+            asyncio.Event()
+        )  # It is clear only while the buffer is patched after its swap.
+        self.written.set()
+        self.patch_count = 0  # of those that have ended
         self.loans = Loans(self.path)
         self.is_deleted = False  # by someone else, as far as `look_for_files` has found
         self._is_edited = False

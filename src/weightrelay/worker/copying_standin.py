@@ -9,14 +9,15 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from weightrelay.codec.patch import Changes, Patch, State
+from weightrelay.codec.tables import Places, hash_rows
 from weightrelay.errors import Corrupt
 from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.worker.engine import Load, PatchFile, Setup
 from weightrelay.worker.mapping import MappedFile
 from weightrelay.worker.standin_engine import StandinEngine
 
 _POLL_S = 0.01
-_COMPARED_BYTES = 4 << 20  # at a time
 
 
 @dataclass
@@ -36,6 +37,7 @@ class _Staged:
 
 class CopyingStandin(StandinEngine):
     maps_buffer = False
+    awaits_data = True
 
     def __init__(self, setup: Setup) -> None:
         super().__init__(setup)
@@ -60,6 +62,7 @@ class CopyingStandin(StandinEngine):
     async def load(self, load: Load) -> None:
         held_hash, self._hash = self._hash, None
         if why := await self._why_not_patched(load, held_hash):
+            await load.until_written()
             await in_thread(None, self._copy, load)
         self._hash, self._staged = load.hash, None
         self.last_load = f"full: {why}" if why else "patch"
@@ -72,6 +75,8 @@ class CopyingStandin(StandinEngine):
             await self.stage(load.patch)
         except (Corrupt, OSError) as error:
             return f"the patch can't be read: {error}"
+        if self._staged and None in self._staged.changes.values():
+            await load.until_written()
         await in_thread(None, self._patch, load)
         return None if await in_thread(None, self._is_exact, load) else "the result was wrong"
 
@@ -91,6 +96,6 @@ class CopyingStandin(StandinEngine):
                 self._weights[place].view(changes.new.dtype)[changes.positions] = changes.new
 
     def _is_exact(self, load: Load) -> bool:
-        starts, wanted = range(0, len(load.data), _COMPARED_BYTES), np.asarray(load.data)
-        places = (slice(start, start + _COMPARED_BYTES) for start in starts)
-        return all(np.array_equal(self._weights[it], wanted[it]) for it in places)
+        wanted = np.frombuffer(load.chunk_hashes, np.uint8).reshape(-1, HASH_BYTES)
+        found = hash_rows(Places.end_to_end(self._weights, load.layout.chunk_sizes_bytes))
+        return np.array_equal(found, wanted[load.layout.chunks_in(load.model_layout)])

@@ -38,6 +38,10 @@ SPANS = "weights_spans"  # in a choice: see `PausingEngine`
 PROGRESS = "weightrelay_progress"  # in an answer: see `progress_of`
 
 
+async def _at_once() -> None:
+    pass
+
+
 async def _ask_nobody(_: Json) -> dict[str, Json]:
     return {}
 
@@ -72,6 +76,9 @@ class Load:
     # It leads from the engine's last load to `data`, and may be taken instead of a full load. It is
     # complete, but may leave out a few tensors, which must then be copied from `data`.
     patch: PatchFile | None = None
+    # With a patch, the weights in `data`, `path` and `folder` are ready only after this returns.
+    # The worker calls it itself, unless the engine says `awaits_data`: see `PatchingEngine`.
+    until_written: Callable[[], Awaitable[object]] = _at_once
     # For the tag.
     step: int | None = None
     run: int = 0
@@ -266,7 +273,12 @@ def spans_of(makers: list[str]) -> list[Json]:
 
 @runtime_checkable
 class PatchingEngine(Protocol):
-    """An engine that takes `Load.patch` may have these too, to prepare while the delta arrives."""
+    """An engine that takes `Load.patch` may have these too, to prepare while the delta arrives.
+
+    It may also say `awaits_data = True`, to get a patch while the worker is still writing that
+    version to its buffer. Its `check` and `load` must then await `Load.until_written` before they,
+    or its ranks, read any weights from the buffer. The small files are ready at once.
+    """
 
     @property
     def last_load(self) -> str:

@@ -4,6 +4,7 @@ The buffer takes both roles of `buffers.py` in turn. While it holds one whole ve
 active buffer, which a load or a check may pin. For a committed version, and once it has no pins, it
 becomes the standby buffer and is written in place. Until the next swap there is then no active
 buffer, and loads wait. The engine serves on, so `manifest` still names the overwritten version.
+Only a complete patch is applied after the swap, and `Buffer.written` tells loads when that is done.
 
 The hosts of a replica overwrite a version together: see `Agreement.may_overwrite`.
 """

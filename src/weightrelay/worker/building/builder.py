@@ -196,7 +196,7 @@ class Builder:
         with self._swarm.prefetching(route.steps if len(route.steps) > 1 and not gathered else ()):
             await self._fill(standby, route, target)
         await self._save_mark()
-        if not await self._stage_and_agree(standby, route, target):  # Nothing is awaited after it.
+        if not await self._stage_and_agree(standby, route, target):  # The swap follows at once.
             return
         swapped_s, former_version = now_s(), self._buffers.version
         self._buffers.swap()
@@ -205,9 +205,12 @@ class Builder:
         if not former_version and target.version > 1:  # A new worker counts as connected from here.
             self._watcher.timeline.mark_connected()
         start = ("peers" if self._swarm.used_peers else "a keyframe") if gathered else None
-        self._swarm.on_swap(target, former_version)
-        self._bootstrap.forget()
-        self._goal.forget()
+        try:
+            await self._finish_writing(standby, target)
+        finally:
+            self._swarm.on_swap(target, former_version)
+            self._bootstrap.forget()
+            self._goal.forget()
         built_s = self._watcher.timeline.since_s(target.version, "receive")
         ahead = 1 - lacking / max(1, standby.layout.chunk_count)
         _log_swap(target, route, now_s() - began_s, built_s, ahead, start)
@@ -221,6 +224,9 @@ class Builder:
     async def _fill(self, standby: Buffer, route: Route, target: Manifest) -> None:
         await self._pre_applier.finish(route, standby)
         await self._build_the_rest(standby, route, target)
+
+    async def _finish_writing(self, buffer: Buffer, target: Manifest) -> None:
+        """Does nothing, since a second buffer is written before its swap."""
 
     async def _fail_on_restore(self, before: LogState | None) -> None:
         """A restore may drop the version that is being built, whose pieces then never come."""

@@ -2,8 +2,9 @@
 
 Before the commit, a pending delta is proved into a patch, and the buffer is only read. After the
 commit the proof is completed and compared with the manifest. Once the replica agrees and no load
-pins the buffer, the chunks that the patch lacks are decoded in place. One last pass then applies
-the patch and reads every byte back, and only then does the engine get the patch.
+pins the buffer, the chunks that the patch lacks are decoded in place. The swap then gives the
+engine the patch, while one last pass applies it to the buffer and reads every byte back. A load
+that needs the buffer waits for that pass, and any load is void if the pass finds rot.
 
 Whatever has no patch is built in place as it would be in a second buffer. Each chunk's hash says
 which version that chunk holds, so a build that is interrupted can go on to any later version.
@@ -21,7 +22,9 @@ from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol.catchup import Route, join_spans
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.runtime.tasks import first_of, map_bounded
+from weightrelay.runtime import metrics
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import first_of, map_bounded, outlast
 from weightrelay.storage.matching import numbers_of
 from weightrelay.storage.rebuild import Held
 from weightrelay.weights.layout import Column
@@ -189,17 +192,40 @@ class InPlaceBuilder(Builder):
         await self._build_spans(standby, route, target, spans)
 
     async def _find_wrong(self, standby: Buffer, target: Manifest) -> Column:
-        proof, self._to_apply = self._current_proof(standby), None
-        if not proof:
+        if not (proof := self._current_proof(standby)):
             return await super()._find_wrong(standby, target)
-        if len(wrong := await self._passes.patch(proof, target)):
-            self._patches.drop(_ROTTEN)
-            self._single.report_overwritten_rot()
-        elif proof.is_too_dense or len(proof.unproved(standby.contents.all_rows)):
-            self._patches.drop(_TOO_DENSE)
-        else:
+        if not (proof.is_too_dense or len(proof.unproved(standby.contents.all_rows))):
             proof.gives = target.hash
+            return np.arange(0)  # The engine can swap to the patch while the buffer is written.
+        self._patches.drop(_TOO_DENSE)
+        if len(wrong := await self._passes.patch(proof, target)):
+            self._single.report_overwritten_rot()
         return wrong
+
+    async def _finish_writing(self, buffer: Buffer, target: Manifest) -> None:
+        """Applies the patch. Loads may wait for that, so a cancellation does too."""
+        if proof := self._current_proof(buffer):
+            buffer.written.clear()
+            writing = asyncio.create_task(self._write(proof, target))
+            await outlast([writing])
+            writing.result()
+
+    async def _write(self, proof: Proof, target: Manifest) -> None:
+        buffer, wrong = proof.buffer, np.arange(proof.buffer.layout.chunk_count)
+        try:
+            wrong = await self._passes.patch(proof, target)
+        finally:
+            if len(wrong):
+                logger.error(
+                    "%d chunks changed in memory before the swap",
+                    len(wrong),
+                    extra={"version": target.version},
+                )
+                metrics.BAD_CHUNKS.labels("build").inc(len(wrong))
+                buffer.contents.forget(wrong)
+                self._buffers.condemn(buffer, None)
+            buffer.patch_count += 1
+            buffer.written.set()
 
     def _note_repairs(self, count: int) -> None:
         super()._note_repairs(count)

@@ -46,11 +46,12 @@ class Scrubber:
         await asyncio.gather(*map(self._pass_over, due))
 
     async def check(self, buffer: Buffer, rows: Column) -> None:
-        manifest = buffer.manifest
-        if manifest is None:
+        manifest, patch_count = buffer.manifest, buffer.patch_count
+        if manifest is None or not buffer.written.is_set():
             return
         changed = await in_thread(None, buffer.contents.changed, rows)
-        if buffer.manifest is not manifest:  # It has been written since, which is no rot.
+        is_patched = buffer.patch_count != patch_count or not buffer.written.is_set()
+        if buffer.manifest is not manifest or is_patched:  # It has been written, which is no rot.
             return
         for row in changed[buffer.contents.hashes[changed].any(axis=1)].tolist():
             index = buffer.contents.chunks[row]

@@ -16,17 +16,23 @@ from weightrelay.worker.engine import CheckingEngine, Engine, Load, check_takes
 from weightrelay.worker.serving.rollouts import step_of
 
 
+async def make_ready(engine: Engine, load: Load) -> None:
+    """Waits until the engine may be given this load."""
+    await in_thread(None, load.undo_writes)  # Or they would hide this version's bits.
+    if not (load.patch and getattr(engine, "awaits_data", False)):
+        await load.until_written()
+
+
 async def objection_of(
     engine: Engine, pin: Pin, timeout_s: float, make_load: Callable[[Pin], Load]
 ) -> str | None:
     """Why the version won't load, if the engine can tell."""
     try:
         check_takes(engine, pin.buffer.layout)
-        if not isinstance(engine, CheckingEngine):
-            return None
         async with asyncio.timeout(timeout_s):
-            await in_thread(None, (load := make_load(pin)).undo_writes)
-            await engine.check(load)
+            await make_ready(engine, load := make_load(pin))
+            if isinstance(engine, CheckingEngine):
+                await engine.check(load)
     except WeightRelayError as error:
         return " ".join(str(error).split())[:500]
     except Exception:  # An engine's bug must not end the worker, which feeds others.
@@ -43,6 +49,7 @@ def load_of(pin: Pin) -> Load:
     return Load(
         *(token, pin.version, pin.hash, buffer.path, layout, data, folder, names, file.drop_pages),
         chunk_hashes=pin.manifest.chunk_hashes,
+        until_written=buffer.written.wait,
         step=step_of(pin.manifest),
         run=pin.manifest.attempt.fence,
         files_hash=_hash_files(pin.manifest),

@@ -9,10 +9,9 @@ from dataclasses import replace
 
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of
-from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.engine import Engine, Load, PatchFile, PatchingEngine, check_takes, describe
-from weightrelay.worker.serving.loads import load_of, objection_of
+from weightrelay.worker.serving.loads import load_of, make_ready, objection_of
 from weightrelay.worker.single_buffer import SingleBuffer
 
 _STAGING_S = 10.0  # for which a complete patch waits until the engine has staged it
@@ -50,18 +49,17 @@ class Patching:
         self._changes.announce()
         try:
             await self._changes.until(lambda: not self._staging)
-            await in_thread(None, load.undo_writes)  # Or they would hide this version's bits.
+            await make_ready(self._engine, load := replace(load, patch=patch))
             check_takes(self._engine, load.layout)
-            await self._engine.load(replace(load, patch=patch))
+            await self._engine.load(load)
             self._held_hash = load.hash
         finally:
             if patches and patches.proof and patches.proof.gives:
                 patches.drop("the engine has been given the patch before")
             self._changes.announce()
-        if patch and isinstance(self._engine, PatchingEngine):
-            self.last_load = self._engine.last_load
-        else:
-            self.last_load = f"full: {why}"
+        # Without a patch, an engine may still have loaded less than all, such as only an adapter.
+        said = self._engine.last_load if isinstance(self._engine, PatchingEngine) else "full"
+        self.last_load = f"full: {why}" if said.startswith("full") and not patch else said
 
     async def stage_next(self) -> None:
         """Waits for a patch that the engine has yet to stage, and has it read that as it grows."""
