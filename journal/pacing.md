@@ -113,3 +113,49 @@ So we kept neither. **The first trial now begins after 2 s, and counts both rela
 With no cap at all, noise crossed on separate machines in 6.5 to 8.2 s with 1.06 to 1.31 copies, against 6.9 to 7.3 s with 1.01 to 1.05. So the cap stays.
 
 **Left open then.** A trial came in every delta that took over 5 s, even if the stores and not the cap were what was slow. Such a delta was sent 1.1 to 1.3 times. [Slow stores no longer cause one](bugs/t43-slow-stores-lifted-the-cap.md).
+
+## The first delta
+
+**The problem.** On new connections a delta of 1.6 GB took 3.8 to 4.0 s and 1.3 copies, and often the next one was unpaced too. We read each store's `TCP_INFO` every 20 ms.
+Slow start took 1.4 s to reach the link's rate, and carried a fifth of the delta meanwhile. BBR then sent twice what the link carries for another 0.8 s, until the relays' pace came.
+
+**The options.**
+
+| | Why not, or what it gained |
+|---|---|
+| More connections | Each doubling of their number saves one round trip, so 2.5 s needs about 48. Not built. |
+| A larger first window | It takes a route that root must set, and applies to every connection on that route. Not built. |
+| Padding until the link is full, when a relay starts | That is about 560 MB, which is more than the resends that it would save. Not built. |
+| Timing a burst's arrival | A shaper lets 4 ms through at once, and the burst must fit a queue of 25 ms. Not built. |
+| **8 MiB of padding on each new connection** | The window doubles in each round trip, so the doublings that take most of the time carry few bytes. Six connections cost 50 MB once, and start at a quarter of the link's rate. BBR keeps its window through a rest. |
+| **A ramp at each store until the pace comes** (`protocol/ramp.py`) | It bounds the overshoot, in a trial too. |
+
+**The measurements** are scaled down, since 4 cores of a busy machine can't carry 10 Gbit/s: a link of 1 or 1.5 Gbit/s and 150 ms, 172 pieces that need as long on it as 1.6 GB do on 10, and the padding scaled alike.
+The ramp then has as far to climb as at full size. The first row's slow start is three round trips shorter than at full size. Every byte was right. Headers alone cost 1.05 copies, and the padding is not counted: 8 MiB adds 0.03.
+
+| The ramp's growth in a round trip, and what holds it | Padding, at full size | Seconds | Copies |
+|---|---|---|---|
+| No ramp | none | 2.79, 2.76, 2.78 | 1.48, 1.51, 1.49 |
+| 1.5; a round trip that has grown by 5 to 8 ms, or loss | 4 MiB | 2.41, 2.41, 2.36 | 1.10 |
+| 1.4; the same | 4 MiB | 2.46 to 2.51 | 1.09 |
+| 1.3; the same | 8 MiB | 2.19 to 2.29 | 1.08 |
+| 1.25; the same | 16 MiB | 1.85, 1.93 | 1.07 |
+| 1.3; loss only | 8 MiB | 2.27, 2.24 | 1.13, 1.12 |
+| **1.25; loss only, and held for a round trip** | **8 MiB** | **2.25, 2.29, 2.31** | **1.10, 1.105, 1.10** |
+
+The ramp by itself, with no padding and on a link of 200 Mbit/s, took a first delta from 1.40 to 1.17 copies in the same 2.6 s. That was the variant that watches the round trip.
+
+**What failed.**
+
+- Watching the round trip was best while the cores were free. On starved ones the emulated link added 5 to 10 ms of jitter, the ramps took that for a queue, and deltas took 3 to 4.6 s.
+  The old code was as slow in such minutes, so the comparison is weak. But a real link may have that jitter, and loss has no such false sign, so we gave up 0.02 copies for it.
+- Holding the delivered rate while a delta's last bytes drained took the limit to nearly zero, and the next deltas took 4.5 and 5.9 s. The ramp now falls only while it has a backlog.
+- The relays took their first pace from four ticks that were still rising, and could then measure no higher rate. It was a quarter too low, and later deltas took 2.06 s. They now wait 1 s before they impose it.
+- Once, with 0.1% loss, a connection began a paced delta with a window of a few packets, and that delta took 2.8 s. We think that BBR was restarted while it had shrunk the window, and so forgot the old one.
+  It is no longer restarted then. We did not reproduce that.
+
+**What it costs, and what is left.**
+
+- The first window is a guess at the link. At 1 Gbit/s with the full 8 MiB, the first delta took 2.2 to 2.3 s and 1.21 to 1.29 copies, and the padding another 50 MB.
+- Behind a queue of 150 ms the first delta loses nothing, and so brings no pace. The second then cost 1.14 copies, and the third 1.05.
+- With 0.1% loss, the first delta took 2.6 s and later ones 1.9 s, where the old code took 3.0 and 1.8.

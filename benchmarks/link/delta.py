@@ -104,6 +104,7 @@ async def _time_delta(
             for relay in rig.relays()
         ]
         sent_bytes, loops_s, cpu_s = _sent_bytes(rig), _loops_s(rig), rig.cpu_s("relay")
+        padding_bytes = rig.network.link_bytes("us")[0] if pending.attempt.version == 1 else 0
         began_at = time.time()
         stores.announce(pending)
         async with asyncio.timeout(PATIENCE_S):
@@ -119,6 +120,8 @@ async def _time_delta(
         "either_relay_s": _in_region_at(offers, pending.ranges) - began_at,
         "written_s": written_at - began_at,
         "copies": copies,
+        "warm_up_copies": padding_bytes / size_bytes,
+        "relay_tenths_s": [_tenths_s(it, pending.ranges, began_at) for it in offers],
         "relay_cpu_s_per_gb": cpu_s * 1e9 / size_bytes,
         "relay_loop_s_per_gb": max(used[it] for it in rig.names("relay")),
         "store_loop_s_per_gb": max(used[it] for it in rig.names("store")),
@@ -155,13 +158,23 @@ def _in_region_at(offers: list[_Offers], pieces: int) -> float:
     raise AssertionError("no relay has offered every piece")
 
 
+def _tenths_s(offers: _Offers, pieces: int, began_at: float) -> list[float]:
+    """Returns how long a relay took to offer each further tenth of the pieces."""
+    return [
+        round(next(at for at, held in offers if 10 * held.bit_count() >= it * pieces) - began_at, 2)
+        for it in range(1, 11)
+    ]
+
+
 def _describe(row: Figures) -> str:
-    when = "on new connections" if row["rest_s"] is None else "after {rest_s:.0f} s of rest"
+    when = "after {rest_s:.0f} s of rest"
+    if row["rest_s"] is None:
+        when = "on new connections, whose warm-up cost {warm_up_copies:.3f} copies"
     return (
         when + ": both relays {both_relays_s:.2f} s, either {either_relay_s:.2f} s,"
         " written {written_s:.2f} s, {copies:.3f} copies; s/GB: a relay {relay_cpu_s_per_gb:.2f},"
         " its loop {relay_loop_s_per_gb:.2f}, a store's loop {store_loop_s_per_gb:.2f};"
-        " a relay's peak {relay_peak_memory_mb} MB"
+        " a relay's peak {relay_peak_memory_mb} MB; by tenths {relay_tenths_s}"
     ).format(**row)
 
 

@@ -91,13 +91,13 @@ def test_a_delta_that_overflows_the_queue_sets_a_cap_though_its_rate_swings() ->
     assert 0.85 * LINK < pace < LINK
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a relay learns its link's rate only by overflowing it",
-)
-def test_a_link_is_paced_before_it_first_overflows() -> None:
-    assert Region().receive(*[LINK] * 5) <= LINK
+def test_the_first_cap_waits_until_the_rate_has_stopped_rising() -> None:
+    region = Region()
+    assert region.receive(LINK / 2, 0.7 * LINK, 0.9 * LINK, LINK, is_congested=True) < 0.8 * LINK
+    while not region.pacing.is_settled(region.now_s):
+        region.now_s += TIMING.tick_s
+        region.pacing.tick(LINK, region.now_s)
+    assert 0.98 * LINK < region.pacing.bytes_per_s < LINK
 
 
 def test_slow_stores_do_not_lift_the_cap() -> None:

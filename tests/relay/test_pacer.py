@@ -51,6 +51,9 @@ def test_the_link_is_shared_equally_by_busy_relays_and_then_by_their_stores() ->
         pacer.hear("a", Congested())
         siblings.tell_all.assert_called_with(Congested())
         pacer.tick()
+        assert not fetcher.send.called  # The stores' ramps may still show a higher rate.
+        clock.return_value += 1
+        pacer.tick()
         pacer.tick()
         assert fetcher.send.call_args_list == [call(it, Pace(198 * MB)) for it in STORES]
         scheduler.disconnected("sibling", 1)
@@ -60,6 +63,7 @@ def test_the_link_is_shared_equally_by_busy_relays_and_then_by_their_stores() ->
 
 def told_after(counts: Counts) -> list[object]:
     relay = Subscriber()
+    relay.throttle = Mock()
     with patch.object(Counts, "of", return_value=counts):
         LinkUploader(ItemSet(), Mock())._after_reply(Mock(), relay)
     return [*relay.take_outbox()]

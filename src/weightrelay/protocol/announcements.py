@@ -228,6 +228,10 @@ class Pace(_Message, frozen=True, tag=40):
     bytes_per_s: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)] | None  # None lifts the cap.
 
 
+class WarmUp(_Message, frozen=True, tag=45):
+    """A relay lets a store send `Padding` on this new connection. See `transfer/throttle.py`."""
+
+
 class Fitness(_Message, frozen=True, tag=44):
     """A relay tells another of its region whether its NIC is too slow for a share of the link.
 
@@ -304,6 +308,12 @@ class Congested(_Message, frozen=True, tag=42):
     """A store has had to send much again. A relay passes this on to the others of its region."""
 
 
+class Padding(_Message, frozen=True, tag=46):
+    """Bytes that a store sends only to open TCP's window. The relay drops them."""
+
+    data: memoryview
+
+
 class WindowFull(_Message, frozen=True, tag=43):
     """A store has mostly been waiting for room in the relay's socket buffers."""
 
@@ -323,11 +333,11 @@ class Note(_Message, frozen=True, tag=21):
     is_fresh: bool = True  # If not, a store has kept it for a relay that has only now subscribed.
 
 
-FromRelay = StandingRequest | Due | Note | Pace | Fitness
+FromRelay = StandingRequest | Due | Note | Pace | WarmUp | Fitness
 FromSubscriber = Ping | Leaving | Hello | Request | Stalled | Waiting | FromRelay
 Advice = PeerList | PendingVersion | Lacking
 LinkNews = Intake | Congested | WindowFull
-FromSource = Ping | Leaving | Announcement | Block | Refusal | Advice | Note | LinkNews
+FromSource = Ping | Leaving | Announcement | Block | Refusal | Advice | Note | LinkNews | Padding
 
 # A frame is a list of messages, and is decoded in one go. A message can be as short as two bytes.
 MAX_FRAME_MESSAGES = 4096

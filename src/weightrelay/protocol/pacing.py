@@ -31,6 +31,7 @@ _STEADY_TICKS, _STEADY_SHARE = 3, 0.85
 # While a queue overflows, rates are seldom that steady. Their mean over longer is the next best.
 _ROUGH_TICKS, _ROUGH_SHARE = 4, 0.5
 _MARGIN, _FIRST_RISE, _RISE_GAP_S = 0.99, 0.002, 5.0
+_SETTLING_S = _ROUGH_TICKS * TIMING.tick_s
 _TOGETHER_S = 2.0  # Congestion and a steady rate this close together are of one transfer.
 # A trial lasts until BBR has found any rate. It overflows a router's queue, so it is rare.
 _TICKS_BEFORE_TRIAL, _TRIAL_TICKS = round(5 / TIMING.tick_s), round(4 / TIMING.tick_s)
@@ -47,6 +48,7 @@ class Pacing:
         self._rough_rates = deque([0.0], maxlen=_ROUGH_TICKS)
         self._rise = _FIRST_RISE
         self._steady_at_s = self._congested_at_s = self._changed_at_s = -math.inf
+        self._first_congested_at_s = -math.inf  # the report that brought the first cap
         self._own_rates = deque([0.0], maxlen=_STEADY_TICKS)
         self._waiting_ticks = 0
         self._ticks_before_trial = _TICKS_BEFORE_EARLY_TRIAL
@@ -57,6 +59,11 @@ class Pacing:
         return (
             0 < self._waiting_ticks % _TRIAL_EVERY_TICKS - self._ticks_before_trial <= _TRIAL_TICKS
         )
+
+    def is_settled(self, now_s: float) -> bool:
+        """Returns whether the cap may be imposed. The first is often from rates that were still
+        rising, and under it no higher one could be measured."""
+        return now_s - self._first_congested_at_s >= _SETTLING_S and self.bytes_per_s < math.inf
 
     def tick_own(
         self, bytes_per_s: float, now_s: float, *, is_waiting: bool, share: float = 0.5
@@ -97,6 +104,8 @@ class Pacing:
 
     def congested(self, now_s: float) -> None:
         self._congested_at_s = now_s
+        if self.bytes_per_s == math.inf:
+            self._first_congested_at_s = now_s
         if now_s - self._steady_at_s < _TOGETHER_S:
             self._hold_to_capacity(now_s)
 

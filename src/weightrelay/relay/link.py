@@ -31,6 +31,7 @@ from weightrelay.protocol.announcements import (
     ItemSet,
     Note,
     Series,
+    WarmUp,
     locate,
     pack,
     unpack,
@@ -136,12 +137,13 @@ class Link:
         # Under a limit, a full queue of requests would arrive as one burst at the link's own rate.
         depth = min(1 + self._limit_bits_per_s / _BITS_PER_S_PER_REQUEST, ACROSS_LINK.depth)
         stores = ACROSS_LINK._replace(depth=int(depth))
+        greeting: list[Hello | WarmUp] = [Hello(self._node.address)]
+        if self._limit_bits_per_s == math.inf:
+            greeting.append(WarmUp())
         await gather_or_cancel(
             forever("check deadlines", self.fetcher.tick),
             forever("watch the other relays", self._watch_siblings),
-            self.fetcher.follow(
-                lambda now: addresses_of(now.stores), stores, [Hello(self._node.address)]
-            ),
+            self.fetcher.follow(lambda now: addresses_of(now.stores), stores, greeting),
             self.fetcher.follow(self._siblings, SERVER, heartbeat_s=TIMING.relay_heartbeat_s),
         )
 

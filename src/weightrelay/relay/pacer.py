@@ -91,7 +91,7 @@ class Pacer:
             self._news.clear()
 
     def share_out(self, *, is_beginning: bool = False) -> None:
-        if self._pacing.bytes_per_s == math.inf:
+        if not self._pacing.is_settled(now_s()):
             return
         told, self._told = self._told, {}
         for store, share in self._crossing.shares(is_beginning=is_beginning).items():

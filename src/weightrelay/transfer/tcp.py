@@ -16,6 +16,34 @@ BUFFER_BYTES = 128 << 20  # what docs/configuration.md asks for
 # From Linux's `tcp_info`: rcv_mss, data_segs_in, busy_time, rwnd_limited, sndbuf_limited,
 # bytes_sent and bytes_retrans.
 _INFO = struct.Struct("=20xI128xI12xQQQ8xQQ")
+# Likewise: snd_mss, unacked, rtt, notsent_bytes, min_rtt, delivered and bytes_retrans.
+_FLIGHT = struct.Struct("=16xI4xI40xI72xII40xI12xQ")
+# Likewise: ca_state and snd_cwnd.
+_WINDOW = struct.Struct("=xB78xI")
+_RECOVERY, _PROBING_PACKETS = 3, 4
+
+
+class Flight(NamedTuple):
+    """The sending side of one connection. It is all zeros if the kernel doesn't say."""
+
+    delivered_bytes: int = 0  # in whole packets, even those that wait behind a lost one
+    resent_bytes: int = 0
+    round_trip_s: float = 0.0
+    least_round_trip_s: float = 0.0
+    has_backlog: bool = False  # of bytes that it has yet to send
+    is_idle: bool = True
+
+    @classmethod
+    def of(cls, sockets: Iterable[socket.socket]) -> "Flight":
+        for plain in sockets:
+            with contextlib.suppress(OSError, ValueError):  # It may just have been closed.
+                info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _FLIGHT.size)
+                packet_bytes, unacked, rtt_us, unsent, least_us, packets, resent = _FLIGHT.unpack(
+                    info.ljust(_FLIGHT.size, b"\0")
+                )
+                times_s, is_idle = (rtt_us / 1e6, least_us / 1e6), not (unacked or unsent)
+                return cls(packet_bytes * packets, resent, *times_s, unsent > 0, is_idle)
+        return cls()
 
 
 class Counts(NamedTuple):
@@ -44,12 +72,27 @@ class Counts(NamedTuple):
 def restart_congestion_control(sockets: Iterable[socket.socket]) -> None:
     """Every 10 s BBR all but stops for two round trips, to time the empty link, and the other
     connections can't make that up under their caps. This puts it off for 10 s, and has BBR forget
-    any rate that it took from a slow trainer. Without a cap it would begin with a burst."""
+    any rate that it took from a slow trainer. Without a cap it would begin with a burst.
+
+    BBR is left alone while it has shrunk the window for that timing, or for a loss. A restart would
+    forget the window that it means to restore, and slow start would then take over a second.
+    """
     for plain in sockets:
         with contextlib.suppress(OSError):  # It may just have been closed.
+            info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _WINDOW.size)
+            state, window_packets = _WINDOW.unpack(info.ljust(_WINDOW.size, b"\0"))
+            if state >= _RECOVERY or window_packets <= _PROBING_PACKETS:
+                continue
             own = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
             for name in (b"reno", own):
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+
+
+def has_large_buffers() -> bool:
+    """Returns whether this host's send buffers are as large as a fast link needs."""
+    with contextlib.suppress(OSError):
+        return int(Path("/proc/sys/net/ipv4/tcp_wmem").read_text().split()[-1]) >= BUFFER_BYTES
+    return False
 
 
 def warn_if_small(setting: str) -> None:

@@ -35,6 +35,7 @@ from weightrelay.protocol.announcements import (
     Stalled,
     StandingRequest,
     SubscriberFrame,
+    WarmUp,
     WindowFull,
     locate,
     pack,
@@ -48,7 +49,8 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.waiting import Notifier, Turns
-from weightrelay.transfer.tcp import Counts, restart_congestion_control, warn_if_small
+from weightrelay.transfer.tcp import Counts, warn_if_small
+from weightrelay.transfer.throttle import Throttle
 
 # Gives an item's bytes a block at a time, each with whether it is the last. It raises if the item
 # is no longer held.
@@ -78,10 +80,11 @@ class Subscriber:
         self.has_news = asyncio.Event()  # in the outbox
         self.counted_bytes = 0
         self.unacknowledged_bytes = 0  # of blocks, as of the last count
-        self.has_pinged = self.is_leaving = self.is_sending = self.is_paced = False
+        self.has_pinged = self.is_leaving = self.is_sending = False
         self.standing = ItemSet()  # what is to be sent as soon as it is held
         self.at_last_look = self.at_last_verdict = Counts()  # see `LinkUploader._after_reply`
         self.looked_at_s = -math.inf
+        self.throttle: Throttle | None = None  # see `LinkUploader._throttle_of`
 
     @property
     def owed(self) -> int:
@@ -430,8 +433,7 @@ class LinkUploader(Uploader):
 
     def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
         if isinstance(message, StandingRequest):
-            if subscriber.is_paced:
-                restart_congestion_control(self._subscribers[subscriber].sockets)
+            self._throttle_of(subscriber).begin_delta()
             subscriber.standing[message.series] = unpack(message.items)
             for old in subscriber.standing.series[:-STANDING_SERIES]:
                 subscriber.standing[old] = 0
@@ -439,10 +441,9 @@ class LinkUploader(Uploader):
         elif isinstance(message, Due):
             self._fall_due(subscriber, message.series, unpack(message.items))
         elif isinstance(message, Pace):
-            self._subscribers[subscriber].set_pace(message.bytes_per_s or math.inf)
-            subscriber.is_paced = message.bytes_per_s is not None
-            if not subscriber.is_paced:  # Or it would gain only a quarter in eight round trips.
-                restart_congestion_control(self._subscribers[subscriber].sockets)
+            self._throttle_of(subscriber).set_pace(message.bytes_per_s)
+        elif isinstance(message, WarmUp):
+            self._throttle_of(subscriber).warm_up(lambda: not subscriber.unacknowledged_bytes)
         elif isinstance(message, Leaving):
             subscriber.is_leaving = True
             subscriber.has_work.set()
@@ -458,8 +459,13 @@ class LinkUploader(Uploader):
     def _on_leave(self, subscriber: Subscriber) -> None:
         self._listeners.pop(subscriber, None)
 
+    def _throttle_of(self, subscriber: Subscriber) -> Throttle:
+        subscriber.throttle = subscriber.throttle or Throttle(self._subscribers[subscriber])
+        return subscriber.throttle
+
     def _after_reply(self, connection: Channel, subscriber: Subscriber) -> None:
         """Only the sender's kernel knows what holds a connection back."""
+        self._throttle_of(subscriber).note_sending()
         if now_s() - subscriber.looked_at_s < TIMING.tick_s:
             return
         subscriber.looked_at_s, counts = now_s(), Counts.of(connection.sockets)
