@@ -22,6 +22,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.units import parse_size
 from weightrelay.runtime.writing import write_file
+from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.stores import Stores
 
 _STORES = ("store-1", "store-2")  # With the third stopped, each of these must take every piece.
@@ -52,8 +53,9 @@ def main() -> None:
         took_s = uvloop.run(_put(local, keys, pieces, options.width))
         loop_s, all_s = loop_s + loop_cpu_s(pid), all_s + process_cpu_s(pid)
         for store in _STORES:
-            held = local.data_dir(store) / "attempts"
-            assert all((held / str(name)).read_bytes() == data for name, data in pieces.items())
+            local.kill(store)
+            held = DiskBlobStore(local.data_dir(store), 0, durable=True)
+            assert all(held.read(name) == data for name, data in pieces.items())
     print(
         f"two stores took {size_gb:.2f} GB each in {took_s:.2f} s, and bare writes {bare_s:.2f} s;"
         f" a store spent {all_s / size_gb:.2f} s/GB, and its loop {loop_s / size_gb:.2f} s/GB"

@@ -111,7 +111,7 @@ def _write_bare(folder: Path, size_bytes: int) -> float:
     paths = [folder / secrets.token_hex(8) for _ in range(0, size_bytes, _PIECE_BYTES)]
     began_s = time.monotonic()
     with ThreadPoolExecutor(16) as pool:
-        list(pool.map(partial(write_file, data=data, durable=True), paths))
+        list(pool.map(lambda path: write_file(path, data, durable=True), paths))
     return time.monotonic() - began_s
 
 

@@ -17,6 +17,7 @@ from datetime import datetime
 from typing import Any, NamedTuple
 
 import weightrelay
+from tests.stored import stored
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.local.launcher import LocalCluster
@@ -65,10 +66,10 @@ def run_workers(workers: int, versions: int, seed: int) -> tuple[Figures, list[b
             times_s = [_times_s(local, worker.name, number) for worker in local.cluster.workers]
             received_s, swapped_s = map(max, zip(*times_s, strict=True))
             copies = [
-                sorted(local.data_dir(store.name).glob(f"attempts/{number}-*/p*"))
+                stored(local.data_dir(store.name), f"attempts/{number}-*/p*")
                 for store in local.cluster.stores
             ]
-            began_s = min(file.stat().st_mtime for files in copies for file in files)
+            began_s = min(it.file.stat().st_mtime for files in copies for it in files)
             deltas.append(b"".join(file.read_bytes() for file in max(copies, key=len)))
             return Spread(
                 len(deltas[-1]), received_s - began_s, began_s - called_s, swapped_s - received_s

@@ -88,7 +88,7 @@ async def _cross(rig: Rig, pieces: int, piece_bytes: int, rests_s: list[float]) 
             rows.append({"rest_s": rest_s if version > 1 else None, **row})
             print(_describe(rows[-1]), flush=True)
             for name in (*rig.names("store"), *rig.names("relay")):
-                for path in rig.pieces(name, version):
+                for path in list(rig.local.data_dir(name).glob(f"attempts/{version}-*/p*")):
                     path.unlink()
     return rows
 

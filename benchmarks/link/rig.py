@@ -11,6 +11,7 @@ from typing import Any
 import weightrelay
 from benchmarks.fleet.profiles import NIC_LINKS
 from benchmarks.fleet.usage import Meter
+from tests.stored import Stored, stored
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
@@ -51,8 +52,8 @@ class Rig:
         for name in relays:
             self.local.resume(name)
 
-    def pieces(self, name: str, version: int, kind: str = "p") -> list[Path]:
-        return list(self.local.data_dir(name).glob(f"attempts/{version}-*/{kind}[0-9]*"))
+    def pieces(self, name: str, version: int, kind: str = "p") -> list[Stored]:
+        return stored(self.local.data_dir(name), f"attempts/{version}-*/{kind}[0-9]*")
 
     def await_stores(self, version: int) -> int:
         """Until all hold it. Returns how many pieces the last of them had still to copy."""

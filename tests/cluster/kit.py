@@ -18,6 +18,7 @@ import numpy.typing as npt
 import tomli_w
 
 import weightrelay
+from tests.stored import Stored, stored
 from tests.waiting import wait_until
 from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import Item
@@ -154,8 +155,11 @@ def versions_on_disk(local: LocalCluster, name: str) -> list[int]:
     return sorted(int(folder.name.split("-")[0]) for folder in folders)
 
 
-def files_of(local: LocalCluster, name: str, version: int | str, pattern: str = "*") -> list[Path]:
-    return sorted(local.data_dir(name).glob(f"attempts/{version}-*/{pattern}"))
+def files_of(
+    local: LocalCluster, name: str, version: int | str, pattern: str = "*"
+) -> list[Stored]:
+    """A pack's pieces are listed as if each were a file."""
+    return stored(local.data_dir(name), f"attempts/{version}-*/{pattern}")
 
 
 @contextmanager
@@ -172,7 +176,14 @@ def pieces_stuck(local: LocalCluster) -> Iterator[None]:
         folder.unlink()
 
 
-def flip_byte(path: Path, offset: int) -> None:
+def flip_byte(path: Path | Stored, offset: int) -> None:
+    if isinstance(path, Stored):
+        data = bytearray(path.read_bytes())
+        data[offset] ^= 0x10
+        if path.file != path.path:
+            path.write_bytes(bytes(data))
+            return
+        path = path.path
     with path.open("r+b") as file:
         file.seek(offset)
         byte = file.read(1)[0]

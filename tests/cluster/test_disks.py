@@ -283,7 +283,7 @@ def test_a_store_whose_disk_hangs_says_so_and_holds_up_no_export(
     trainer.publish()
     wait_until(lambda: local.status("store-3")["version"] == 1)
     folder = local.data_dir("store-3")
-    for path in files_of(local, "store-3", 1, "p*") if call == "read" else []:
+    for path in {it.file for it in files_of(local, "store-3", 1, "p*") if call == "read"}:
         os.mkfifo(folder / "pipe")
         (folder / "pipe").replace(path)
     if call == "write":
@@ -397,7 +397,7 @@ def test_a_relay_that_asks_for_keyframes_takes_none_of_a_store_s_room(
     local = launch(regions=0, settings=limited(2.7, keyframe_every=20))
     train(local).publish(2)
     [manifest, *_] = [path for store in STORES for path in files_of(local, store, 2, "manifest")]
-    address = local.address(manifest.parents[2].name)
+    address = local.address(manifest.path.parents[2].name)
 
     async def get(role: Role, path: str) -> None:
         async with Client(local.cluster, Keyring(local.cluster, role)) as client:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tests.cluster.kit import Trainer, files_of, put, send
 from tests.conftest import Launch
 from tests.net.by_hand import status_of
+from tests.stored import Stored
 from weightrelay import Publisher
 from weightrelay.codec.piece import Item, decode_piece, encode_piece
 from weightrelay.config import (
@@ -252,7 +253,7 @@ def test_a_store_takes_nothing_that_the_trainer_did_not_sign(local: LocalCluster
     """The trainer's certificate alone is not enough, and nor is a store's signing key."""
     sign = Keyring(local.cluster, Role.STORE).sign
     [path, *_] = [p for n in (1, 2, 3) for p in files_of(local, f"store-{n}", 1, "manifest")]
-    real, piece = Manifest(path.read_bytes()), decode_piece(path.with_name("p0").read_bytes())
+    real, piece = Manifest(path.read_bytes()), decode_piece(Stored(path.parent / "p0").read_bytes())
     forged = Manifest.make(
         real.attempt, None, real.layout, real.chunk_hashes, real.pieces.values(), {}, sign
     )

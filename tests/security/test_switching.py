@@ -2,7 +2,6 @@
 
 import asyncio
 import shutil
-from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 
 from tests.cluster.kit import Trainer, cli, files_of
 from tests.conftest import Launch
+from tests.stored import Stored
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.errors import Corrupt, WeightRelayError
@@ -41,7 +41,7 @@ def restart(local: LocalCluster, *names: str) -> None:
         wait_until(lambda: local.probe(name).answers(path), name)  # noqa: B023
 
 
-def has_newest_signature(authority: Authority, path: Path) -> bool:
+def has_newest_signature(authority: Authority, path: Stored) -> bool:
     sealed = envelope.unseal(path.read_bytes(), path.name)
     return is_signed_by([authority.newest_trainer_key()], sealed.body_hash, sealed.signature)
 

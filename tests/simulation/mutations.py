@@ -69,7 +69,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("one copy is enough", "roles", "storage/stores.py", "COPIES = 2", "COPIES = 1"),
     ("a store doesn't fsync", "roles", "runtime/writing.py", "os.fsync(file.fileno())", "pass"),
     ("a store doesn't fsync a pack", "roles", "storage/disk_files.py",
-     "sync_files(unnamed.values())", "pass"),
+     "*parts, durable=self.durable)", "*parts, durable=self.durable and not pack)"),
     ("a failed read deletes the file", "roles", "storage/damage.py",
      "if not self._files.durable:\n            self._files.unlink(",
      "if True:\n            self._files.unlink("),

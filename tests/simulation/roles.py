@@ -36,6 +36,7 @@ from tests.simulation.lies import false_head
 from tests.simulation.loop import Loop
 from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, serve
 from tests.simulation.world import World
+from tests.stored import Stored, places_in
 from weightrelay.codec import envelope
 from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import Attempt, Item, PieceName
@@ -77,6 +78,7 @@ from weightrelay.relay.node import Relay
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import write_file
+from weightrelay.storage.blobs import leaves_in
 from weightrelay.storage.damage import Damage
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.disk_files import DiskFiles
@@ -167,7 +169,8 @@ class RealFleet(Fleet):
                 self.ledger.left_to_others(attempt, self._full_s[name])
 
         def watched_discard(damage: Damage, item: Item) -> None:
-            if self.world.current.name in STORES and (path := damage._files.path(item)).exists():
+            path = Stored(damage._files.path(item))
+            if self.world.current.name in STORES and path.exists():
                 try:
                     envelope.unseal(path.read_bytes(), "a file")
                 except Corrupt:
@@ -183,16 +186,16 @@ class RealFleet(Fleet):
         def free_under_limit(files: DiskFiles) -> int:
             return self.limits_bytes.get(self.world.current.name, AMPLE_BYTES) - files.used_bytes
 
-        def open_unless_unreadable(path: str, mode: str) -> object:
+        def open_unless_unreadable(path: str, mode: str, buffering: int = -1) -> object:
             if self.world.current.name in self.unreadable and Path(path).exists():
                 raise OSError(errno.EIO, "unreadable")
-            return Path(path).open(mode)
+            return Path(path).open(mode, buffering)
 
-        def write_unless_full(path: Path, data: bytes, *, durable: bool) -> None:
+        def write_unless_full(path: Path, *parts: bytes, durable: bool) -> None:
             if self.world.current.name in self.full:
                 self._full_s.setdefault(self.world.current.name, self.world.now_s)
                 raise OSError(errno.ENOSPC, "full")
-            write_file(path, data, durable=durable)
+            write_file(path, *parts, durable=durable)
 
         def serial(pin: Pin) -> int:
             return int(vars(pin).setdefault("serial", next(serials)))
@@ -227,6 +230,7 @@ class RealFleet(Fleet):
             "weightrelay.storage.rebuild.decode_rows": self._decode_alone,
             "weightrelay.worker.building.passes.decode_rows": self._decode_alone,
             "weightrelay.storage.damage.open": open_unless_unreadable,
+            "weightrelay.storage.pack_files.open": open_unless_unreadable,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.placement.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
@@ -601,22 +605,24 @@ class RealFleet(Fleet):
         return None
 
     def copies(self, step: Step) -> int:
-        items = [
-            f"{step.manifest.attempt}/manifest",
-            *map(str, step.pieces()),
-        ]
-        return min(
-            sum(self._keeps(self._folder(store) / "attempts" / item) for store in STORES)
-            for item in items
-        )
+        leaves, counts = ["manifest", *(name.leaf for name in step.pieces())], Counter[str]()
+        for store in STORES:
+            counts.update(self._kept(self._folder(store) / f"attempts/{step.manifest.attempt}"))
+        return min(counts[leaf] for leaf in leaves)
 
-    def _keeps(self, path: Path) -> bool:
-        """A file that was set aside only because a read failed is still a copy."""
-        aside = path.with_name(f"damaged-{path.name}")
-        if self._disks.is_durable(aside):
-            with contextlib.suppress(Corrupt):
-                return bool(envelope.unseal(aside.read_bytes(), "a file"))
-        return self._disks.is_durable(path)
+    def _kept(self, folder: Path) -> set[str]:
+        """Returns the items that are durable there. A file or a packed piece that was set aside
+        only because a read failed is still a copy."""
+        files = {path.name: path for path in folder.glob("*") if self._disks.is_durable(path)}
+        kept = set()
+        for name, path in files.items():
+            if name.startswith("damaged-") and _is_intact(path.read_bytes()):
+                kept.add(name.removeprefix("damaged-"))
+            for leaf in leaves_in(name):
+                is_aside = leaf != name and (folder / f"damaged-{leaf}").exists()
+                if not is_aside or _is_intact((it := path.read_bytes())[places_in(path, it)[leaf]]):
+                    kept.add(leaf)
+        return kept
 
     def used_bytes(self, store: str) -> int:
         return sum(path.stat().st_size for path in self._folder(store).glob("attempts/*/*"))
@@ -650,6 +656,12 @@ class RealFleet(Fleet):
                 if buffer and self.rng.random() < 0.7:
                     buffer.data[self.rng.randrange(len(buffer.data))] ^= 1
                     self._rotten.add(buffer)
+
+
+def _is_intact(data: bytes) -> bool:
+    with contextlib.suppress(Corrupt):
+        return bool(envelope.unseal(data, "a file"))
+    return False
 
 
 def tensors_of(buffer: Buffer) -> dict[str, bytes]:

@@ -15,6 +15,7 @@ from tests.simulation.fleet import AMPLE_BYTES, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from tests.simulation.world import Trouble
+from tests.stored import Stored
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Cluster
 from weightrelay.errors import Missing, NoSpace
@@ -210,7 +211,7 @@ def _copies_after_rot_on_a_full_store(fleet: RealFleet) -> set[int]:
     full, older = STORES[0], fleet.ledger.chain(0)[0]
     fleet.limits_bytes[full] = fleet.used_bytes(full)
     for name in older.pieces():
-        path = fleet._folder(full) / "attempts" / str(name)
+        path = Stored(fleet._folder(full) / "attempts" / str(name))
         path.write_bytes(path.read_bytes()[::-1])
     fleet.world.run(90)
     return {fleet.copies(step) for step in fleet.ledger.chain(0)}
@@ -257,8 +258,8 @@ def _status_after_rot_with_no_room_for_the_older_chain(fleet: RealFleet) -> dict
 
     fleet.kill(full)
     for name in older.pieces():
-        (attempts / str(name)).unlink()
-    rotten = attempts / str(newer.pieces()[0])
+        Stored(attempts / str(name)).unlink()
+    rotten = Stored(attempts / str(newer.pieces()[0]))
     rotten.write_bytes(rotten.read_bytes()[::-1])
     fleet.limits_bytes[full] = fleet.used_bytes(full)
     with patch.object(Store, "run", note):
@@ -274,7 +275,7 @@ def test_a_store_with_no_room_for_the_older_chain_says_when_its_rot_is_repaired(
 
 def _restart_full_and_lacking_the_head(fleet: RealFleet, store: str) -> None:
     fleet.kill(store)
-    (fleet._folder(store) / "attempts" / str(fleet.ledger.chain()[-1].pieces()[0])).unlink()
+    Stored(fleet._folder(store) / "attempts" / str(fleet.ledger.chain()[-1].pieces()[0])).unlink()
     fleet.limits_bytes[store] = fleet.used_bytes(store)
     fleet.start(store)
 
@@ -320,7 +321,7 @@ def _holders_of_an_older_piece_that_has_rotted_on_one(fleet: RealFleet) -> list[
     _stop_with_an_older_chain(fleet)
     full, rotting, _ = STORES
     name = str(fleet.ledger.chain(0)[0].pieces()[0])
-    paths = {store: fleet._folder(store) / "attempts" / name for store in STORES}
+    paths = {store: Stored(fleet._folder(store) / "attempts" / name) for store in STORES}
     good = paths[full].read_bytes()
 
     async def scrub_slowly(*_: object, **__: object) -> None:
@@ -360,7 +361,7 @@ def _copies_once_every_store_has_lost_the_newest_keyframe(fleet: RealFleet) -> i
     _stop_with_an_older_chain(fleet)
     for store in STORES:
         for name in fleet.ledger.chain()[0].pieces():
-            (fleet._folder(store) / "attempts" / str(name)).unlink()
+            Stored(fleet._folder(store) / "attempts" / str(name)).unlink()
     fleet.ledger.disk_harmed_s = fleet.world.now_s
     fleet.world.run(40)
     return _fewest_copies(fleet)
@@ -376,7 +377,7 @@ def _rot_the_newest_keyframe_everywhere(fleet: RealFleet) -> None:
 
 def _rot_everywhere(fleet: RealFleet, name: PieceName) -> None:
     for store in STORES:
-        path = fleet._folder(store) / "attempts" / str(name)
+        path = Stored(fleet._folder(store) / "attempts" / str(name))
         path.write_bytes(path.read_bytes()[::-1])
     fleet.ledger.disk_harmed_s = fleet.world.now_s
 
@@ -397,7 +398,9 @@ def _copies_after_a_deletion_on_both_stores_that_are_up(fleet: RealFleet) -> int
     _stop_with_an_older_chain(fleet)
     fleet.kill(STORES[0])
     for store in STORES[1:]:
-        (fleet._folder(store) / "attempts" / str(fleet.ledger.chain()[0].pieces()[0])).unlink()
+        Stored(
+            fleet._folder(store) / "attempts" / str(fleet.ledger.chain()[0].pieces()[0])
+        ).unlink()
     fleet.ledger.disk_harmed_s = fleet.world.now_s
     fleet.world.run(60)
     return _fewest_copies(fleet)
@@ -413,7 +416,7 @@ def _publishes_after_both_stores_that_are_up_lose_the_keyframe(fleet: RealFleet)
     fleet.kill(STORES[0])
     for store in STORES[1:]:
         for name in fleet.ledger.chain()[0].pieces():
-            (fleet._folder(store) / "attempts" / str(name)).unlink()
+            Stored(fleet._folder(store) / "attempts" / str(name)).unlink()
     fleet.ledger.disk_harmed_s = fleet.world.now_s
     with _asking_for_no_keyframe():
         return _publishes_again(fleet) and _are_all_deltas_after(fleet, head)

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from tests.simulation.fleet import OPERATOR, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
+from tests.stored import stored
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster
 from weightrelay.errors import Fenced, Missing, NoSpace, Unavailable, WeightRelayError
@@ -200,7 +201,7 @@ def test_a_lost_store_that_is_no_longer_listed_does_not_make_one_witness_enough(
 
 def _drop_pieces(fleet: RealFleet, name: str, version: int, which: slice = slice(None)) -> None:
     fleet.kill(name)
-    for piece in sorted(fleet._folder(name).glob(f"attempts/{version}-*/[pk]*"))[which]:
+    for piece in stored(fleet._folder(name), f"attempts/{version}-*/[pk]*")[which]:
         piece.unlink()
     fleet.ledger.disk_harmed_s = fleet.world.now_s
     fleet.start(name)

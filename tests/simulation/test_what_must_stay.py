@@ -14,6 +14,7 @@ from tests.simulation.test_keeps import _ask, _old_versions
 from tests.simulation.test_kept_versions import _leave_the_promised_room, _publish_a_keyframe
 from tests.simulation.test_restore import _empty, _restore
 from tests.simulation.test_returning_relays import Paced, _apart, _started
+from tests.stored import Stored
 from weightrelay.config import Cluster
 from weightrelay.errors import Fenced
 from weightrelay.operations.rollback import roll_back, unhold
@@ -165,7 +166,7 @@ def _keeps_claimed_and_held_by_a_small_store() -> tuple[list[int], list[int]]:
             keep.head.version
             for keep in fleet.ledger.state.keeps
             if all(
-                (folder / str(name)).exists()
+                Stored(folder / str(name)).exists()
                 for step in fleet.ledger.steps_of(keep)
                 for name in step.pieces()
             )

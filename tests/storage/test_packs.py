@@ -147,7 +147,7 @@ def test_a_malformed_index_is_refused(index: Index, reason: str) -> None:
         check_index(index)
 
 
-def test_every_file_of_a_pack_is_synced_before_any_has_its_name(tmp_path: Path) -> None:
+def test_a_pack_is_synced_before_it_has_its_name(tmp_path: Path) -> None:
     blobs, synced = DiskBlobStore(tmp_path, 1000, durable=True), set[int]()
     blobs.put(NAMES[9], bytes(100))
 
@@ -157,7 +157,7 @@ def test_every_file_of_a_pack_is_synced_before_any_has_its_name(tmp_path: Path) 
 
     with patch("os.fsync", fsync):
         blobs.put_all(THREE)
-    assert synced == {blobs.files.path(item).stat().st_ino for item in THREE}
+    assert synced == {(tmp_path / f"attempts/{ATTEMPT}/p0_1_2").stat().st_ino}
     assert (blobs.files.used_bytes, blobs.files.free_bytes()) == (700, 300)
 
 
@@ -173,7 +173,7 @@ def test_a_pack_that_is_sent_again_needs_no_more_room(tmp_path: Path) -> None:
 def test_a_failed_sync_leaves_no_file_and_frees_the_room(tmp_path: Path) -> None:
     blobs = DiskBlobStore(tmp_path, 1000, durable=True)
     with (
-        patch("os.fsync", side_effect=[None, OSError(errno.EIO, "bad disk")]),
+        patch("os.fsync", side_effect=OSError(errno.EIO, "bad disk")),
         pytest.raises(OSError, match="bad disk"),
     ):
         blobs.put_all(THREE)

@@ -8,6 +8,7 @@ from unittest.mock import patch
 
 import pytest
 
+from tests.stored import Stored
 from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, encode_piece
 from weightrelay.config import Settings, split_address
@@ -81,7 +82,9 @@ def test_every_piece_of_a_pack_is_kept_unless_one_of_them_is_bad(local: LocalClu
         ):
             with pytest.raises(Corrupt, match=reason):
                 await upload({**good, last: data})
-            assert not any((local.data_dir(STORE) / "attempts" / str(it)).exists() for it in good)
+            assert not any(
+                Stored(local.data_dir(STORE) / "attempts" / str(it)).exists() for it in good
+            )
         assert await upload(good) == STORE
         local.kill(STORE)
         local.start(STORE)
@@ -139,7 +142,7 @@ def test_an_item_takes_no_more_room_than_it_was_given(
             pytest.raises(Corrupt, match=reason),
         ):
             await put(client, address, name, data)
-        assert not (local.data_dir(STORE) / "attempts" / str(name)).exists()
+        assert not Stored(local.data_dir(STORE) / "attempts" / str(name)).exists()
 
     as_the_trainer(local, work)
 

@@ -8,7 +8,7 @@ that it serves. A tensor's digest is the sum of its shards', which keeps the rec
 import hashlib
 import json
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -57,16 +57,16 @@ def of_file(path: Path, ranks: int) -> Digests:
         return summed(job.result() for job in jobs)
 
 
-def of_folder(folder: Path, pattern: str) -> Digests:
-    """By each file's path within it."""
+def of_items(readers: Mapping[str, Callable[[], bytes]]) -> Digests:
+    """Returns the digest of each stored piece or manifest, by its name."""
 
-    def of_one(path: Path) -> Digests:
+    def of_one(name: str) -> Digests:
         with suppress(FileNotFoundError):  # Files come and go.
-            return {str(path.relative_to(folder)): _digest(0, [path.read_bytes()])}
+            return {name: _digest(0, [readers[name]()])}
         return {}
 
     with ThreadPoolExecutor(os.cpu_count()) as pool:
-        return summed(pool.map(of_one, folder.glob(pattern)))
+        return summed(pool.map(of_one, readers))
 
 
 def _digest(rank: int, blocks: Iterable[bytes | memoryview]) -> int:

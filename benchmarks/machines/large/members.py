@@ -31,6 +31,7 @@ from benchmarks.machines.large.plan import Fault, Member, Plan, read_plan
 from benchmarks.machines.records import Digested, Marked, append
 from benchmarks.machines.watcher import SPELL_S, Load
 from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
+from tests.stored import Stored, stored
 from weightrelay.config import is_loopback, load_cluster, split_address
 from weightrelay.errors import Stale
 from weightrelay.machine import etcd
@@ -332,7 +333,7 @@ class Store(Counted):
         files, last_at = self._digests(f"{version}-*/*"), 0.0
         for name in files:
             with suppress(FileNotFoundError):  # A temporary file has been renamed.
-                path = self.folders.data / self.name / "attempts" / name
+                path = Stored(self.folders.data / self.name / "attempts" / name).file
                 last_at = max(last_at, path.stat().st_ctime)
         self.mark(step, "stored", files=files, last_at=last_at + self.offset_s)
 
@@ -340,7 +341,8 @@ class Store(Counted):
         self.mark(0, "kept", files=self._digests("*/*"))
 
     def _digests(self, pattern: str) -> digests.Digests:
-        return digests.of_folder(self.folders.data / self.name / "attempts", pattern)
+        items = stored(self.folders.data / self.name / "attempts", pattern)
+        return digests.of_items({f"{it.parent.name}/{it.name}": it.read_bytes for it in items})
 
 
 class Relay(Counted):

@@ -2,10 +2,11 @@
 
 import re
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -31,6 +32,7 @@ _HEADER = struct.Struct("<4sQQQIBII")
 _SLICES = struct.Struct("<II")
 # The bytes of the table of sizes, and how many hashes follow that.
 _TABLES = struct.Struct("<HH")
+MAX_FRAMING_BYTES = _HEADER.size + _SLICES.size + 4 * MAX_SPAN_CHUNKS  # before the hashes
 
 # The largest piece is a span that doesn't shrink at all, with its framing. A delta's is at most a
 # sixteenth of a range and one chunk more.
@@ -157,7 +159,41 @@ def encode_piece(
 def decode_piece(data: bytes | memoryview) -> Piece:
     """Checks the checksum and the framing. The chunks stay coded, as a view of `data`."""
     sealed = envelope.unseal(data, "a piece")
-    rest = sealed.body
+    name, span, slices, sizes, hashes_at, payload_at = _read_framing(sealed.body)
+    hashes, payload = sealed.body[hashes_at:payload_at], sealed.body[payload_at:]
+    if payload_at > len(sealed.body):
+        raise Corrupt("a piece has a malformed header")
+    if sizes.sum() != len(payload):
+        raise Corrupt("a piece's chunks do not add up to its size")
+    return Piece(name, span, payload, sizes, hashes, sealed, slices)
+
+
+def claimed_size(start: bytes | memoryview) -> int:
+    """Returns the length in bytes that a piece's first MAX_FRAMING_BYTES give it. Nothing vouches
+    for that length until the piece has passed its checksum."""
+    framing = _read_framing(memoryview(start))
+    return framing.payload_at + int(framing.sizes_bytes.sum()) + envelope.TRAILER_BYTES
+
+
+def starts_of(name: PieceName, data: bytes | bytearray, from_bytes: int) -> Iterator[int]:
+    """Yields each offset in `data` at which a piece of this name seems to begin."""
+    naming = struct.pack("<QQQI", *msgspec.structs.astuple(name.attempt), name.index)
+    while (at := data.find(naming, from_bytes + len(MAGIC))) >= 0:
+        yield at - len(MAGIC)
+        from_bytes = at
+
+
+class _Framing(NamedTuple):
+    name: PieceName
+    span: range
+    slices: range
+    sizes_bytes: Column
+    hashes_at: int  # These two are offsets in the piece.
+    payload_at: int
+
+
+def _read_framing(start: memoryview) -> _Framing:
+    rest = start
 
     def take(size_bytes: int) -> memoryview:
         nonlocal rest
@@ -182,13 +218,11 @@ def decode_piece(data: bytes | memoryview) -> Piece:
     else:
         table_bytes, hash_count = _TABLES.unpack(take(_TABLES.size))
         sizes = packing.unpack_numbers(take(table_bytes), count, "a piece's table")
-    hashes = take(HASH_BYTES * hash_count)
     if len(sizes) != count or hash_count not in (0, np.count_nonzero(sizes)):
         raise Corrupt("a piece's tables do not match its chunks")
-    if sizes.sum() != len(rest):
-        raise Corrupt("a piece's chunks do not add up to its size")
-    name = PieceName(Attempt(*attempt), index, bool(compacted))
-    return Piece(name, range(first, first + count), rest, sizes, hashes, sealed, slices)
+    name, span = PieceName(Attempt(*attempt), index, bool(compacted)), range(first, first + count)
+    hashes_at = len(start) - len(rest)
+    return _Framing(name, span, slices, sizes, hashes_at, hashes_at + HASH_BYTES * hash_count)
 
 
 def places_in(pieces: Sequence[Piece], wanted: range | Column) -> Places:

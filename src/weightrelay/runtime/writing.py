@@ -1,19 +1,15 @@
 """Writing files that appear whole or not at all, and that outlast a power cut."""
 
-import ctypes
 import errno
 import os
 import secrets
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.runtime import progress
 from weightrelay.runtime.disk_calls import SYNCS, WRITES
-
-_libc = ctypes.CDLL(None)
-_WHOLE, _SYNC_FILE_RANGE_WRITE = ctypes.c_int64(0), 2
 
 
 @contextmanager
@@ -62,23 +58,14 @@ def write_at(fd: int, data: bytes | memoryview, start_bytes: int) -> None:
         rest, start_bytes = rest[count:], start_bytes + count
 
 
-def write_file(path: Path, data: bytes | bytearray | memoryview, *, durable: bool) -> None:
+def write_file(path: Path, *parts: bytes | bytearray | memoryview, durable: bool) -> None:
     with WRITES.watched(), path.open("wb", buffering=0) as file:
-        write_at(file.fileno(), memoryview(data), 0)
+        start_bytes = 0
+        for part in parts:
+            write_at(file.fileno(), memoryview(part), start_bytes)
+            start_bytes += len(part)
         if durable:
             os.fsync(file.fileno())
-
-
-def sync_files(paths: Iterable[Path]) -> None:
-    """Fsyncs these files in one round: the disk is given all of them before any is waited for."""
-    with ExitStack() as files:
-        with WRITES.watched():
-            fds = [files.enter_context(path.open("r+b", buffering=0)).fileno() for path in paths]
-            for fd in fds:  # This only starts the writing. The fsync reports any error.
-                _libc.sync_file_range(fd, _WHOLE, _WHOLE, _SYNC_FILE_RANGE_WRITE)
-        for fd in fds:
-            with WRITES.watched():  # Each is watched apart, or a slow disk would seem to hang.
-                os.fsync(fd)
 
 
 def replace_file(path: Path, data: bytes, *, durable: bool) -> None:

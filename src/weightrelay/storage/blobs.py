@@ -1,17 +1,20 @@
-"""Where pieces and manifests are kept: a folder for each attempt, a file for each piece.
+"""Where pieces and manifests are kept: a folder for each attempt, a file for each pack or piece.
 
 On a disk (`disk.py`), or in a bucket (`bucket.py`). Every method blocks, and may be called from any
 thread.
 """
 
 import contextlib
+import re
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.catchup import Step
 
 MANIFEST = "manifest"
+_PACK_LEAF = re.compile(r"p[0-9]{1,6}(_[0-9]{1,6})+")
 
 
 class BlobStore(ABC):
@@ -81,6 +84,21 @@ class BlobStore(ABC):
 
 def key_of(item: Item) -> str:
     return f"{item}/{MANIFEST}" if isinstance(item, Attempt) else str(item)
+
+
+def pack_leaf(indexes: Iterable[int]) -> str:
+    """Names the file of a pack of the trainer's pieces, such as p16_32_48."""
+    return "p" + "_".join(map(str, indexes))
+
+
+def indexes_in(leaf: str) -> list[int]:
+    """Returns the pieces that a file's name lists, or none unless it is a pack of several."""
+    return list(map(int, leaf[1:].split("_"))) if "_" in leaf and _PACK_LEAF.fullmatch(leaf) else []
+
+
+def leaves_in(leaf: str) -> list[str]:
+    """Returns the names that a file's items would have as files of their own."""
+    return [f"p{index}" for index in indexes_in(leaf)] or [leaf]
 
 
 def items_named(attempt: Attempt, leaves: list[str]) -> list[Item]:

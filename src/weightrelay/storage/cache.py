@@ -235,15 +235,10 @@ class PieceCache:
             self._whole.add(place)
             block_bytes = MAX_PIECE_BYTES
         try:
-            blocks = self.blobs.damage.blocks(item, block_bytes)
-            left_bytes = self.blobs.length(item)
-            with contextlib.closing(blocks):
+            with contextlib.closing(self.blobs.blocks(item, block_bytes)) as blocks:
                 is_last = False
-                while not is_last:  # Even a file of no bytes is read, which finds it damaged.
-                    if not (block := await in_thread(None, next, blocks, b"")):
-                        raise Missing(f"{item} has been replaced on disk")
-                    left_bytes -= len(block)
-                    is_last = left_bytes <= 0
+                while not is_last:
+                    block, is_last = await in_thread(None, next, blocks)
                     yield place.view(block), is_last
         except (Missing, Unreadable):
             self.held.discard(item)

@@ -2,6 +2,8 @@
 
 It may be the last copy, and the fault may pass. So it is set aside under another name, where it
 doesn't count, until it is read intact or a good copy has come. A cache just deletes it.
+A packed piece stays where it is, and an empty file of that other name sets it aside. So the rest of
+its pack still counts.
 """
 
 import contextlib
@@ -12,17 +14,18 @@ from pathlib import Path
 from blake3 import blake3
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, Item, attempt_of
+from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.runtime import metrics
 from weightrelay.runtime.disk_calls import READS, WRITES
 from weightrelay.runtime.logging import logger
+from weightrelay.runtime.writing import sync_folder
 from weightrelay.storage.blobs import items_named
 from weightrelay.storage.checks import NAMING_BYTES, is_misnamed
-from weightrelay.storage.disk_files import NOT_THE_DISKS_FAULT, DiskFiles
+from weightrelay.storage.disk_files import NOT_THE_DISKS_FAULT, SET_ASIDE, DiskFiles
+from weightrelay.storage.pack_files import PackFile
 
 BLOCK_BYTES = 2 << 20
-_SET_ASIDE = "damaged-"  # before the name of a file that has failed a read
 
 
 class Unreadable(Unavailable):
@@ -32,13 +35,16 @@ class Unreadable(Unavailable):
 class Damage:
     def __init__(self, files: DiskFiles) -> None:
         self._files = files
+        self._aside = files.aside_path
         self.rot = files.rot
 
     def blocks(self, item: Item, block_bytes: int = BLOCK_BYTES) -> Generator[bytes, None, None]:
         """A file's bytes. If it is damaged or unreadable, it is no longer held, and this raises
         Missing or Unreadable before its last block is given."""
+        pack = self._files.pack_to_read(item)
+        path = self._files.pack_name(pack) if pack else self._files.name(item)
         try:
-            yield from _checked_blocks(self._files.name(item), item, block_bytes)
+            yield from _checked_blocks(path, item, pack, block_bytes)
         except (FileNotFoundError, NotADirectoryError):
             raise Missing(f"{item} is not held") from None
         except Corrupt as error:
@@ -48,7 +54,7 @@ class Damage:
             if error.errno in NOT_THE_DISKS_FAULT:
                 raise
             self.discard(item)
-            raise Unreadable(f"can't read {self._files.name(item)}: {error.strerror}") from None
+            raise Unreadable(f"can't read {path}: {error.strerror}") from None
 
     def discard(self, item: Item) -> None:
         if self._files.durable:
@@ -56,82 +62,152 @@ class Damage:
         version = attempt_of(item).version
         metrics.DAMAGED_FILES.inc()
         logger.warning("dropping %s, which is damaged on disk", item, extra={"version": version})
+        pack = self._pack_of(item)
+        self._files.with_damage.add(attempt_of(item))
         if not self._files.durable:
             self._files.unlink(self._files.path(item))
+            if pack and isinstance(item, PieceName):
+                self._files.unmarked.add(item)
+        elif pack and isinstance(item, PieceName) and not self._files.has_file(item):
+            try:
+                self._aside(item).touch()
+                sync_folder(self._aside(item).parent)
+            except OSError:  # After a restart the disk is still suspected, so it is read again.
+                self._files.unmarked.add(item)
         else:
             self._files.move(self._files.path(item), self._aside(item))
 
     def set_aside(self, attempt: Attempt) -> list[Item]:
-        leaves = (leaf for leaf in self._files.leaves(attempt) if leaf.startswith(_SET_ASIDE))
-        return items_named(attempt, [leaf.removeprefix(_SET_ASIDE) for leaf in leaves])
+        leaves = (leaf for leaf in self._files.leaves(attempt) if leaf.startswith(SET_ASIDE))
+        return items_named(attempt, [leaf.removeprefix(SET_ASIDE) for leaf in leaves])
 
     def is_set_aside(self, item: Item) -> bool:
-        return self._files.durable and os.access(self._aside(item), os.F_OK)
+        return self._files.is_set_aside(item)
 
     def recover(self, item: Item) -> bool:
-        try:
-            for _ in _checked_blocks(self._aside(item), item):
-                pass
-        except (FileNotFoundError, NotADirectoryError, Corrupt):
+        pack = self._pack_of(item)
+        if self._is_intact(item, self._aside(item), None):
+            self._files.move(self._aside(item), self._files.path(item))
+        elif pack and self._is_intact(item, self._files.pack_name(pack), pack):
+            self.end_aside(item)
+        else:
             return False
-        except OSError as error:
-            raise Unreadable(
-                f"can't read {self._aside(item)} ({error.strerror}): mend the disk, or give the"
-                " file up by deleting it"
-            ) from None
-        self._files.move(self._aside(item), self._files.path(item))
         return self._files.holds(item)
 
     def mend(self, item: Item, data: bytes | bytearray | memoryview) -> bool:
         """Writes a good copy over one of its length that is set aside, which needs no room. That
         may be intact, and if it were deleted another program might take its room first."""
-        if self.aside_bytes(item) != len(data):
-            return False
-        try:
-            with WRITES.watched(), self._aside(item).open("r+b") as file:
-                file.write(data)
-                file.flush()
-                os.fsync(file.fileno())
-        except OSError:  # A file system that copies on write needs room all the same.
+        if self._own_aside_bytes(item) != len(data) or not _overwrite(self._aside(item), 0, data):
             return False
         self._files.move(self._aside(item), self._files.path(item))
         return True
 
+    def mend_pack(self, item: Item, data: bytes | bytearray | memoryview) -> bool:
+        """Writes a good copy into the place of a packed piece that is set aside.
+
+        A torn write can't harm its neighbours, since the sectors that they share keep their bytes.
+        """
+        if not (self.is_set_aside(item) and (pack := self._pack_of(item))):
+            return False
+        assert isinstance(item, PieceName)
+        path = self._files.pack_name(pack)
+        with contextlib.suppress(OSError, Unreadable):
+            start_bytes = pack.room_of(path, item.index, len(data))
+            is_written = start_bytes is not None and _overwrite(Path(path), start_bytes, data)
+            if is_written and self._is_intact(item, path, pack):
+                self.end_aside(item)
+                return True
+        return False
+
     def aside_bytes(self, item: Item) -> int:
-        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-            return self._aside(item).stat().st_size
-        return 0
+        """Returns the room of a copy that is set aside, which a good copy can take."""
+        if not self.is_set_aside(item):
+            return 0
+        packed_bytes = self._files.packed_bytes(item) if isinstance(item, PieceName) else 0
+        return self._own_aside_bytes(item) or packed_bytes
 
     def delete_aside(self, item: Item) -> bool:
-        """Returns whether there was such a file."""
-        return self._files.unlink(self._aside(item))
+        """Returns whether a file was deleted. One that hides a damaged packed copy must stay."""
+        return not self._pack_of(item) and self._files.unlink(self._aside(item))
+
+    def end_aside(self, item: Item) -> None:
+        """A good copy is held again."""
+        self._files.unlink(self._aside(item))
+        if isinstance(item, PieceName):
+            self._files.unmarked.discard(item)
+
+    def delete_if_replaced(self, item: Item) -> None:
+        """Deletes the item's pack once every piece of it has a good copy in a file of its own."""
+        if pack := self._pack_of(item):
+            names = (PieceName(pack.attempt, index) for index in pack.indexes)
+            if all(map(self._files.has_file, names)):
+                sync_folder((path := Path(self._files.pack_name(pack))).parent)
+                self._files.unlink(path)
 
     def was_never_written(self, item: Item) -> bool:
         """A power cut leaves a file that was not synced empty, or zeros. One at a time, as each is
         asked for, a region would take minutes to find that out."""
-        with contextlib.suppress(OSError, Missing):
-            if self._files.length(item) <= envelope.TRAILER_BYTES:
-                return True
+        pack = self._files.pack_of(item)
+        path = self._files.pack_name(pack) if pack else self._files.name(item)
+        with contextlib.suppress(OSError):
+            if os.stat(path).st_size <= envelope.TRAILER_BYTES:  # noqa: PTH116
+                return not (pack and self._files.has_file(item))
             if not self._files.durable:
-                with self._files.path(item).open("rb", buffering=0) as file:
+                with Path(path).open("rb", buffering=0) as file:
                     file.seek(-envelope.CHECKSUM_BYTES, os.SEEK_END)
                     return not any(file.read())
         return False
 
-    def _aside(self, item: Item) -> Path:
-        path = self._files.path(item)
-        return path.with_name(_SET_ASIDE + path.name)
+    def _pack_of(self, item: Item) -> PackFile | None:
+        """Returns the piece's pack if its file is there, even if the piece is set aside."""
+        pack = self._files.pack_of(item)
+        return pack if pack and os.access(self._files.pack_name(pack), os.F_OK) else None
+
+    def _is_intact(self, item: Item, path: str | Path, pack: PackFile | None) -> bool:
+        try:
+            for _ in _checked_blocks(path, item, pack):
+                pass
+        except (FileNotFoundError, NotADirectoryError, Corrupt):
+            return False
+        except OSError as error:
+            raise Unreadable(
+                f"can't read {path} ({error.strerror}): mend the disk, or give the file up by"
+                " deleting it"
+            ) from None
+        return True
+
+    def _own_aside_bytes(self, item: Item) -> int:
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            return self._aside(item).stat().st_size
+        return 0
+
+
+def _overwrite(path: Path, start_bytes: int, data: bytes | bytearray | memoryview) -> bool:
+    try:
+        with WRITES.watched(), path.open("r+b") as file:
+            file.seek(start_bytes)
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+    except OSError:  # A file system that copies on write needs room all the same.
+        return False
+    return True
 
 
 def _checked_blocks(
-    path: str | Path, item: Item, block_bytes: int = BLOCK_BYTES
+    path: str | Path, item: Item, pack: PackFile | None, block_bytes: int = BLOCK_BYTES
 ) -> Generator[bytes, None, None]:
-    """Raises Corrupt before the last block, unless the file is intact and is this item."""
+    """Raises Corrupt before the last block, unless the file, or the pack, has this item intact."""
     with READS.watched():
         file = open(path, "rb")  # noqa: PTH123, SIM115
     with file:
         hasher, first = blake3(), b""
-        left_bytes = os.fstat(file.fileno()).st_size - envelope.TRAILER_BYTES
+        if pack and isinstance(item, PieceName):
+            start_bytes, size_bytes = pack.extent(str(path), item.index)
+            file.seek(start_bytes)
+        else:
+            size_bytes = os.fstat(file.fileno()).st_size
+        left_bytes = size_bytes - envelope.TRAILER_BYTES
         while left_bytes > block_bytes:
             with READS.watched():
                 block = file.read(block_bytes)
@@ -140,7 +216,7 @@ def _checked_blocks(
             first = first or block[:NAMING_BYTES]
             yield block
         with READS.watched():
-            block = file.read()
+            block = file.read(left_bytes + envelope.TRAILER_BYTES)
     hasher.update(memoryview(block)[: -envelope.TRAILER_BYTES])
     is_intact = envelope.is_intact(hasher.digest(), block[-envelope.TRAILER_BYTES :])
     if not is_intact or is_misnamed(item, first or block):

@@ -4,11 +4,20 @@ One that is not `durable` is a cache: when it has no room, it evicts its oldest 
 """
 
 import contextlib
-from collections.abc import Mapping
+import threading
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
 from pathlib import Path
 
-from weightrelay.codec.piece import Attempt, Item, attempt_of, is_compacted
-from weightrelay.errors import NoSpace
+from weightrelay.codec.pack import Pack
+from weightrelay.codec.piece import (
+    MAX_PIECE_BYTES,
+    Attempt,
+    Item,
+    PieceName,
+    attempt_of,
+    is_compacted,
+)
+from weightrelay.errors import Missing, NoSpace
 from weightrelay.protocol.catchup import Step
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder
@@ -24,6 +33,7 @@ class DiskBlobStore(BlobStore):
         self.files = DiskFiles(folder, limit_bytes, durable=durable)
         self.damage = Damage(self.files)
         self.reservations = Reservations(self.files, self._delete_compacted)
+        self._claimed, self._claims_change = set[Item](), threading.Condition()  # being written
         for item in [item for attempt in self.attempts() for item in self.items(attempt)]:
             if self.damage.was_never_written(item):
                 self.discard(item)
@@ -41,6 +51,8 @@ class DiskBlobStore(BlobStore):
         """A required write. Raises NoSpace only when nothing is left that can give way to it."""
         if is_compacted(item) and attempt_of(item) in self.reservations:
             self.reservations.end(attempt_of(item))
+        if self.damage.mend_pack(item, data):  # Its damaged bytes would go on taking room.
+            return
         with contextlib.suppress(NoSpace):
             self._write({item: data})
             return
@@ -52,16 +64,48 @@ class DiskBlobStore(BlobStore):
                     if not (self.damage.mend(item, data) or self._give_way_to(item)):
                         raise
 
-    def put_all(self, items: Mapping[Item, bytes | memoryview]) -> None:
-        """Writes the trainer's items of one attempt, with one round of syncs if they all fit."""
-        with contextlib.suppress(NoSpace):
-            self._write(items)
-            return
-        for item, data in items.items():  # Some may be held already, or have a damaged file's room.
+    def put_all(self, items: Mapping[Item, bytes | bytearray | memoryview]) -> None:
+        """Writes a pack's items, which are of one attempt, as one file if it can.
+
+        Compacted pieces get files of their own, and a damaged piece is mended where it lies.
+        """
+        packed = {
+            item: data
+            for item, data in items.items()
+            if not (is_compacted(item) or self.damage.is_set_aside(item))
+        }
+        if len(packed) > 1:
+            with contextlib.suppress(NoSpace):  # Something may yet give way to each of them.
+                self._write(packed)
+                items = {item: data for item, data in items.items() if item not in packed}
+        for item, data in items.items():
             self.put(item, data)
 
     def read(self, item: Item) -> bytes:
-        return b"".join(self.damage.blocks(item))
+        return b"".join(self.damage.blocks(item, MAX_PIECE_BYTES))
+
+    def blocks(self, item: Item, block_bytes: int) -> Generator[tuple[bytes, bool], None, None]:
+        """Yields an item's checked blocks, each with whether it is the last."""
+        left_bytes = self.length(item)
+        with contextlib.closing(self.damage.blocks(item, block_bytes)) as blocks:
+            for block in blocks:  # Even a file of no bytes is read, which finds it damaged.
+                left_bytes -= len(block)
+                yield block, left_bytes <= 0
+        raise Missing(f"{item} has been replaced on disk")
+
+    def read_all(self, items: Iterable[Item]) -> Pack:
+        """Reads and checks these items, and leaves out those that are missing or damaged."""
+        found = {}
+        for item in items:
+            with contextlib.suppress(Missing, Unreadable):
+                found[item] = self.read(item)
+        return Pack.of(found)
+
+    def pack_of(self, item: Item) -> list[Item]:
+        """Returns the items that were written together with this one, in order, and itself. It
+        does not ask the disk, so some may no longer be held."""
+        pack = self.files.pack_of(item)
+        return [PieceName(pack.attempt, index) for index in pack.indexes] if pack else [item]
 
     def discard(self, item: Item) -> None:
         self.damage.discard(item)
@@ -85,11 +129,29 @@ class DiskBlobStore(BlobStore):
         return max(size_bytes - held_bytes - self.files.free_bytes(), 0) if missing else 0
 
     def _write(self, items: Mapping[Item, bytes | bytearray | memoryview]) -> None:
+        """Writes one file. A piece that the trainer and another store both send is kept once, since
+        a second copy in another file would take room, and no scrub would read it."""
         waits = self._waits_for_compaction(next(iter(items)))
-        self.files.write(items, self.reservations.reserved_bytes if waits else 0)
+        is_elsewhere = self.files.holds if len(items) > 1 else self.files.pack_to_read
+        with self._claim(items):
+            if lacking := {item: data for item, data in items.items() if not is_elsewhere(item)}:
+                self.files.write(lacking, self.reservations.reserved_bytes if waits else 0)
         for item in filter(self.damage.is_set_aside, items):
             sync_folder(self.files.path(item).parent)
-            self.damage.delete_aside(item)
+            self.damage.end_aside(item)
+            self.damage.delete_if_replaced(item)
+
+    @contextlib.contextmanager
+    def _claim(self, items: Collection[Item]) -> Iterator[None]:
+        with self._claims_change:
+            self._claims_change.wait_for(lambda: self._claimed.isdisjoint(items))
+            self._claimed.update(items)
+        try:
+            yield
+        finally:
+            with self._claims_change:
+                self._claimed.difference_update(items)
+                self._claims_change.notify_all()
 
     def _waits_for_compaction(self, item: Item) -> bool:
         """Only what is newer than a store's unfinished keyframe does. That is made of the rest."""

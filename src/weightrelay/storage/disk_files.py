@@ -2,6 +2,9 @@
 
 An attempt's folder that has rotted can't be listed, and may refuse to be renamed or deleted too.
 So its files are kept anew in a *spare* folder, which is merged back if the fault passes.
+
+A piece is either a file of its own or a part of a pack's file. A file that is named for the piece
+hides a packed copy, and so does a file that sets the piece aside.
 """
 
 import contextlib
@@ -17,13 +20,14 @@ from pathlib import Path
 
 from rich.filesize import decimal
 
-from weightrelay.codec.piece import Attempt, Item, attempt_of
-from weightrelay.errors import Missing, NoSpace
+from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
+from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.runtime import metrics
 from weightrelay.runtime.disk_calls import WRITES
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.writing import sync_files, sync_folder, write_file
-from weightrelay.storage.blobs import key_of
+from weightrelay.runtime.writing import sync_folder, write_file
+from weightrelay.storage.blobs import indexes_in, key_of, pack_leaf
+from weightrelay.storage.pack_files import PackFile, PackTable
 from weightrelay.storage.rot import Rot
 
 # No piece may take the last of a file system, where the node must still save the log's state.
@@ -32,6 +36,7 @@ _SMALL_FILES_BYTES = 256 << 10
 # WAL grows to six or seven files of 64 MB.
 ETCD_BYTES = 1_000_000_000
 _NAME_LOCKS = 64
+SET_ASIDE = "damaged-"  # before the name of a file that has failed a read
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 NOT_THE_DISKS_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
@@ -67,6 +72,9 @@ class DiskFiles:
         # One that an earlier process left is in neither, and so is synced once.
         self._namings = Counter[str]()
         self._synced_namings: dict[str, int] = {}
+        self._packs: dict[Attempt, PackTable] = {}  # those that have been listed or written
+        self.unmarked: set[PieceName] = set()  # packed pieces that are set aside without a file
+        self.with_damage: set[Attempt] = set()  # Only these can have an item that is set aside.
         shutil.rmtree(self._partial, ignore_errors=True)
         self.used_bytes = _size_of(self.root, self._spare_root)
         metrics.DISK_BYTES.set_function(lambda: self.used_bytes)
@@ -74,18 +82,81 @@ class DiskFiles:
         metrics.DISK_LIMIT_BYTES.set(limit_bytes)
 
     def holds(self, item: Item) -> bool:
+        return self._is_in_pack(item) or self.has_file(item)
+
+    def has_file(self, item: Item) -> bool:
         return os.access(self.name(item), os.F_OK)
 
+    def pack_of(self, item: Item) -> PackFile | None:
+        """Returns the pack that was last known to have this piece. It does not ask the disk."""
+        if isinstance(item, Attempt) or item.compacted:
+            return None
+        table = self._packs.get(item.attempt)
+        return table.find(item.index) if table else None
+
+    def pack_to_read(self, item: Item) -> PackFile | None:
+        """Returns the piece's pack, unless that copy is hidden or gone."""
+        pack = self.pack_of(item)
+        return pack if pack and self._is_in_pack(item) and not self.has_file(item) else None
+
+    def pack_name(self, pack: PackFile) -> str:
+        return self._name_in(pack.attempt, pack.leaf)
+
+    def is_set_aside(self, item: Item) -> bool:
+        if attempt_of(item) not in self.with_damage:
+            return False
+        is_marked = self.durable and os.access(self.aside_path(item), os.F_OK)
+        return is_marked or item in self.unmarked
+
+    def aside_path(self, item: Item) -> Path:
+        return (path := self.path(item)).with_name(SET_ASIDE + path.name)
+
+    def _is_in_pack(self, item: Item) -> bool:
+        pack = self.pack_of(item)
+        is_there = pack is not None and os.access(self.pack_name(pack), os.F_OK)
+        return is_there and not self.is_set_aside(item)
+
     def length(self, item: Item) -> int:
+        """A packed piece whose header can't be read has length 0, until a read sets it aside."""
+        if isinstance(item, PieceName) and self.pack_to_read(item):
+            return self.packed_bytes(item)
         try:
             return os.stat(self.name(item)).st_size  # noqa: PTH116
         except (FileNotFoundError, NotADirectoryError):
             raise Missing(f"{item} is not held") from None
 
+    def packed_bytes(self, name: PieceName) -> int:
+        if pack := self.pack_of(name):
+            with contextlib.suppress(Corrupt, OSError):
+                return pack.extent(self.pack_name(pack), name.index).size_bytes
+        return 0
+
     def folders(self) -> list[str]:
         return list({*_names_in(self.root), *self._spares})
 
     def leaves(self, attempt: Attempt) -> list[str]:
+        """Lists an attempt's folder as if each packed piece were a file of its own."""
+        listed = self._list(attempt)
+        if any(leaf.startswith(SET_ASIDE) for leaf in listed):
+            self.with_damage.add(attempt)
+        packs = {leaf: indexes for leaf in listed if (indexes := indexes_in(leaf))}
+        if not packs:
+            return listed
+        self._note_packs(attempt, packs)
+        leaves = dict.fromkeys(leaf for leaf in listed if leaf not in packs)
+        leaves |= {SET_ASIDE + it.leaf: None for it in [*self.unmarked] if it.attempt == attempt}
+        pieces = (f"p{index}" for indexes in packs.values() for index in indexes)
+        return list(leaves | {it: None for it in pieces if SET_ASIDE + it not in leaves})
+
+    def _note_packs(self, attempt: Attempt, listed: Mapping[str, object]) -> None:
+        table = self._packs.setdefault(attempt, PackTable())
+        unlisted = (it for it in table.packs.copy() if it not in listed)  # It may just be new.
+        if gone := [it for it in unlisted if not os.access(self._name_in(attempt, it), os.F_OK)]:
+            table.drop(gone)
+        for leaf in sorted(listed.keys() - table.packs.copy().keys()):
+            table.add(PackFile(attempt, leaf), is_new=False)
+
+    def _list(self, attempt: Attempt) -> list[str]:
         name = str(attempt)
         try:
             leaves = _names_in(self.root / name)
@@ -108,6 +179,9 @@ class DiskFiles:
         """For what is done to every piece, where making a Path costs more than the system call."""
         root = self._root_of(str(attempt_of(item))) if self._spares else self.root
         return f"{root}/{key_of(item)}"
+
+    def _name_in(self, attempt: Attempt, leaf: str) -> str:
+        return f"{self._root_of(folder := str(attempt))}/{folder}/{leaf}"
 
     def _root_of(self, name: str) -> Path:
         return self._spare_root if name in self._spares else self.root
@@ -179,9 +253,9 @@ class DiskFiles:
     def write(
         self, items: Mapping[Item, bytes | bytearray | memoryview], reserved_bytes: int = 0
     ) -> None:
-        """Writes items of one attempt. Raises NoSpace rather than take any of `reserved_bytes`.
+        """Writes one file: an item's own, or a pack of several of one attempt's uploaded pieces.
 
-        No file gets its name before all are synced. After an error, some may have been named.
+        Raises NoSpace rather than take any of `reserved_bytes`.
         """
         size_bytes = sum(map(len, items.values()))
         on_file_system_bytes = self._free_on_file_system()  # Other writers needn't wait for this.
@@ -192,20 +266,19 @@ class DiskFiles:
             if size_bytes + reserved_bytes > free_bytes:
                 raise self._full(f"let the compaction that has the rest finish, or {self.advice()}")
             self._writing_bytes += size_bytes
-        unnamed = {item: self._new_partial() for item in items}
+        partial = self._new_partial()
         try:
             try:
-                self._place(items, unnamed)
+                self._place(items, partial)
             except FileNotFoundError:
                 self._partial.mkdir(parents=True, exist_ok=True)
                 self.path(next(iter(items))).parent.mkdir(parents=True, exist_ok=True)
-                self._place(items, unnamed)
+                self._place(items, partial)
         except OSError as error:
             with self._lock:
-                self._writing_bytes -= sum(len(items[item]) for item in unnamed)
-            for partial in unnamed.values():
-                with contextlib.suppress(OSError):
-                    partial.unlink()
+                self._writing_bytes -= size_bytes
+            with contextlib.suppress(OSError):
+                partial.unlink()
             if error.errno in _NO_ROOM:
                 raise self._full("free some space") from None
             self.write_trouble = f"can't write to its disk: {error.strerror}"
@@ -241,6 +314,7 @@ class DiskFiles:
         doomed = self._new_partial()
         with self.rearranging:
             with self._alone():
+                self._packs.pop(attempt, None)
                 try:
                     self._partial.mkdir(exist_ok=True)
                     (self.root / str(attempt)).rename(doomed)
@@ -255,6 +329,7 @@ class DiskFiles:
                 self.used_bytes -= size_bytes
                 self._namings.pop(str(attempt), None)
                 self._synced_namings.pop(str(attempt), None)
+            self.unmarked -= {it for it in self.unmarked.copy() if it.attempt == attempt}
 
     def unlink(self, path: Path) -> bool:
         """Returns whether there was such a file."""
@@ -276,26 +351,24 @@ class DiskFiles:
                 self._namings[target.parent.name] = self._named_bytes
             sync_folder(target.parent)
 
-    def _place(
-        self, items: Mapping[Item, bytes | bytearray | memoryview], unnamed: dict[Item, Path]
-    ) -> None:
-        """Writes each item to its partial file, and takes it from `unnamed` as it is renamed."""
-        is_alone = len(unnamed) == 1
-        for item, partial in unnamed.items():
-            write_file(partial, items[item], durable=self.durable and is_alone)
-        if self.durable and not is_alone:
-            sync_files(unnamed.values())
-        for item, partial in list(unnamed.items()):
-            name, size_bytes = self.name(item), len(items[item])
-            with self._name_locks[hash(name) % _NAME_LOCKS]:
-                added_bytes = 0 if self.holds(item) else size_bytes
-                partial.replace(name)
-                with self._lock:
-                    self.used_bytes += added_bytes
-                    self._named_bytes += size_bytes
-                    self._writing_bytes -= size_bytes
-                    self._namings[str(attempt_of(item))] = self._named_bytes
-            del unnamed[item]
+    def _place(self, items: Mapping[Item, bytes | bytearray | memoryview], partial: Path) -> None:
+        attempt, parts, pack = attempt_of(first := next(iter(items))), [*items.values()], None
+        if len(items) > 1:
+            pieces = {it.index: data for it, data in items.items() if isinstance(it, PieceName)}
+            parts = [pieces[index] for index in sorted(pieces)]
+            pack = PackFile(attempt, pack_leaf(sorted(pieces)), map(len, parts))
+        write_file(partial, *parts, durable=self.durable)
+        name, size_bytes = self.pack_name(pack) if pack else self.name(first), sum(map(len, parts))
+        with self._name_locks[hash(name) % _NAME_LOCKS]:
+            added_bytes = 0 if os.access(name, os.F_OK) else size_bytes
+            partial.replace(name)
+            if pack:
+                self._packs.setdefault(attempt, PackTable()).add(pack, is_new=True)
+            with self._lock:
+                self.used_bytes += added_bytes
+                self._named_bytes += size_bytes
+                self._writing_bytes -= size_bytes
+                self._namings[str(attempt)] = self._named_bytes
 
     @contextlib.contextmanager
     def _alone(self) -> Iterator[None]:
