@@ -84,9 +84,12 @@ class PieceCache:
         may_compact: Callable[[LogState, int], bool],
         repair_upstream: Upstream | None = None,
         memory_bytes: int = 0,
+        copy_compacted: Callable[[PieceName], Awaitable[bool]] | None = None,
     ) -> None:
         """`may_compact` says whether a version's keyframe may be made here rather than fetched.
 
+        `copy_compacted`, if given, is tried before a piece is compacted here. It returns whether it
+        has fetched the piece from a node that has made it already.
         `repair_upstream`, if given, fetches the pieces from which a requested chunk is made.
         `memory_bytes` limits the pieces that a relay holds in memory. A durable cache holds none.
         """
@@ -95,7 +98,7 @@ class PieceCache:
         self._open_signed_piece = partial(open_signed_piece, keys)
         self._upstream, self._repair_upstream = upstream, repair_upstream
         self._state = state
-        self._may_compact = may_compact
+        self._may_compact, self._copy_compacted = may_compact, copy_compacted
         self._manifests: dict[Attempt, Manifest] = {}
         self._whole = weakref.WeakSet[_Place]()
         self._removing = asyncio.Lock()
@@ -260,6 +263,10 @@ class PieceCache:
         """
         if not self._holds(name):  # It may have been copied since the caller looked.
             await self._compact(step, name, is_lost=True)
+
+    def end_compaction(self) -> None:
+        """Frees the deltas' pieces that a compaction has kept in memory for its next span."""
+        self._compactor.forget()
 
     async def collect(self, state: LogState, spared: Container[int] = ()) -> None:
         """Deletes what `state` shows to be garbage, but for the `spared` versions. Making space
@@ -428,6 +435,8 @@ class PieceCache:
                 unwritable.append(data)
 
         if route := await self._compaction_route(step, name.index, is_lost):
+            if self._copy_compacted and await self._copy_compacted(name):
+                return True
             await self._compactor.compact(route, step, name.index, keep)
             if unwritable:
                 self.memory.hold_unwritable(name, unwritable[0])

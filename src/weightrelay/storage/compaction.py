@@ -72,7 +72,10 @@ class Compactor:
             await self._rebuilder.make(route, step.manifest, span, bits)
             await in_thread(self._pool, recode)
         if span.stop == layout.chunk_count:
-            self._supply.forget()
+            self.forget()
+
+    def forget(self) -> None:
+        self._supply.forget()
 
     async def code_chunk(self, route: Route, manifest: Manifest, index: int) -> bytes:
         """One chunk of any version, for a node whose own copy is bad."""

@@ -97,6 +97,8 @@ class Reservations:
         with self._files.rearranging:
             if (reservation := self._reservations.get(name.attempt)) is None:
                 raise NoSpace(f"the keyframe of version {name.attempt.version} has given way")
+            if name not in reservation.missing and self._files.holds(name):
+                return  # It has been both copied and made here, and must be counted once.
             if (held_bytes := reservation.held_bytes + len(data)) > reservation.size_bytes:
                 reservation.size_bytes = self._outgrown_bytes[name.attempt] = held_bytes
             self._check_fits(name.attempt)

@@ -1,10 +1,17 @@
-"""Keeps the head's chain short, by making a keyframe of it every so often."""
+"""Keeps the head's chain short, by making a keyframe of it every so often.
+
+The stores share that work. Each begins with its own part of the model and goes on round it, copying
+the pieces that another has made by then. A copy is proved like a piece that was made here, and
+whatever no store offers is made here, so no store depends on another. See journal/packs.md.
+"""
 
 import asyncio
 import contextlib
 import math
 from functools import partial
+from typing import Any
 
+from weightrelay.codec.piece import PieceName
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Missing, NoSpace, Unavailable
 from weightrelay.log.etcd import Log
@@ -20,8 +27,9 @@ from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes
+from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.tasks import SingleFlight, map_bounded
+from weightrelay.runtime.tasks import SingleFlight, first_of, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import (
@@ -32,12 +40,31 @@ from weightrelay.storage.compaction import COMPACTION_THREADS
 from weightrelay.storage.stores import Stores
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator, first_after_release
+from weightrelay.transfer.fetcher import Fetcher
+
+
+async def copy_compacted(fetcher: Fetcher[Any], scheduler: Scheduler, name: PieceName) -> bool:
+    """Fetches a piece that another store offers. Returns False as soon as none does, which includes
+    a store that has fallen silent or has sent a wrong piece."""
+
+    async def fetch() -> bool:
+        with contextlib.suppress(Missing, Unavailable):
+            await fetcher.fetch(name)
+            return True
+        return False
+
+    async def give_up() -> bool:
+        await fetcher.changes.until(lambda: not scheduler.is_available(name))
+        return False
+
+    return scheduler.is_available(name) and await first_of(fetch(), give_up())
 
 
 class Compactions:
     def __init__(
         self,
         cluster: Cluster,
+        name: str,
         client: Client,
         cache: PieceCache,
         log: Log,
@@ -45,6 +72,7 @@ class Compactions:
         replicator: Replicator,
     ) -> None:
         self._settings = cluster.settings
+        self._start_share = [it.name for it in cluster.stores].index(name) / len(cluster.stores)
         self._stores = Stores(cluster, client)
         self._cache = cache
         self._blobs = cache.blobs
@@ -95,7 +123,12 @@ class Compactions:
             await self._make_room_to_compact(state, compaction_bytes(state, step.manifest))
             raise
         missing = await in_thread(None, self._blobs.missing_pieces, step)
-        await map_bounded(missing, self._cache.obtain, width=COMPACTION_THREADS)
+        first = int(self._start_share * len(step.piece_chunks))
+        missing.sort(key=lambda name: name.index < first)
+        try:
+            await map_bounded(missing, self._cache.obtain, width=COMPACTION_THREADS)
+        finally:
+            self._cache.end_compaction()
         size_bytes = await in_thread(None, self._blobs.size_bytes, step)
         keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
         state, every = await self._reader.read(), self._settings.keyframe_every

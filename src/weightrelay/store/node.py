@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NoReturn
 
 from aiohttp import web
@@ -54,7 +55,7 @@ from weightrelay.storage.stores import Stores
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.bucket_links import BucketLinks
 from weightrelay.store.commits import Commits
-from weightrelay.store.compactions import Compactions
+from weightrelay.store.compactions import Compactions, copy_compacted
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer
 from weightrelay.store.intake import Intake
@@ -122,6 +123,7 @@ class Store:
             lambda: self._high_water.seen,
             # Once it is recorded, two stores hold it, and copying is quicker than compacting.
             may_compact=lambda state, version: version > state.keyframes[-1].version,
+            copy_compacted=partial(copy_compacted, self._fetcher, self._scheduler),
         )
         self._disk = DurableDisk(cache, reader)
         self._bucket: DurableBucket | None = None
@@ -148,7 +150,9 @@ class Store:
         self._replicator = Replicator(
             cluster, node.name, client, cache, log, reader, durables, self._scheduler.is_available
         )
-        self._compactions = Compactions(cluster, client, cache, log, reader, self._replicator)
+        self._compactions = Compactions(
+            cluster, node.name, client, cache, log, reader, self._replicator
+        )
         self._repaired_count = 0  # of the damaged files that have been found
         self._recount_at_s = -math.inf
         self._recounting = asyncio.Lock()

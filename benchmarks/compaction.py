@@ -1,0 +1,66 @@
+"""What a compaction of 20 deltas costs each of three real stores, for each GB of the weights.
+
+The time runs from the return of the last `publish` until all three hold the keyframe. Afterwards,
+every piece on every store is decoded and compared with the manifest's hashes.
+"""
+
+import argparse
+import os
+import tempfile
+import time
+from pathlib import Path
+
+import weightrelay
+from benchmarks.process import process_cpu_s
+from benchmarks.worker import Model
+from weightrelay.config import Settings
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.units import parse_size
+from weightrelay.storage.checks import prove_piece
+
+_STORES = ("store-1", "store-2", "store-3")
+_SETTINGS = Settings(cutoff_s=1.5, scrub_pause_s=3600)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size", type=parse_size, default="2GB", help="of the weights")
+    parser.add_argument("--folder", type=Path, default=Path(), help="on the disk to measure")
+    options = parser.parse_args()
+    model = Model(options.size, 10)
+    with (
+        tempfile.TemporaryDirectory(dir=options.folder) as folder,
+        LocalCluster(folder, 0, 0, _SETTINGS) as local,
+        weightrelay.Publisher(local.config_path) as publisher,
+    ):
+        version = publisher.publish(model.tensors).number
+        for _ in range(_SETTINGS.keyframe_every):
+            model.step()
+            version = publisher.publish(model.tensors).number
+        before_s, began_s = [process_cpu_s(local.pid(it)) for it in _STORES], time.monotonic()
+
+        def files(store: str, pattern: str) -> list[Path]:
+            return list(local.data_dir(store).glob(f"attempts/{version}-*/{pattern}"))
+
+        [path, *_] = (path for store in _STORES for path in files(store, "manifest"))
+        step = Step(Manifest(path.read_bytes()), compacted=True)
+        count = len(step.piece_chunks)
+        while not all(len(files(store, "k*")) == count for store in _STORES):
+            assert time.monotonic() - began_s < 600, "the stores have not compacted"
+            time.sleep(0.05)
+        took_s = time.monotonic() - began_s
+        used_s = [process_cpu_s(local.pid(it)) - s for it, s in zip(_STORES, before_s, strict=True)]
+        for path in (path for store in _STORES for path in files(store, "k*")):
+            prove_piece(step, int(path.name[1:]), path.read_bytes())
+    costs = [s * 1e9 / model.size_bytes for s in used_s]
+    print(
+        f"three stores compacted {model.size_bytes / 1e9:.1f} GB in {took_s:.2f} s"
+        f" (load {os.getloadavg()[0]:.0f}), and spent {', '.join(f'{it:.2f}' for it in costs)}:"
+        f" a mean of {sum(costs) / len(costs):.2f} s/GB"
+    )
+
+
+if __name__ == "__main__":
+    main()

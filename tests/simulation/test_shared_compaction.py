@@ -1,0 +1,71 @@
+"""The stores share a compaction, and none of them depends on another for it."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+from unittest.mock import patch
+
+import pytest
+
+from tests.simulation.fleet import STORES
+from tests.simulation.schedule import Schedule
+from tests.simulation.test_returning_relays import ManyPieces, _apart, _started
+from weightrelay.codec.piece import PieceName, decode_piece, encode_piece
+from weightrelay.protocol.catchup import Route, Step
+from weightrelay.storage.checks import prove_piece
+from weightrelay.storage.compaction import Compactor
+
+_EVERY, _PIECE_S, _ALONE_S = 3, 0.2, 12.8  # Two threads make 128 pieces in that time.
+
+
+def _compact(fault: str) -> tuple[Counter[str], float]:
+    """Returns how many pieces each store has made, and the time until the log had the keyframe."""
+    with _started(ManyPieces, keyframe_every=_EVERY) as fleet:
+        world, compact, made, victim = fleet.world, Compactor.compact, Counter[str](), STORES[1]
+
+        async def compact_slowly(
+            compactor: Compactor, route: Route, step: Step, index: int, keep: Callable[..., Any]
+        ) -> None:
+            def keep_another(name: PieceName, data: bytes) -> None:
+                piece = decode_piece(data)
+                keep(name, encode_piece(name, piece.span.start, piece.coded[::-1]))
+
+            if (store := world.current.name) in STORES:
+                made[store] += 1
+                await asyncio.sleep(_PIECE_S)
+            lies = fault == "lies" and store == victim
+            await compact(compactor, route, step, index, keep_another if lies else keep)
+
+        with patch.object(Compactor, "compact", compact_slowly):
+            fleet.publish(_EVERY)
+            began_s = world.now_s
+            assert world.run_until(lambda: made[victim] > 35, 10)
+            if fault == "freezes":
+                Schedule(fleet)._freeze_one(victim)
+            elif fault == "dies":
+                fleet.kill(victim)
+            assert world.run_until(lambda: len(fleet.ledger.state.keyframes) == 2, 60)
+            took_s = world.now_s - began_s
+            world.run(_ALONE_S)
+        step = fleet.ledger.chain()[0]
+        assert step.compacted and len(step.pieces()) == 128
+        for store in (it for it in STORES if not (fault and it == victim)):
+            for name in step.pieces():
+                path = fleet._folder(store) / "attempts" / str(name)
+                prove_piece(step, name.index, path.read_bytes())
+        return made, took_s
+
+
+def test_each_store_makes_about_a_third_of_a_keyframe() -> None:
+    made, took_s = _apart(_compact, "")
+    assert max(made.values()) < 0.4 * 128 and took_s < _ALONE_S / 2
+
+
+@pytest.mark.parametrize("fault", ["freezes", "dies"])
+def test_a_store_that_fails_meanwhile_costs_no_more_than_working_alone(fault: str) -> None:
+    assert _apart(_compact, fault)[1] < _ALONE_S
+
+
+def test_a_store_keeps_no_wrong_piece_that_another_has_made() -> None:
+    _apart(_compact, "lies")
