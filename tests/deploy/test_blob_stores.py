@@ -27,7 +27,8 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState, check_follows
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.storage.blobs import BlobStore, key_of
-from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks, try_bucket
+from weightrelay.storage.bucket import BucketBlobStore, BucketHighWaterMarks, try_bucket
+from weightrelay.storage.bucket_client import Bucket
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
@@ -133,7 +134,7 @@ def test_more_pieces_than_fit_a_page_are_listed_and_removed(place: Place) -> Non
 def test_pages_that_are_requested_at_once_show_what_a_listing_does(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("weightrelay.storage.bucket._PAGE_KEYS", 4)
+    monkeypatch.setattr("weightrelay.storage.bucket_client._PAGE_KEYS", 4)
     bucket, leaves = Bucket(cluster), ["manifest", *(f"p{index}" for index in range(12))]
     for leaf in leaves:
         bucket.put(f"attempts/{FIRST}/{leaf}", leaf.encode())

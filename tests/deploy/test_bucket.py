@@ -29,8 +29,8 @@ from weightrelay.operations.restore import restore
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.session import Session
-from weightrelay.storage.blobs import key_of
-from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks, try_bucket
+from weightrelay.storage.bucket import BucketBlobStore, BucketHighWaterMarks, try_bucket
+from weightrelay.storage.bucket_client import Bucket
 from weightrelay.storage.stores import Stores
 
 STORES = ("store-1", "store-2", "store-3")
@@ -50,9 +50,15 @@ class Lab:
         return [attempt.version for attempt in BucketBlobStore(self.bucket).attempts()]
 
     def key(self, version: int, index: int) -> str:
-        attempts = BucketBlobStore(self.bucket).attempts()
-        [attempt] = (each for each in attempts if each.version == version)
-        return f"attempts/{key_of(PieceName(attempt, index))}"
+        """Names the object that has this piece."""
+        blobs = BucketBlobStore(self.bucket)
+        [attempt] = (each for each in blobs.attempts() if each.version == version)
+        [key] = self.keys_of(PieceName(attempt, index))
+        return key
+
+    def keys_of(self, name: PieceName) -> list[str]:
+        objects = BucketBlobStore(self.bucket).objects(name.attempt)
+        return [it.key for it in objects if name in it.items]
 
     def mark(self) -> LogState:
         mark = BucketHighWaterMarks(self.bucket).newest()
@@ -352,7 +358,7 @@ def test_a_restore_does_not_take_a_failed_attempt_for_the_head_of_an_unsigned_ma
     for key in (f"seen/{name}" for name in lab.bucket.sizes_in("seen")):
         lab.bucket.put(key, envelope.seal([bytes(envelope.unseal(lab.bucket.get(key), key).body)]))
     head = max(BucketBlobStore(lab.bucket).attempts())
-    lab.bucket.delete([f"attempts/{key_of(PieceName(head, 0))}"])
+    lab.bucket.delete(lab.keys_of(PieceName(head, 0)))
     for key, data in failed.items():
         lab.bucket.put(key, data)
     lab.start(*MEMBERS, *STORES)
@@ -731,7 +737,7 @@ def test_accepting_the_loss_of_a_marked_version_does_not_restore_its_failed_riva
     lab.trainer.publish()
     lab.lose(*STORES, *MEMBERS)
     head = max(BucketBlobStore(lab.bucket).attempts())
-    lab.bucket.delete([f"attempts/{key_of(PieceName(head, 0))}"])
+    lab.bucket.delete(lab.keys_of(PieceName(head, 0)))
     lab.damage_marks(f"-{head.version:019}")
     gate.refuses = lambda _, path: "seen" in path
     lab.put_back(*MEMBERS, *STORES)

@@ -1,6 +1,7 @@
 """What a bucket is counted for, and whose it is, on a real S3 server."""
 
 import asyncio
+import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,7 +15,7 @@ from tests.deploy.gate import Gate
 from tests.deploy.programs import program
 from tests.deploy.test_bucket import MEMBERS, STORES, Lab
 from tests.waiting import wait_until
-from weightrelay.codec import envelope
+from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import BucketSettings, Settings
 from weightrelay.errors import Corrupt
 from weightrelay.local import s3
@@ -28,7 +29,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.keeps import add_keep
 from weightrelay.protocol.log import Chain, LogState
 from weightrelay.runtime.retries import retry
-from weightrelay.storage.bucket import BucketHighWaterMarks, Stamps
+from weightrelay.storage.bucket import BucketBlobStore, BucketHighWaterMarks, Stamps
 from weightrelay.storage.export import export
 
 # No scrub comes to anyone's aid.
@@ -61,7 +62,7 @@ def test_no_version_is_published_on_an_object_that_is_damaged(lab: Lab) -> None:
 
     def spoil_first_upload(method: str, path: str) -> None:
         key = path.partition(f"/{local.cluster.cluster}/")[2]
-        if method == "PUT" and key.endswith("/p0") and key not in spoiled:
+        if method == "PUT" and re.search("/p0(_|$)", key) and key not in spoiled:
             spoiled.add(key)
             lab.bucket.put(key, lab.bucket.get(key)[::-1])
 
@@ -73,8 +74,8 @@ def test_no_version_is_published_on_an_object_that_is_damaged(lab: Lab) -> None:
         lab.start(*STORES[:2])  # Both must vouch, so no third is still uploading afterwards.
         lab.trainer.publish()
         key = lab.key(1, 0)
-        good = lab.bucket.get(key)
-        assert key in spoiled and envelope.unseal(good, key)
+        good, first = lab.bucket.get(key), PieceName(Attempt.parse(key.split("/")[1]), 0)
+        assert key in spoiled and BucketBlobStore(lab.bucket).read(first)
         lab.bucket.put(key, good[::-1])
         lab.trainer.publish()
         assert lab.bucket.get(key) == good

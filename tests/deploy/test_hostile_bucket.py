@@ -21,6 +21,7 @@ def first_manifest(lab: Lab) -> Manifest:
 
 def plant(lab: Lab, like: Manifest, attempt: Attempt) -> Manifest:
     forged, files = zeroed(like, attempt, OWN_KEY.sign)
+    lab.bucket.delete([it.key for it in BucketBlobStore(lab.bucket).objects(attempt) if it.is_pack])
     for item, data in files.items():
         lab.bucket.put(f"attempts/{key_of(item)}", data)
     return forged

@@ -11,7 +11,7 @@ import pytest
 
 from weightrelay.config import BucketSettings, Cluster
 from weightrelay.errors import BadConfig
-from weightrelay.storage.bucket import Bucket
+from weightrelay.storage.bucket_client import Bucket
 
 Puts = list[tuple[str, str, str]]  # the server, the path, and the region that was signed for
 

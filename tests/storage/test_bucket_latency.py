@@ -14,8 +14,9 @@ from obstore.store import MemoryStore
 from weightrelay.config import BucketSettings, Cluster
 from weightrelay.errors import Unavailable
 from weightrelay.protocol.log import LogState
-from weightrelay.storage import bucket as bucket_module
-from weightrelay.storage.bucket import Bucket, BucketHighWaterMarks
+from weightrelay.storage import bucket_client as bucket_module
+from weightrelay.storage.bucket import BucketHighWaterMarks
+from weightrelay.storage.bucket_client import Bucket
 from weightrelay.storage.bucket_hedging import Hedger
 
 THROTTLED = GenericError("Error performing PUT x - status code: 429 Too Many Requests")

@@ -25,6 +25,9 @@ class Replicate(msgspec.Struct, frozen=True, array_like=True):
     epoch: Natural = 0  # a restore's, of which any bucket must know before that commits
     origin: Attempt | None = None  # that the log will have after that restore
     capacity_bytes: Natural = 0  # A disk that holds less in all is to fetch nothing for it.
+    # The asker will ask again before it relies on the answer. So for the versions before this one,
+    # the bucket's last listing will do.
+    is_provisional: bool = False
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):

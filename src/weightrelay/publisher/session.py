@@ -120,7 +120,7 @@ class Session:
         try:
             yield attempt
             self.mark("store")
-            self._has_bucket = await self.stores.replicate(Replicate(attempt))
+            self._has_bucket = await self.stores.replicate(Replicate(attempt, is_provisional=True))
             self.mark("replicate")
         except WeightRelayError:
             with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
@@ -141,7 +141,8 @@ class Session:
         self.mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
         await self._confirm(manifest, state.epoch)
-        with _uncertainty(manifest):  # One of the two that vouched may have been lost since.
+        # One of the two that vouched may have been lost since, and so may an object in the bucket.
+        with _uncertainty(manifest):
             await self.stores.replicate(Replicate(manifest.attempt))
         self.stores.record(
             Publication.of(manifest, changed, time.time(), self._ended_s), self.ranks_tags

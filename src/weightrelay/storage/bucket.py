@@ -1,297 +1,257 @@
 """Pieces, manifests and word of the log in an S3 bucket, which all of a cluster's stores share.
 
-    PREFIX/CLUSTER/attempts/ATTEMPT/{manifest,p0,k0,...}
+    PREFIX/CLUSTER/attempts/ATTEMPT/{manifest,p0,p16_32_48,k0,...}
     PREFIX/CLUSTER/seen/EPOCH-REVISION-VERSION[-prepared]    if the next version is
     PREFIX/CLUSTER/links/SEGMENT/STORE
     PREFIX/CLUSTER/trials/NAME
 
-An object appears whole, by one PUT, and no listing is remembered. Every method blocks, and may be
-called from any thread.
+An object appears whole, by one PUT. Every method blocks, and may be called from any thread.
 """
 
 import contextlib
-import random
 import re
 import secrets
-import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from datetime import timedelta
-from functools import partial
-from typing import Any, NamedTuple, TypeVar
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain, filterfalse
+from typing import Any
+from weakref import WeakValueDictionary
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, Item, attempt_of, is_compacted
+from weightrelay.codec.piece import Attempt, Item, PieceName, is_compacted
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt, Forbidden, Missing, Unavailable
 from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import Series, locate
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
-from weightrelay.storage.blobs import MANIFEST, BlobStore, items_named, key_of
-from weightrelay.storage.bucket_hedging import Hedger
-from weightrelay.storage.bucket_options import client_options, s3_config
-from weightrelay.storage.checks import is_misnamed
+from weightrelay.storage.blobs import (
+    MANIFEST,
+    BlobStore,
+    indexes_in,
+    items_named,
+    key_of,
+    leaves_in,
+)
+from weightrelay.storage.bucket_client import Bucket, Stamp
+from weightrelay.storage.bucket_objects import BucketObject
+from weightrelay.storage.pack_files import PackFile, PackTable
 
-T = TypeVar("T")
-
-# A request that hangs must leave `publish` the time to try it again.
-_TIMEOUT_SHARE = 1 / 3
-_SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
-_THROTTLED = re.compile(r"status code: 429|<Code>SlowDown<")
-_THROTTLED_PAUSE_S = (1.0, 1.5)  # Some buckets take one write a second to a key.
-_MAX_REQUESTS = 256  # at once, including those that have lost to a hedge
-_PAGE_KEYS = 1000  # S3 lists no more in one reply.
-_PAGES_AT_ONCE = 32
 _MARKS_KEPT = 8
 _MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})-([0-9]{19})(-prepared)?")
-
-
-class Stamp(NamedTuple):
-    """What a listing shows of an object's contents."""
-
-    size_bytes: int
-    e_tag: str
-
-    @classmethod
-    def of(cls, meta: Any) -> "Stamp":
-        return cls(meta["size"], (meta["e_tag"] or "").removeprefix("W/").strip('"'))
 
 
 Stamps = dict[str, dict[str, Stamp | None]]  # by attempt, and then by the object's own name
 
 
-class Bucket:
-    """The objects under a cluster's own prefix. Credentials come from the environment."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        from obstore.store import S3Store  # Most nodes never need it.
-
-        assert cluster.bucket is not None
-        self.cluster_name = cluster.cluster
-        self.url = f"{cluster.bucket.url.rstrip('/')}/{cluster.cluster}"
-        name, _, prefix = self.url.removeprefix("s3://").partition("/")
-        self.timeout_s = cluster.settings.publish_timeout_s * _TIMEOUT_SHARE
-        timeout = timedelta(seconds=self.timeout_s)
-        with self._asking(BadConfig):
-            self._store = S3Store(
-                name,
-                prefix=prefix,
-                config=s3_config(cluster.bucket),
-                client_options=client_options(cluster.bucket) | {"timeout": timeout},
-                retry_config={"max_retries": 2, "retry_timeout": timeout / 2},
-            )
-        self._requests = ThreadPoolExecutor(_MAX_REQUESTS, "bucket-request")
-        self._hedgers: dict[tuple[str, str], Hedger] = {}
-
-    def get(self, key: str) -> bytes:
-        return self.get_stamped(key)[0]
-
-    def get_stamped(self, key: str) -> tuple[bytes, Stamp]:
-        def get() -> tuple[bytes, Stamp]:
-            stamp = Stamp.of((reply := self._store.get(key)).meta)
-            return bytes(reply.bytes()), stamp
-
-        with self._asking(Missing):
-            return self._hedged("GET", key, get)
-
-    def size_bytes(self, key: str) -> int:
-        """An answer to HEAD has no body, so a bucket that has gone is Missing too. The upload that
-        follows tells the two apart."""
-        with self._asking(Missing):
-            return self._hedged("HEAD", key, partial(self._store.head, key))["size"]
-
-    def put(self, key: str, data: bytes, is_there: Callable[[], bool] = lambda: False) -> None:
-        """Uploads an object in one part, since the parts of an upload that is cut short stay.
-
-        A write that meets the bucket's rate limit is retried after a pause, unless `is_there` finds
-        that another writer has stored the same thing.
-        """
-        from obstore.exceptions import BaseError
-
-        put = partial(self._store.put, key, data, use_multipart=False)
-        # An object of links grows, so a request that lost to a hedge could undo a later write.
-        send = put if key.startswith("links/") else partial(self._hedged, "PUT", key, put)
-        deadline_s = time.monotonic() + self.timeout_s / 2
-        while True:
-            with self._asking():
-                try:
-                    send()
-                    return
-                except BaseError as error:
-                    if not _THROTTLED.search(str(error)) or time.monotonic() > deadline_s:
-                        raise
-            if is_there():
-                return
-            time.sleep(random.uniform(*_THROTTLED_PAUSE_S))
-
-    def delete(self, keys: list[str]) -> None:
-        with self._asking():
-            self._store.delete(keys)
-
-    def sizes_in(self, folder: str) -> dict[str, int]:
-        return {leaf: stamp.size_bytes for leaf, stamp in self.stamps_in(folder).items()}
-
-    def stamps_in(self, folder: str) -> dict[str, Stamp]:
-        objects = self._list(folder)["objects"]
-        return {each["path"].rpartition("/")[2]: Stamp.of(each) for each in objects}
-
-    def stamps_of(self, folder: str, leaves: list[str]) -> dict[str, Stamp]:
-        """Lists a folder that is expected to hold `leaves`, and returns at least those that it has.
-
-        Each page of a listing normally waits for the one before. The names tell where each page
-        starts, so the pages are requested at once. If they don't show every name, the ordinary
-        listing decides, since other objects or an unsorted listing may have displaced some.
-        """
-        if len(leaves) <= _PAGE_KEYS:
-            return self.stamps_in(folder)
-        leaves = sorted(leaves)
-
-        def list_page(start: int) -> list[Any]:
-            after = f"{folder}/{leaves[start - 1] if start else leaves[0][:-1]}"
-            count = min(_PAGE_KEYS, len(leaves) - start)
-            pages = partial(self._store.list, folder, offset=after, chunk_size=count)
-            with self._asking():
-                return self._hedged("PAGE", folder, lambda: list(next(iter(pages()), [])))
-
-        with ThreadPoolExecutor(_PAGES_AT_ONCE, "bucket-page") as pool:
-            stamps = {
-                each["path"].removeprefix(f"{folder}/"): Stamp.of(each)
-                for page in pool.map(list_page, range(0, len(leaves), _PAGE_KEYS))
-                for each in page
-            }
-        return stamps if stamps.keys() >= set(leaves) else self.stamps_in(folder)
-
-    def folders_in(self, folder: str) -> list[str]:
-        return [path.rpartition("/")[2] for path in self._list(folder)["common_prefixes"]]
-
-    def probe(self) -> None:
-        """Raises unless it can be written, listed and read. A server may manage only some."""
-        self.put("trials/probe", bytes(1))
-        self.sizes_in("trials")
-        self.get("trials/probe")
-
-    def _list(self, folder: str) -> Any:
-        with self._asking():
-            return self._hedged("LIST", folder, partial(self._store.list_with_delimiter, folder))
-
-    def _hedged(self, method: str, key: str, request: Callable[[], T]) -> T:
-        """Keeps a hedger for each method and top folder, since their latencies differ. A delete is
-        never hedged: the request that lost could remove an object that was uploaded since."""
-        kind = method, key.partition("/")[0]
-        hedger = self._hedgers.get(kind) or self._hedgers.setdefault(kind, Hedger(self._requests))
-        return hedger.call(request)
-
-    @contextlib.contextmanager
-    def _asking(self, if_not_found: type[Exception] = Unavailable) -> Iterator[None]:
-        from obstore.exceptions import BaseError
-
-        try:
-            yield
-        except (BaseError, OSError, ValueError) as error:
-            text, _, details = str(error).partition("Debug source")
-            reason = _reason(text, details)
-            if re.search(r"status code: 40[13]", text):
-                advice = "check the stores' AWS credentials and clocks"
-                raise Forbidden(f"the bucket {self.url} refuses ({reason}): {advice}") from None
-            if reason.startswith("NoSuchBucket"):  # No object of it may be taken for lost.
-                raise Unavailable(f"the bucket {self.url} does not exist ({reason})") from None
-            kind = if_not_found if isinstance(error, FileNotFoundError) else Unavailable
-            raise kind(f"the bucket {self.url} fails: {reason}") from None
-
-
-def _reason(text: str, details: str) -> str:
-    """obstore's error in a few words. Only its details tell a silent server from a dead one."""
-    said = re.search(r"<Code>(\w{1,60})<", text)
-    said = said or re.search(r"(?:HTTP error|status code): ([^:\n]{1,60})", text)
-    if not said:
-        return " ".join(text.split())[:200]
-    kind = re.search(r"kind: (Timeout|Connect),", details)
-    reason = _SILENCES[kind[1]] if kind else said[1].strip()
-    method = re.search(r"performing ([A-Z]+) ", text)
-    return f"{reason}, on a {method[1]}" if method else reason
-
-
 class BucketBlobStore(BlobStore):
     """A damaged object is never deleted: the fault may be the read's, and this the last copy.
 
-    This store just takes it for missing, until it has been read intact or put again.
+    This store just takes its damaged items for missing, until it has been read intact or put again.
     """
 
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
-        self.damaged: set[Item] = set()
+        self.damaged: dict[BucketObject, set[Item]] = {}  # with the items that are hit
         self.intact: Stamps = {}  # as each object was when it was last read
         self.change_count = 0  # of those
+        self._packs: dict[Attempt, PackTable] = {}  # that have been listed, or are expected
+        self._first_reads = WeakValueDictionary[BucketObject, Any]()  # a lock for each
+        # As of each series' last listing: its unproven objects, or that it lacked nothing.
+        self._unproven: dict[Series, set[str]] = {}
+        self._whole: set[Series] = set()
+
+    # Proving that a version is there.
 
     def unproven_items(self, step: Step) -> list[Item]:
-        """Those that are missing, or have not been read intact since they last changed."""
+        """Those that are missing, or are in an object that has not been read intact since it last
+        changed."""
         attempt = step.manifest.attempt
         items: list[Item] = [attempt, *step.pieces()]
-        stamps = self._bucket.stamps_of(f"attempts/{attempt}", list(map(_leaf_of, items)))
+        expected = {pack.leaf if (pack := self._pack_of(it)) else _leaf_of(it) for it in items}
+        stamps = self._bucket.stamps_of(f"attempts/{attempt}", list(expected))
+        self._note_listing(attempt, stamps)
         intact = self.intact.get(str(attempt), {})
 
         def is_proven(leaf: str) -> bool:
             read = intact.get(leaf)
-            return read is not None and stamps.get(leaf) in (read, Stamp(read.size_bytes, ""))
+            return read is not None and stamps[leaf] in (read, Stamp(read.size_bytes, ""))
 
-        return [item for item in items if not is_proven(_leaf_of(item))]
+        unproven = set(filterfalse(is_proven, stamps))
+        proven = {own for leaf in stamps.keys() - unproven for own in leaves_in(leaf)}
+        proven -= {own for leaf in unproven for own in leaves_in(leaf)}
+        lacking = [item for item in items if _leaf_of(item) not in proven]
+        series = Series(attempt, step.compacted)
+        self._unproven[series] = unproven if lacking else set()
+        (self._whole.discard if lacking else self._whole.add)(series)
+        return lacking
+
+    def was_whole(self, step: Step) -> bool:
+        """Whether its last listing lacked nothing, and no damage has been found since."""
+        return Series(step.manifest.attempt, step.compacted) in self._whole
+
+    def objects_of(
+        self, items: list[Item], on_disk: Callable[[Item], list[Item]]
+    ) -> list[BucketObject]:
+        """Returns the objects to prove for these unproven items: those that were listed, or else
+        those to upload. `on_disk` gives the pack in which this store keeps an item."""
+        listed: dict[Item, list[BucketObject]] = {}
+        for series in {locate(item)[0] for item in items}:
+            for leaf in self._unproven.get(series, ()):
+                for item in items_named(series.attempt, leaves_in(leaf)):
+                    listed.setdefault(item, []).append(BucketObject(series.attempt, leaf))
+        found = (listed.get(it) or [self.object_of(it, on_disk)] for it in items)
+        return list(dict.fromkeys(chain.from_iterable(found)))
+
+    def object_of(self, item: Item, on_disk: Callable[[Item], list[Item]]) -> BucketObject:
+        pack = self._pack_of(item)
+        return BucketObject(pack.attempt, pack.leaf) if pack else BucketObject.of(on_disk(item))
+
+    def expect(self, name: BucketObject) -> None:
+        """Notes where some pieces are, or are about to be uploaded."""
+        self._note_listing(name.attempt, [name.leaf])
 
     def proven_items(self, is_wanted: Callable[[int], bool]) -> Iterator[Item]:
         """Those of the wanted versions that were intact when they were last read."""
         for name, stamps in self.intact.copy().items():
             if is_wanted((attempt := Attempt.parse(name)).version):
-                yield from items_named(attempt, [it for it, read in stamps.copy().items() if read])
+                read = (leaf for leaf, stamp in stamps.copy().items() if stamp)
+                yield from items_named(attempt, [own for leaf in read for own in leaves_in(leaf)])
 
     def forget(self, is_doomed: Callable[[Attempt], bool]) -> None:
-        self.damaged -= {it for it in self.damaged.copy() if is_doomed(attempt_of(it))}
-        for name in list(self.intact):
-            if is_doomed(Attempt.parse(name)):
-                self.intact.pop(name, None)
+        for name in [it for it in self.damaged.copy() if is_doomed(it.attempt)]:
+            self.damaged.pop(name, None)
+        for folder in [it for it in self.intact.copy() if is_doomed(Attempt.parse(it))]:
+            self.intact.pop(folder, None)
+        for attempt in list(filter(is_doomed, self._packs.copy())):
+            self._packs.pop(attempt, None)
+        for series in [it for it in self._unproven.copy() if is_doomed(it.attempt)]:
+            self._unproven.pop(series, None)
+            self._whole.discard(series)
 
-    def _note(self, item: Item, stamp: Stamp | None) -> None:
-        stamps = self.intact.setdefault(str(attempt_of(item)), {})
-        if stamps.get(_leaf_of(item)) != stamp:
-            stamps[_leaf_of(item)] = stamp
+    # Objects.
+
+    def objects(self, attempt: Attempt) -> list[BucketObject]:
+        self._note_listing(attempt, leaves := self._bucket.sizes_in(f"attempts/{attempt}"))
+        return [BucketObject(attempt, it) for it in leaves if items_named(attempt, leaves_in(it))]
+
+    def object_bytes(self, name: BucketObject) -> int:
+        return self._bucket.size_bytes(name.key)
+
+    def has_object(self, name: BucketObject) -> bool:
+        with contextlib.suppress(Missing):
+            return self.object_bytes(name) > 0 and name not in self.damaged
+        return False
+
+    def put_object(self, name: BucketObject, data: bytes) -> None:
+        self._bucket.put(name.key, data)
+        metrics.UPLOADED_BYTES.inc(len(data))
+        self.damaged.pop(name, None)
+        self.expect(name)
+
+    def read_object(self, name: BucketObject) -> dict[Item, memoryview]:
+        """Returns its intact items, and notes whether it is damaged. Raises Missing."""
+        data, stamp = self._bucket.get_stamped(name.key)
+        found = name.intact_in(data)
+        sizes_bytes = list(map(len, found.values()))
+        if len(found) < len(name.items) or sum(sizes_bytes) != len(data):
+            self._note_damage(name, set(name.items) - found.keys())
+        else:
+            self.damaged.pop(name, None)
+            self._note(name, stamp)
+            self._note_sizes(name, sizes_bytes)
+        return found
+
+    def _note(self, name: BucketObject, stamp: Stamp | None) -> None:
+        stamps = self.intact.setdefault(str(name.attempt), {})
+        if stamps.get(name.leaf) != stamp:
+            stamps[name.leaf] = stamp
             self.change_count += 1
 
+    def _note_damage(self, name: BucketObject, items: set[Item]) -> None:
+        if name not in self.damaged:
+            metrics.DAMAGED_FILES.inc()
+            logger.warning("%s is damaged in the bucket", name)
+        self.damaged[name] = items
+        self._whole -= {Series(name.attempt), Series(name.attempt, compacted=True)}
+        self._note(name, None)
+        self._note_sizes(name, [])
+
+    def _note_sizes(self, name: BucketObject, sizes_bytes: list[int]) -> None:
+        if name.is_pack:
+            pack = PackFile(name.attempt, name.leaf, sizes_bytes)
+            self._packs.setdefault(name.attempt, PackTable()).add(pack, is_new=True)
+
+    def _note_listing(self, attempt: Attempt, leaves: Iterable[str]) -> None:
+        table = self._packs.setdefault(attempt, PackTable())
+        for leaf in (it for it in leaves if it not in table.packs and indexes_in(it)):
+            table.add(PackFile(attempt, leaf), is_new=False)
+
+    def _pack_of(self, item: Item) -> PackFile | None:
+        if isinstance(item, Attempt) or item.compacted:
+            return None
+        return table.find(item.index) if (table := self._packs.get(item.attempt)) else None
+
+    # Items.
+
     def holds(self, item: Item) -> bool:
-        with contextlib.suppress(Missing):
-            return self.length(item) > 0 and item not in self.damaged
+        for name in self._copies_of(item):
+            with contextlib.suppress(Missing):
+                if self.object_bytes(name) > 0 and item not in self.damaged.get(name, ()):
+                    return True
         return False
 
     def length(self, item: Item) -> int:
-        return self._bucket.size_bytes(f"attempts/{key_of(item)}")
+        with contextlib.suppress(Missing):
+            return self.object_bytes(BucketObject.of([item]))
+        return len(self.read(item))
 
     def size_bytes(self, step: Step) -> int:
+        if not step.compacted:
+            return sum(map(step.size_bytes, step.piece_chunks))
         sizes = self._bucket.sizes_in(f"attempts/{step.manifest.attempt}")
         return sum(sizes.get(name.leaf, 0) for name in step.pieces())
 
     def put(self, item: Item, data: bytes | bytearray) -> None:
-        self._bucket.put(f"attempts/{key_of(item)}", bytes(data))
-        metrics.UPLOADED_BYTES.inc(len(data))
-        self.damaged.discard(item)
+        self.put_object(BucketObject.of([item]), bytes(data))
 
     def read(self, item: Item) -> bytes:
-        data, stamp = self._bucket.get_stamped(f"attempts/{key_of(item)}")
-        try:
-            envelope.unseal(data, str(item))
-            if is_misnamed(item, data):
-                raise Corrupt(f"another item is in place of {item}")
-        except Corrupt:
-            self.discard(item)
-            raise Missing(f"{item} is damaged in the bucket") from None
-        self.damaged.discard(item)
-        self._note(item, stamp)
-        return data
+        trouble = f"{item} is not in the bucket"
+        for name in self._copies_of(item):
+            with contextlib.suppress(Missing):
+                if (data := self._read_from(name, item)) is not None:
+                    return bytes(data)
+                trouble = f"{item} is damaged in the bucket"
+        raise Missing(trouble)
+
+    def _copies_of(self, item: Item) -> Iterator[BucketObject]:
+        """Yields the objects that may have it. The folder is listed only after the likely ones."""
+        pack = self._pack_of(item)
+        likely = [BucketObject(pack.attempt, pack.leaf)] if pack else []
+        yield from (likely := [*likely, BucketObject.of([item])])
+        if isinstance(item, PieceName) and not item.compacted:
+            listed = self.objects(item.attempt)
+            yield from (
+                it for it in listed if item.index in indexes_in(it.leaf) and it not in likely
+            )
+
+    def _read_from(self, name: BucketObject, item: Item) -> bytes | memoryview | None:
+        """A pack is read whole once, which proves it and shows where its pieces lie. After that, a
+        piece takes a ranged read."""
+        if not (name.is_pack and isinstance(item, PieceName)):
+            return self.read_object(name).get(item)
+        with self._first_reads.setdefault(name, threading.Lock()):
+            pack = self._pack_of(item)
+            if not (pack and pack.leaf == name.leaf and (extent := pack.known_extent(item.index))):
+                return self.read_object(name).get(item)
+        data = self._bucket.get_range(name.key, *extent)
+        return data if BucketObject.of([item]).intact_in(data) else self.read_object(name).get(item)
 
     def discard(self, item: Item) -> None:
-        if item not in self.damaged:
-            metrics.DAMAGED_FILES.inc()
-            logger.warning("%s is damaged in the bucket", item)
-        self.damaged.add(item)
-        self._note(item, None)
+        name = self.object_of(item, lambda alone: [alone])
+        self._note_damage(name, {item, *self.damaged.get(name, ())})
 
     def remove(self, attempt: Attempt) -> None:
         """The manifest goes first, so that `restore` can't take what is left for a version."""
@@ -301,6 +261,7 @@ class BucketBlobStore(BlobStore):
         self._bucket.delete([folder])  # Some servers have real folders, and list empty ones.
 
     def remove_compacted(self, attempt: Attempt) -> None:
+        self._whole.discard(Series(attempt, compacted=True))
         leaves = list(self._bucket.sizes_in(f"attempts/{attempt}"))
         if names := list(filter(is_compacted, items_named(attempt, leaves))):
             self._bucket.delete([f"attempts/{key_of(it)}" for it in names])
@@ -309,9 +270,11 @@ class BucketBlobStore(BlobStore):
         return self._bucket.folders_in("attempts")
 
     def _leaves(self, attempt: Attempt) -> list[str]:
-        damaged = set(map(key_of, self.damaged.copy()))
-        leaves = self._bucket.sizes_in(f"attempts/{attempt}")
-        return [leaf for leaf in leaves if f"{attempt}/{leaf}" not in damaged]
+        leaves: dict[str, None] = {}
+        for name in self.objects(attempt):
+            hit = set(map(_leaf_of, self.damaged.get(name, ())))
+            leaves |= {own: None for own in leaves_in(name.leaf) if own not in hit}
+        return list(leaves)
 
 
 def _leaf_of(item: Item) -> str:

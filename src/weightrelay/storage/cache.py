@@ -49,12 +49,14 @@ _SCRUB_DUTY = 0.05
 
 
 async def scrub(
-    blobs: BlobStore, pool: Executor | None, read: Callable[[Item], Awaitable[object]]
+    blobs: BlobStore,
+    pool: Executor | None,
+    contents: Callable[[Attempt], list[T]],
+    read: Callable[[T], Awaitable[object]],
 ) -> None:
     """Reads everything once: slowly, unless the disk is suspected of rotting."""
     for attempt in await in_thread(pool, blobs.attempts):
-        set_aside = await in_thread(pool, blobs.set_aside, attempt)
-        for item in [*set_aside, *await in_thread(pool, blobs.items, attempt)]:
+        for item in await in_thread(pool, contents, attempt):
             began_s = now_s()
             with contextlib.suppress(Missing, Unreadable):
                 await read(item)
@@ -299,7 +301,10 @@ class PieceCache:
         )
 
     async def scrub(self) -> None:
-        await scrub(self.blobs, None, self.is_intact)
+        blobs = self.blobs
+        await scrub(
+            blobs, None, lambda it: [*blobs.set_aside(it), *blobs.items(it)], self.is_intact
+        )
 
     async def is_intact(self, item: Item) -> bool:
         def read_through() -> None:

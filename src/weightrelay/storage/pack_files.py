@@ -113,23 +113,27 @@ class PackFile:
         self.attempt, self.leaf, self.indexes = attempt, leaf, array("I", indexes_in(leaf))
         self._edges_bytes = array("I", accumulate(sizes_bytes, initial=0))
 
-    def extent(self, path: str, index: int) -> Extent:
-        """Raises Corrupt if the piece's header is damaged, and OSError if it can't be read."""
+    def known_extent(self, index: int) -> Extent | None:
         if len(self._edges_bytes) == 1:
-            found = locate(path, self.attempt, self.indexes)
-            if index not in found.extents:
-                raise found.error or Corrupt(f"{self.attempt}/p{index} was damaged on disk")
-            if not found.is_sound:  # The fault may pass, or be mended.
-                return found.extents[index]
-            self._edges_bytes = array("I", [0, *(it.end_bytes for it in found.extents.values())])
+            return None
         start_bytes, end_bytes = self._edges_bytes[self.indexes.index(index) :][:2]
         return Extent(start_bytes, end_bytes - start_bytes)
+
+    def extent(self, path: str, index: int) -> Extent:
+        """Raises Corrupt if the piece's header is damaged, and OSError if it can't be read."""
+        if known := self.known_extent(index):
+            return known
+        found = locate(path, self.attempt, self.indexes)
+        if index not in found.extents:
+            raise found.error or Corrupt(f"{self.attempt}/p{index} was damaged on disk")
+        if found.is_sound:  # Otherwise the fault may pass, or be mended.
+            self._edges_bytes = array("I", [0, *(it.end_bytes for it in found.extents.values())])
+        return found.extents[index]
 
     def room_of(self, path: str, index: int, size_bytes: int) -> int | None:
         """Returns where a good copy of a piece belongs, if that is certain and the copy fits."""
         file_bytes = os.stat(path).st_size  # noqa: PTH116
-        if len(self._edges_bytes) > 1:
-            extent = self.extent(path, index)
+        if extent := self.known_extent(index):
             fits = extent.size_bytes == size_bytes and extent.end_bytes <= file_bytes
             return extent.start_bytes if fits else None
         extents, doubted, *_ = locate(path, self.attempt, self.indexes)

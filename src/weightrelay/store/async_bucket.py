@@ -14,7 +14,8 @@ from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
-from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks
+from weightrelay.storage.bucket import BucketBlobStore, BucketHighWaterMarks
+from weightrelay.storage.bucket_client import Bucket
 from weightrelay.storage.cache import PieceCache
 
 T = TypeVar("T")

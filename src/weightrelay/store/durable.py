@@ -34,6 +34,7 @@ from weightrelay.protocol.retention import is_superseded
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.blobs import BlobStore
+from weightrelay.storage.bucket_objects import BucketObject
 from weightrelay.storage.cache import PieceCache, scrub
 from weightrelay.storage.checks import is_untrusted, open_manifest
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
@@ -60,6 +61,10 @@ class DurableStore(ABC):
 
     @abstractmethod
     async def missing(self, steps: Sequence[Step]) -> list[Item]: ...
+
+    def was_whole(self, step: Step) -> bool:
+        """Whether a look that takes long has lately found nothing of this step missing."""
+        return False
 
     @abstractmethod
     async def fill(self, items: list[Item]) -> None: ...
@@ -116,7 +121,7 @@ class DurableBucket(DurableStore):
         self._reader = reader
         self._high_water = high_water
         self._log, self._keys = log, keys
-        self._proving = SingleFlight[Item, None]()
+        self._proving = SingleFlight[BucketObject, None]()
         self._marking = SingleFlight[bytes, None]()  # by the encoded state
         self._thinned: set[Attempt] = set()  # those of keeps that have no compacted keyframe left
         self._is_own = False  # as far as is known
@@ -258,27 +263,34 @@ class DurableBucket(DurableStore):
         return [item for step in steps for item in lacking[step]]
 
     async def fill(self, items: list[Item]) -> None:
-        async def prove(item: Item) -> None:
-            await self._proving.join(item, partial(self._prove, item))
+        async def prove(name: BucketObject) -> None:
+            await self._proving.join(name, partial(self._prove, name))
 
-        await map_bounded(items, prove, width=self.width)
+        names = await in_thread(
+            None, self._bucket.blobs.objects_of, items, self._cache.blobs.pack_of
+        )
+        await map_bounded(names, prove, width=self.width)
 
-    async def _prove(self, item: Item) -> None:
+    def was_whole(self, step: Step) -> bool:
+        return self._bucket.blobs.was_whole(step)
+
+    async def _prove(self, name: BucketObject) -> None:
         """Another store's upload may arrive damaged. This one then uploads its own copy."""
         for upload in self.uploads.have_uploaded, self.uploads.put:
-            if await self._is_intact(item):
+            if await self._is_intact(name):
                 return
-            await upload(item)
-        if not await self._is_intact(item):
-            raise Unavailable(f"the bucket doesn't give {item} back as it was uploaded")
+            name = await upload(name)
+        if not await self._is_intact(name):
+            raise Unavailable(f"the bucket doesn't give {name} back as it was uploaded")
 
-    async def _is_intact(self, item: Item) -> bool:
+    async def _is_intact(self, name: BucketObject) -> bool:
+        blobs = self._bucket.blobs
         with contextlib.suppress(Missing):
-            size_bytes = await self._bucket.ask(self.blobs.length, item)
+            size_bytes = await self._bucket.ask(blobs.object_bytes, name)
             with contextlib.suppress(Unavailable):  # Some servers answer so for a damaged object.
                 async with self._bucket.reading.claim(size_bytes):
-                    await self._bucket.ask(self.blobs.read, item)
-                return True
+                    await self._bucket.ask(blobs.read_object, name)
+                return name not in blobs.damaged
         return False
 
     async def sync(self, steps: Sequence[Step]) -> None:
@@ -307,13 +319,18 @@ class DurableBucket(DurableStore):
         await self._bucket.ask(self._bucket.marks.prune)
 
     async def scrub(self, pause_s: float) -> None:
-        async def check(item: Item) -> None:
+        async def check(name: BucketObject) -> None:
             try:
-                await self._bucket.ask(self.blobs.read, item)
+                await self._bucket.ask(blobs.read_object, name)
             except Unavailable:  # Some servers answer so for an object that they find damaged.
-                await self.uploads.put(item)
+                await self.uploads.put(name)
 
-        await scrub(self.blobs, self.pool, check)
+        blobs = self._bucket.blobs
+
+        def sound_objects(attempt: Attempt) -> list[BucketObject]:
+            return [it for it in blobs.objects(attempt) if it not in blobs.damaged]
+
+        await scrub(blobs, self.pool, sound_objects, check)
         await asyncio.sleep(pause_s)
 
 

@@ -56,9 +56,9 @@ class Intake:
             await self._collect_garbage()
             await self._keep(items)
         may_stay = any(readers.values()) and self._find_memory_for(body)
+        if self._to_bucket:
+            self._to_bucket.note(items)
         for item, data in items.items():
-            if self._to_bucket:
-                self._to_bucket.note(item)
             if may_stay:
                 self._fresh.put(item, data, readers[item])
             if isinstance(item, PieceName):

@@ -89,7 +89,9 @@ class Replicator:
 
     async def _hold(self, durable: DurableStore, wish: Replicate, route: Route) -> int:
         """Returns how many items are still missing."""
-        if missing := await durable.missing(route.steps):
+        *earlier, last = route.steps
+        unsure = [it for it in earlier if not (wish.is_provisional and durable.was_whole(it))]
+        if missing := await durable.missing([*unsure, last]):
             if wish.capacity_bytes and wish.capacity_bytes > self._capacity_bytes():
                 raise NoSpace(f"{self._name} is too small to hold that beside the recent versions")
             fill = partial(self._fill, durable, route, missing)

@@ -1,24 +1,27 @@
-"""Gets each item from the stores' disks into the bucket, once.
+"""Gets each pack from the stores' disks into the bucket, once.
 
-Every item has an order of stores, the same to all of them. The first uploads it as it arrives. Any
-other that finds it missing asks those before it, and uploads it itself only if they fail.
+Every object has an order of stores, the same to all of them. The first uploads it as it arrives.
+Any other that finds it missing asks those before it, and uploads it itself only if they fail.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+import zlib
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item, attempt_of
+from weightrelay.codec.pack import MAX_PACK_BYTES
+from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import addresses_of
-from weightrelay.errors import WeightRelayError
+from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import rotated
-from weightrelay.runtime.tasks import SingleFlight
+from weightrelay.runtime.tasks import SingleFlight, gather_or_cancel
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.bucket_objects import BucketObject
 from weightrelay.storage.cache import PieceCache
-from weightrelay.storage.paths import ITEM_PATHS, item_of, path_of
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 
 
@@ -30,55 +33,72 @@ class Uploads:
         self._cache = cache
         self._client = client
         self._own_address = own_address
-        self._flights = SingleFlight[Item, None]()
-        self._left_to_others: set[Item] = set()
+        self._flights = SingleFlight[BucketObject, None]()
+        self._left_to_others: set[BucketObject] = set()
         self._room = asyncio.Semaphore(BUCKET_WIDTH)
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.post(f"/uploads{path}", self._post_upload) for path in ITEM_PATHS]
+        return [web.post("/uploads/{attempt}/{leaf}", self._post_upload)]
 
-    def note(self, item: Item) -> None:
-        """The trainer has sent this. It is uploaded now, so that little is left for the commit."""
-        if self._uploaders(item)[0] == self._own_address:
-            self._flights.start(item, partial(self._put_if_missing, item))
+    def note(self, items: Iterable[Item]) -> None:
+        """The trainer has sent this pack. It is uploaded now, so that the commit waits less."""
+        self._bucket.blobs.expect(name := BucketObject.of(items))
+        if self._uploaders(name)[0] == self._own_address:
+            self._flights.start(name, partial(self._put_if_missing, name))
 
-    async def have_uploaded(self, item: Item) -> None:
+    async def have_uploaded(self, name: BucketObject) -> BucketObject:
+        """Returns the object that has its items, which for a lone piece may be a pack."""
         # To the others, an object that this store has found damaged still looks whole. And one
         # that is missing after another has answered for it may have gone to another bucket.
-        is_ours = item in self._bucket.blobs.damaged or item in self._left_to_others
-        others = [] if is_ours else self._uploaders(item)
-        for address in others:
-            if address == self._own_address:
+        is_ours = name in self._bucket.blobs.damaged or name in self._left_to_others
+        # A store that has missed the trainer's upload does not know which pack has a piece.
+        may_be_packed = not (name.is_pack or name in self._flights) and name.leaf.startswith("p")
+        for address in [] if is_ours else self._uploaders(name):
+            if address == self._own_address and not may_be_packed:
                 break
-            if not self._client.is_suspect(address):
+            if address != self._own_address and not self._client.is_suspect(address):
                 with contextlib.suppress(WeightRelayError):
-                    await self._client.transfer(address, "POST", f"/uploads{path_of(item)}")
-                    self._left_to_others.add(item)
-                    return
-        await self._upload(item)
+                    leaf = await self._client.transfer(address, "POST", f"/uploads/{name}")
+                    uploaded = BucketObject.parse(name.attempt, leaf.decode(errors="replace"))
+                    if set(name.items) <= set(uploaded.items):
+                        self._left_to_others.add(name)
+                        return uploaded
+        await self._upload(name)
+        return name
 
-    async def put(self, item: Item) -> None:
+    async def put(self, name: BucketObject) -> BucketObject:
         """Over whatever the bucket has under that name."""
-        await self._cache.obtain(item)
+        await gather_or_cancel(*map(self._cache.obtain, items := name.items))
         bucket, disk = self._bucket, self._cache.blobs
-        async with bucket.writing.claim(disk.length(item)):
-            await bucket.ask(lambda: bucket.blobs.put(item, disk.read(item)))
+        size_bytes = await in_thread(None, lambda: sum(map(disk.length, items)))
+        if name.is_pack and size_bytes > MAX_PACK_BYTES:
+            raise Corrupt(f"{name} is longer than a pack may be")
+        async with bucket.writing.claim(size_bytes):
+            await bucket.ask(lambda: bucket.blobs.put_object(name, b"".join(map(disk.read, items))))
+        return name
 
     def forget(self, is_doomed: Callable[[Attempt], bool]) -> None:
-        self._left_to_others -= {it for it in self._left_to_others if is_doomed(attempt_of(it))}
+        self._left_to_others -= {it for it in self._left_to_others if is_doomed(it.attempt)}
 
-    def _uploaders(self, item: Item) -> list[str]:
-        turn = 0 if isinstance(item, Attempt) else item.turn + 1
-        return rotated(addresses_of(self._client.cluster.stores), attempt_of(item).nonce + turn)
+    def _uploaders(self, name: BucketObject) -> list[str]:
+        """Packs go by a hash, since their first pieces may all have the same turn."""
+        first = name.items[0]
+        turn = 0 if isinstance(first, Attempt) else first.turn + 1
+        turn = zlib.crc32(name.leaf.encode()) if name.is_pack else turn
+        return rotated(addresses_of(self._client.cluster.stores), name.attempt.nonce + turn)
 
     async def _post_upload(self, request: web.Request) -> web.Response:
-        await self._upload(item_of(request))
-        return web.Response()
+        attempt = Attempt.parse(request.match_info["attempt"])
+        name = BucketObject.parse(attempt, request.match_info["leaf"])
+        if not name.is_pack:
+            name = self._bucket.blobs.object_of(name.items[0], self._cache.blobs.pack_of)
+        await self._upload(name)
+        return web.Response(text=name.leaf)
 
-    async def _upload(self, item: Item) -> None:
-        await self._flights.join(item, partial(self._put_if_missing, item))
+    async def _upload(self, name: BucketObject) -> None:
+        await self._flights.join(name, partial(self._put_if_missing, name))
 
-    async def _put_if_missing(self, item: Item) -> None:
+    async def _put_if_missing(self, name: BucketObject) -> None:
         async with self._room:
-            if not await self._bucket.ask(self._bucket.blobs.holds, item):
-                await self.put(item)
+            if not await self._bucket.ask(self._bucket.blobs.has_object, name):
+                await self.put(name)

@@ -8,7 +8,7 @@ from tests.faults.injectors import disks
 from tests.faults.injectors.processes import killed
 from tests.faults.rig import FLEET, Rig, confirm, within
 from weightrelay.errors import Missing
-from weightrelay.storage.bucket import Bucket
+from weightrelay.storage.bucket_client import Bucket
 
 
 @contextmanager
