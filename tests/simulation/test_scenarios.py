@@ -165,8 +165,20 @@ def _admitting_after_two_stores_lagged(fleet: RealFleet, frozen: tuple[str, ...]
     for name in frozen:
         world.thaw(nodes[name])
     world.run(2 * _SHAPE.lease_s)
-    world.current = nodes[fleet.workers[0]]
-    return fleet.would_admit(fleet.workers[0]) or 0
+    world.current = nodes[name := fleet.workers[0]]
+    worker = fleet._workers[name]
+    is_held_back = worker._buffers.standby_pins and fleet.ledger.head - worker._version > 2
+    assert fleet.would_admit(name) or is_held_back
+
+    async def admit_on_a_new_read() -> int:
+        """While long rollouts keep a worker 3 behind, it admits others only after such a read."""
+        await worker._watcher.refresh(arrived_at_s := world.clock_s(), _SHAPE.lease_s / 3)
+        assert (read := worker._watcher.read) and read.asked_at_s > arrived_at_s
+        return worker._version if worker.admission.check(arrived_at_s) is None else 0
+
+    admitting = fleet._wire.loops[name].create_task(admit_on_a_new_read())
+    assert world.run_until(admitting.done, _SHAPE.lease_s)
+    return admitting.result()
 
 
 @pytest.mark.parametrize("frozen", [STORES[:1], MEMBERS[1:]])
