@@ -70,6 +70,7 @@ a folder of over 1,000 pieces that really lacks some is listed twice. Three runs
 
 The floor is one round trip for each 32 pages: 0.15 s and 0.3 s. The runs of 64,000 were starved of
 processor time. These are times of the listing alone, and the number of pages is unchanged.
+That listing has since [moved behind the commit](packs.md#packs-in-the-bucket).
 
 ## Left to do
 

@@ -25,7 +25,7 @@ Two took 3.6 to 4.0 s for 1,824 such pieces at 5 Gbit/s, 2.3 to 2.6 s when they 
 **Format.** A pack is an index, which lists the position and size of some pieces of one series, and a body, which is those pieces end to end. It has at most 32 pieces and 8 MiB. A longer piece or a manifest is a pack by itself.
 The index is not signed and need not be: each piece says what it is under the trainer's signature, so a false index can only fail a check. Any subset of a pack is therefore a pack too.
 
-**Name.** A stored pack is named by its attempt and its first piece. No manifest, seal or log refers to a pack, so those formats don't change, and two nodes may hold the same pieces in different packs.
+**Name.** A stored pack is named by its attempt and its pieces. No manifest, seal or log refers to a pack, so those formats don't change, and two nodes may hold the same pieces in different packs.
 Everything that must be right is still said of pieces: what is held, announced, missing, damaged or garbage.
 
 **Closing.** A pack closes when it is full, or 2 ms after its first piece. While four of a rank's packs are unconfirmed, the next stays open until it is full or one of them is confirmed, as in a group commit.
@@ -45,10 +45,10 @@ A rank's pack holds neighbouring experts of one layer, so a host gets long runs 
 |---|---|
 | Power cuts | A pack is written under a temporary name, fsynced and renamed. The commit syncs its folder, as it does today. |
 | Rot | Each piece is checked against its own checksum, so a bad sector costs one piece. A marker sets that piece aside, and the rest of the pack still counts. |
-| Repair | A store asks for a bitmap of what it lacks, and stores each reply as a new pack. A piece that comes alone is a file, and hides the packed copy. With no room it is written over the damaged bytes. |
+| Repair | A store asks for a bitmap of what it lacks, and stores each reply as a new pack. A damaged piece is written over in place. If that fails it becomes a file, which hides the packed copy. |
 | Room | A pack's room is claimed whole before the write, and counted as its file's size. Garbage goes an attempt at a time, so no pack is ever partly garbage. |
 | Compaction | A compacted piece has about 11 MB, and so stays a file of its own, with its reservations unchanged. It reads packed deltas through the same reader as everything else. |
-| The bucket | A pack is one object, uploaded by the store whose turn it is, and a piece is a ranged read. The indexes are cached, since a listing no longer shows the pieces. |
+| The bucket | A pack is one object, uploaded by the store whose turn it is, and a piece is a ranged read. Its name lists its pieces, so a listing still shows them. |
 | Earlier releases | Their files `pN` and `kN` are packs of one piece with no index. They are read in place, with no migration. |
 
 ## The steps
@@ -56,12 +56,12 @@ A rank's pack holds neighbouring experts of one layer, so a host gets long runs 
 Each can land alone.
 
 1. The publisher uploads packs, and a store checks and keeps each in one job. This is in the package, after [some delay](#why-step-1-had-to-wait).
-2. A store keeps a pack as one file. [A second patch](../benchmarks/alternatives/pack_files.patch) has [most of it](#what-step-2-still-lacks).
+2. A store keeps [a pack as one file](#the-file-of-a-pack).
 3. A reply of the subscription protocol is a pack, and the fetcher hands it to one thread. This serves repair and a relay's copy to the other relay first.
 4. Standing requests deal whole packs, so that they cross the link whole.
 5. The pump sends several views as one body, and a relay sends a host its own pieces of a pack. The same call spares the publisher its copy.
 6. Relays write packs behind, in step 2's files.
-7. The bucket stores packs.
+7. [The bucket stores packs](#packs-in-the-bucket).
 8. Uploads and single reads move to the subscription's messages, and the second protocol is deleted.
 
 ## What steps 1 and 2 gained
@@ -97,10 +97,50 @@ Packs change how many jobs the simulation's threads get, and so every later draw
 - `test_a_new_worker_finishes_its_copy_while_a_long_version_crosses[True]` and `test_the_largest_delta_is_in_time_though_a_slow_relay_also_downloads_slowly` failed too.
   Both also failed without packs under most other seeds, so they showed faults that one seed had hidden, such as [a NIC that filled with second copies](bugs/x-a-slow-nic-filled-with-copies.md). We fixed those first. Tuning the 2 ms until the tests passed would only have chosen another seed.
 
-## What step 2 still lacks
+## The file of a pack
 
-It has its reader, the count of room, scrubbing, repair with and without room, and the recovery of pieces behind a rotten header. Their unit tests pass, as does one of power cuts.
+Our first version, the row "as built" above, began each file with an index, and named the file by that index's hash. It had three faults, and we changed the format in place of mending them.
 
-- About a hundred places in the tests and benchmarks damage, delete or count files named `pN`, the simulation's count of durable copies among them. They must learn of packs without becoming weaker, and none has been run.
-- The pieces of a pack whose header gives a read error at the start are reported as missing. They should be unreadable, as a single file is, since "missing" from every store ends a chain.
-- Every packed piece has an entry in memory, which at 1 TB and 40 versions would be about a million.
+| | An index in the file | **The pieces' indexes in the name, and only pieces in the file** |
+|---|---|---|
+| What is held | A start reads every file's header: about 55,000 at 1 TB and 40 versions. In a bucket each is a request. | A listing says so, as it always has. |
+| The first sector gives a read error | Nobody knows which pieces the file had, so they count as missing. "Missing" from every store ends a chain. | The name knows them, so they are unreadable, as a lone file is. The others are found by their headers. |
+| A flipped bit | One in the index belongs to no piece, so no repair removes it. | Every byte is under one piece's checksum. |
+| The first read after a start | One header | Up to 32 small reads, from header to header |
+| Memory | A dictionary entry and a tuple for each piece | Sorted arrays: under 60 bytes for each piece, which a test checks |
+
+The longest name has 224 characters, and file systems allow 255. We first joined the indexes with `+`, which some S3 servers read as a space.
+
+**Repair writes in place first.** A lone file's repair frees the damaged file, but a pack's damaged bytes stay. With new files, a disk that had rotted all over would have needed twice the room.
+A good copy is written only where its place is certain: at its own header, or after an intact piece. We thought of filling any gap that is large enough, but a disk that gives zeros for a while makes the whole file look like a gap, and the pieces there may be the last copies.
+
+**A piece is kept once.** A store often fetches a piece from another store just as the trainer's pack arrives. Two files of one name used to replace each other, but a pack and a lone file would both have stayed, and no scrub would have read the hidden one.
+So writers of the same piece take turns, and the second leaves it out.
+
+**The tests** find single pieces through `tests/stored.py`. To delete one piece, it turns the rest of that pack into lone files, so those tests then cover the mixture of both kinds.
+
+## Packs in the bucket
+
+An object has the name and the bytes of the disk's file. So a name has one content, and a damaged object is replaced whole from any store's disk. A store reads each object back once, which also shows where its pieces lie, and later reads of a piece are ranged.
+A store that missed the trainer's upload does not know the packs. It asks another store to upload the piece, and that store answers with the name of the pack.
+
+Packs do nothing for a large model's keyframe, whose pieces of 11 MB each fill a pack. We had wrongly called them the lasting fix for its listing.
+We had also [refused](bucket-latency.md#the-listing-of-the-keyframe) to list the keyframe in the background, because `publish` could then return for a keyframe that the bucket had lost.
+But `publish` asks the stores twice, before the commit and after it. Now the first answer goes by the last listing of the older versions, and only the second lists them afresh. The workers wait for no listing, and `publish` waits for one in place of two.
+The price is that a lost object is put back just after the commit and not just before it. Two stores' disks have the whole chain meanwhile.
+
+## The stores share a compaction
+
+All three stores used to make every piece. A spike at cd62d906 compared these, in one store's processor seconds for each GB of weights, with 20 deltas on 8 busy cores. The bare kernel needs 4.1.
+
+| | s/GB |
+|---|---|
+| Each store makes all | 8.3 to 9.8 |
+| The same with direct writes | 8.7 to 8.9 |
+| **Each begins with its own third, and copies what another has made** | **5.3 to 5.7** |
+| The same without proving the copies | 5.1, which is not worth the risk |
+| The trainer sends a keyframe | 1.8, but the trainer pays 3.6 and uploads 94 GB three times |
+| A coded keyframe that is updated at each version | about 43 (projected) |
+| A raw copy that is updated at each version | about 9 (projected), and 140 GB of memory |
+
+No store is given a share, and none waits for one. A store copies a piece only while another offers it and is not overdue, and otherwise makes it. So a store that freezes, dies or sends wrong pieces costs about what working alone does, and the log needs no change.
