@@ -178,7 +178,7 @@ def _admitting_after_two_stores_lagged(fleet: RealFleet, frozen: tuple[str, ...]
 
     admitting = fleet._wire.loops[name].create_task(admit_on_a_new_read())
     assert world.run_until(admitting.done, _SHAPE.lease_s)
-    return admitting.result()
+    return int(admitting.result())
 
 
 @pytest.mark.parametrize("frozen", [STORES[:1], MEMBERS[1:]])
