@@ -12,6 +12,7 @@ It had also once given wrong logprobs with every checksum right, so a server mus
 | Question | Options | Choice |
 |---|---|---|
 | Who falls back to a full load? | The worker, in a second call, or the ranks, within the first. | The ranks. Under data parallelism only the first engine's answer reaches the worker, so an engine that failed alone could not be told to reload. A second call would also open the gate on nothing in between. |
+| Does a patch wait for the worker's own buffer? | Always, so that the ranks can fall back, or only if they need it. | Only if they need it, since that write is a projected 3 to 9 s at 140 GB. Before the pause the ranks say whether the staged patch suffices. If it then fails its check, they refuse the load, the requests stay paused, and a second order loads in full. Replicas and data parallelism always wait. |
 | When does a server learn? | At its first patch, or in its first load. | In its first load. Learning takes several loads' time, which would break the 30 s of a version that is being served, and would end the requests that go on across versions. |
 | What does the trial compare? | Logprobs alone, or every tensor too. | Both. The self-check already lists every tensor and every plain float of a layer, and a stale scale of a quantized cache may not move 48 logprobs. |
 | How close must the logprobs be? | Equal, or within the self-check's 0.03. | Equal, unless a second full load shows that the kernels add in any order. That load is made only if they differ. |

@@ -219,7 +219,7 @@ def test_each_prompt_of_embeddings_has_its_own_choices(
 
 def _load_without_patches(monkeypatch: pytest.MonkeyPatch, **fields: object) -> Mock:
     monkeypatch.setattr(VllmRanks, "verdict", AsyncMock(return_value="it is a mock"))
-    return Mock(model_layout=Layout([]), patch=None, **fields)
+    return Mock(model_layout=Layout([]), patch=None, until_written=AsyncMock(), **fields)
 
 
 def test_a_warm_up_that_vllm_refuses_fails_no_load(

@@ -28,7 +28,7 @@ from weightrelay.worker.engine import Load, PatchFile, describe
 
 PATCHED, FULL = "patch", "full: "  # `last_load` is the first, or the second and a reason.
 # Each question reaches the ranks between two steps, so those that nothing waits for are rarer.
-_POLL_S, _EAGER_POLL_S = 0.1, 0.01
+_POLL_S, _EAGER_POLL_S = 0.05, 0.01
 _STAGING_S = 10.0  # of a version's 30 s. What is left after that is staged in the pause.
 # A trial may kill the server or outlast the load's timeout, and must not do so at every start.
 _MOST_UNFINISHED_TRIALS = 2
@@ -88,12 +88,12 @@ class Patches:
 
     async def finish_staging(self, ranks: Ranks, load: Load) -> None:
         """Gives the ranks a while to stage the load's patch before they are paused for it."""
-        if load.patch and load.patch.identity != self._awaited:
+        is_on_one_host = load.layout == load.model_layout  # Another may get its patch later.
+        if load.patch and not (load.patch.identity == self._awaited and is_on_one_host):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_STAGING_S):
                     await self._stage(ranks, load.patch, _EAGER_POLL_S)
-            if load.layout == load.model_layout:  # Another host may get its patch later.
-                self._awaited = load.patch.identity
+            self._awaited = load.patch.identity
 
     def forget(self, why: str) -> None:
         """Makes the next load a full one, since the ranks' weights can't be built upon."""
@@ -113,7 +113,7 @@ class Patches:
             if order.verdict is not None:
                 self._verdict = order.verdict
                 del self._unfinished[layout]
-            self._base_hash = load.hash
+            self._base_hash, self._awaited = load.hash, None
             why = self._verdict or why or refusal
             self.last_load = FULL + why if why else PATCHED
             (logger.info if refusal else logger.debug)(
@@ -147,7 +147,10 @@ class Patches:
 
     async def _stage(self, ranks: Ranks, patch: PatchFile, poll_s: float) -> None:
         with contextlib.suppress(WeightRelayError):  # The load says what is wrong with the server.
-            while not self._obstacle(ranks, patch) and await ranks.stage(Offer.of(patch)):
+            while not self._obstacle(ranks, patch):
+                if not await ranks.stage(Offer.of(patch)):
+                    self._awaited = patch.identity
+                    return
                 await asyncio.sleep(poll_s)
 
     async def _try(self, ranks: Ranks, load: Load, layout: str) -> str | None:

@@ -41,3 +41,6 @@ class Order(msgspec.Struct, frozen=True):
     trial: Literal["begin", "end"] | None = None
     # With the full load that follows a trial: "" if it has passed, and otherwise why not.
     verdict: str | None = None
+    # If False, the buffer may not have the version yet. Ranks that can't take the patch by itself
+    # then refuse the load, and hold nothing.
+    reads_buffer: bool = True

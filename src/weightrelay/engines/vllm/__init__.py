@@ -1,6 +1,6 @@
 """Drives a vLLM server from the worker, and loads it from the worker's shared memory.
 
-`engine` loads versions and sends requests. `server` starts and ends vLLM's processes, `attached`
-uses a server that the user has started, and `pipeline` runs a replica's later stages.
+`base` loads versions and sends requests. `engine` and `server` start and end vLLM's processes,
+`attached` uses a server that the user has started, and `pipeline` runs a replica's later stages.
 The code that runs inside vLLM is in `weightrelay.integrations.vllm`.
 """

@@ -17,8 +17,8 @@ import msgspec
 
 from weightrelay.config import Seconds
 from weightrelay.engines.vllm.adapter import EXPERTS_FLAG, model_for
+from weightrelay.engines.vllm.base import Vllm
 from weightrelay.engines.vllm.connection import ANSWER_S, Connection
-from weightrelay.engines.vllm.engine import Vllm
 from weightrelay.engines.vllm.fitness import Model
 from weightrelay.engines.vllm.self_check import (
     Findings,

@@ -15,6 +15,7 @@ load. No such method raises for a failure of its own, so no rank is left waiting
 
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import torch
@@ -124,6 +125,12 @@ class PatchingRank:
     def staging_failure(self) -> str:
         """Says why this rank can't use the patch that it was staging, if that is known yet."""
         return self._reader.failure if self._reader else ""
+
+    def has_all_of(self, patch: PatchFile) -> bool:
+        """Says whether it has staged this patch, and could swap it in with no checkpoint."""
+        if not (self._patcher and self._has(patch)) or self.is_staging or self.staging_failure:
+            return False
+        return not failure_of(partial(self._patcher.require, None))
 
     def cancel(self) -> None:
         """Stops staging, and drops what was staged. It waits only for the round in hand."""

@@ -45,6 +45,7 @@ from weightrelay.integrations.vllm.wire import (
     REFERENCE,
     STAGE,
     STEP_TIMEOUT_HEADER,
+    SUFFICES,
     TAKEN,
     TENSORS,
     UNMOVED,
@@ -168,6 +169,10 @@ class Door:
         """Says whether any rank is still staging the patch. Each does so on a thread."""
         return any(await _ask_every_rank(engine, "weightrelay_stage", json.loads(body)))
 
+    async def _suffices(self, engine: Any, body: bytes) -> bool:
+        """Says whether all ranks have staged the patch, and need nothing from the buffer."""
+        return all(await _ask_every_rank(engine, "weightrelay_suffices", json.loads(body)))
+
     async def _compare_files(self, _: Any, body: bytes) -> str | None:
         assert self._start is not None
         return await self._start.differing_file(msgspec.json.decode(body, type=dict[str, bytes]))
@@ -201,6 +206,7 @@ _CALLS: dict[str, Callable[[Door, Any, bytes], Awaitable[object]]] = {
     PREPARE: Door._prepare,
     VERDICT: Door._verdict,
     STAGE: Door._stage,
+    SUFFICES: Door._suffices,
     COMPARE_FILES: Door._compare_files,
     FIT: Door._fit,
     REFERENCE: Door._reference,

@@ -154,7 +154,8 @@ class Gate:
     async def _load(
         self, engine: Any, path: str, token: str, follows: str | None = None, **more: object
     ) -> tuple[int, str]:
-        self._followed = self._token if follows == self._token else ""
+        # After a load that was refused, the requests that it was to continue are still paused.
+        self._followed = follows if follows and follows == (self._token or self._followed) else ""
         self._break_count += not self._followed
         had_served, self._token = bool(self._token), ""
         config = engine.vllm_config

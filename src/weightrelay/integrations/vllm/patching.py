@@ -118,6 +118,12 @@ class Patching:
         self._rank.stage(offer.file(self._layout))
         return self._rank.is_staging
 
+    def suffices(self, offer: Offer) -> bool:
+        """Says whether it has staged the patch, and needs nothing from the buffer to take it."""
+        if not (self._rank and self._layout) or self._does_any_rank_reload:
+            return False
+        return self._rank.has_all_of(offer.file(self._layout))
+
     def carry_out(
         self, order: Order, path: str, version_hash: str, reloader: Reloader, share: Share | None
     ) -> str:
@@ -130,6 +136,9 @@ class Patching:
             return refusal
         assert self._rank
         path, offer = (share.path, share.patch) if share else (path, order.patch)
+        if not order.reads_buffer:
+            assert offer and self._layout
+            return self._rank.swap(offer.file(self._layout), version_hash)
         with without_lora(self._worker.get_model()), contextlib.ExitStack() as reading:
             with on_all_ranks_or_none():
                 reading.enter_context((buffer := mapped(path)).read())
@@ -181,6 +190,8 @@ class Patching:
             return self._obstacle or "the layout is new"
         if order.patch and self._verdict != "":
             return self._verdict or "the rank has had no trial"
+        if not order.reads_buffer and (share or self._does_any_rank_reload or not order.patch):
+            return "the ranks need the buffer"
         if order.patch and share and self._layout:
             if share.patch is None or share.hash != version_hash:
                 return "one of the replica's hosts has no patch for it"

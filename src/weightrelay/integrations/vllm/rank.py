@@ -111,6 +111,11 @@ class Rank:
         own = read_offer() if is_another_hosts else msgspec.convert(offer, Offer)
         return own is not None and self.weightrelay_patching.stage(own)
 
+    def weightrelay_suffices(self: Any, offer: Json) -> bool:
+        """The worker hears neither a later engine's refusal, nor of another host's patch."""
+        is_alone = SHARE not in os.environ and self.parallel_config.data_parallel_size == 1
+        return is_alone and bool(self.weightrelay_patching.suffices(msgspec.convert(offer, Offer)))
+
     def weightrelay_tensors(self: Any) -> dict[str, int]:
         return of_every_tensor(self.get_model(), self.model_runner.kv_caches)
 
@@ -208,6 +213,8 @@ class Rank:
             if not refusal:
                 return []
         patching.forget()
+        if not order.reads_buffer:
+            return [self.weightrelay_refusal or "it has been sent no patch"]
         faults: list[str] = self.weightrelay_load_base(path, None, share)
         if not faults:
             patching.note_full_load(order, hash)

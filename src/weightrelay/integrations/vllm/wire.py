@@ -37,6 +37,7 @@ UNTESTED = "/weightrelay/untested"
 CHECKED = "/weightrelay/checked"
 VERDICT = "/weightrelay/verdict"
 STAGE = "/weightrelay/stage"
+SUFFICES = "/weightrelay/suffices"
 
 # The routes of `gate`.
 LOAD = "/weightrelay/load"
