@@ -24,6 +24,7 @@ from weightrelay.protocol.announcements import (
     Refusal,
 )
 from weightrelay.worker.node import Worker
+from weightrelay.worker.swarm.copier import COPY_PATH
 
 # How a worker lies. It goes on reading the head and sending heartbeats, so it looks healthy.
 PEER_LIES = (
@@ -123,7 +124,8 @@ class Crowd(RealFleet):
         return super()._tamper(end, message)
 
     def _speak_unasked(self, name: str) -> None:
-        for end in list(self._wire.sockets[name]):
+        # A copy's connection takes only replies, so anything else would just give the liar away.
+        for end in [it for it in self._wire.sockets[name] if it.path != COPY_PATH]:
             if lie := self._peer_lie(name):
                 end.say(self._peer_says(lie, end))
             elif (advice := self.false_advice.get(name)) and end.is_server:

@@ -21,6 +21,7 @@ from weightrelay.protocol.announcements import (
     Stalled,
     pack,
 )
+from weightrelay.protocol.donors import Copy
 
 # Every item that a series of the simulated models can have, and some that it can't.
 _EVERYTHING = pack(sum(2 << PIECES_PER_RANGE * number for number in range(9)) | (1 << 11) - 1)
@@ -29,6 +30,10 @@ _TRICKLED_BLOCKS, _TRICKLE_GAP_S = 60, 0.5
 
 def item_in(block: Block) -> Item:
     return block.series.item_at(block.position)
+
+
+def _count_early(end: Socket, size_bytes: int) -> None:
+    end.other._arrived_bytes += size_bytes
 
 
 class Forger:
@@ -86,7 +91,13 @@ class Forger:
         for start in range(0, len(data), step):
             delay_s += _TRICKLE_GAP_S
             part = replace(block, data=data[start:][:step], is_last=start + step >= len(data))
-            world.after(delay_s, end.process, self.deliver, end, part)
+            if not isinstance(block, Copy):
+                world.after(delay_s, end.process, self.deliver, end, part)
+            elif part.is_last:  # A copy is one message, whose bytes the kernel counts as they come.
+                world.after(delay_s, end.process, _count_early, end, -start)
+                world.after(delay_s, end.process, self.deliver, end, block)
+            else:
+                world.after(delay_s, end.process, _count_early, end, step)
         self._trickles_until_s[end] = world.now_s + delay_s
 
     # Announcements.

@@ -229,6 +229,7 @@ class RealFleet(Fleet):
             "weightrelay.runtime.threads.DaemonThread.call": lambda _, *job: in_thread(None, *job),
             "weightrelay.storage.rebuild.decode_rows": self._decode_alone,
             "weightrelay.worker.building.passes.decode_rows": self._decode_alone,
+            "weightrelay.worker.building.bootstrap.decode_rows": self._decode_alone,
             "weightrelay.storage.damage.open": open_unless_unreadable,
             "weightrelay.storage.pack_files.open": open_unless_unreadable,
             # So that a tiny model still has several pieces.

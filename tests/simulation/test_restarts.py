@@ -8,18 +8,23 @@ import pytest
 from tests.simulation.test_returning_relays import _apart, _started
 from weightrelay.codec.piece import Item, PieceName
 from weightrelay.transfer.read_ahead import ReadAhead
+from weightrelay.worker.swarm.donations import Donations
 from weightrelay.worker.swarm.supply import Swarm
 
 
 def _restart(missed: int, harm: str, workers: int) -> tuple[int, set[int], float, int]:
     """How many spans it fetched whole, how far behind the head each delta that it fetched was, how
     long it took, and how many pieces crossed the link for it."""
-    pieces, accept = set[PieceName](), Swarm._accept
+    pieces, accept, copied = set[PieceName](), Swarm._accept, Swarm._note_copy
 
     async def note(swarm: Swarm, source: str, item: Item, data: Any) -> object:
         if isinstance(item, PieceName):
             pieces.add(item)
         return await accept(swarm, source, item, data)
+
+    def note_copy(swarm: Swarm, donor: str, name: PieceName, size_bytes: int) -> None:
+        pieces.add(name)
+        copied(swarm, donor, name, size_bytes)
 
     with _started(workers=workers) as fleet:
         name, fleet.keeps_buffers = fleet.workers[0], True
@@ -43,7 +48,7 @@ def _restart(missed: int, harm: str, workers: int) -> tuple[int, set[int], float
             fleet.start(relay)
         fleet.world.run(10)
         fleet.crossed.clear()
-        with patch.object(Swarm, "_accept", note):
+        with patch.multiple(Swarm, _accept=note, _note_copy=note_copy):
             fleet.start(name)
             took_s = fleet.lag_s(head)
         whole = {it for it in pieces if it.compacted or it.attempt.version == 1}
@@ -79,13 +84,21 @@ def test_it_starts_from_the_other_buffer_if_the_newest_matches_no_version() -> N
 
 def _most_read_at_once(workers: int) -> int:
     """By a new worker's relays if it is alone, and otherwise by its peer."""
-    counts, read = [0], ReadAhead.read
+    counts, read, next_reply = [0], ReadAhead.read, Donations._next_reply
 
     def count(ahead: ReadAhead, item: Item) -> Any:
-        counts.append(len(ahead._prepared))
+        counts.append(len(ahead._prepared) * (workers == 1))
         return read(ahead, item)
 
-    with patch.object(ReadAhead, "read", count), _started(workers=workers) as fleet:
+    def count_coded(donations: Donations, queue: Any) -> Any:
+        counts.append(len(queue.coding))
+        return next_reply(donations, queue)
+
+    with (
+        patch.object(ReadAhead, "read", count),
+        patch.object(Donations, "_next_reply", count_coded),
+        _started(workers=workers) as fleet,
+    ):
         fleet.kill(name := fleet.workers[0])
         fleet.ledger.active.pop(name)
         counts.clear()

@@ -131,6 +131,7 @@ class Socket:
 
     other: "Socket"
     sockets = ()
+    path = ""  # that the connection was opened at
 
     def __init__(self, wire: "Wire", process: Process, *, is_server: bool) -> None:
         self.process, self.name, self.is_server = process, process.name, is_server
@@ -270,7 +271,7 @@ class Wire:
         server, loop = self.servers.get(name), self.loops.get(name)
         near = Socket(self, self._world.current, is_server=False)
         far = Socket(self, self._fleet.processes[name], is_server=True)
-        near.other, far.other = far, near
+        near.other, far.other, near.path, far.path = far, near, path, path
 
         async def handle(server: Server, loop: Loop) -> None:
             try:

@@ -1,11 +1,11 @@
 """Fills the standby buffer of a worker that has nothing, or is too far behind for deltas.
 
-Each span is taken from a peer's snapshot of the head at that moment, so nothing comes twice however
-many versions the whole takes, and neither the relay nor the link is involved. A span that no peer
-announces is built from the newest keyframe and its chain instead. Finished spans are announced at
-once, and each bootstrapping worker takes them in an order of its own, so workers that start
-together feed each other. They follow the head by deltas. Here the head is that of `goal.py`, which
-leaves out versions that are still crossing the link.
+Each span is copied in bulk from a peer that holds the head of that moment (`swarm/copier.py`), so
+nothing comes twice however many versions the whole takes, and neither the relay nor the link is
+involved. A span that no peer announces is built from the newest keyframe and its chain instead.
+Finished spans are announced at once, and each bootstrapping worker takes them in an order of its
+own, so workers that start together feed each other. They follow the head by deltas. Here the head
+is that of `goal.py`, which leaves out versions that are still crossing the link.
 
 The buffer need not be empty. It may be the last process's, or have had pieces before their commit.
 Spans whose hashes match a kept version take only the deltas since. The others are first looked for
@@ -34,9 +34,11 @@ from pathlib import Path
 import numpy as np
 
 from weightrelay.codec.piece import Attempt, Piece, PieceName
+from weightrelay.codec.tables import decode_rows
 from weightrelay.errors import BadConfig, Corrupt, NoSpace, WrongBase
 from weightrelay.protocol.catchup import Route, Step, Unclaimed, join_spans, newest_keyframe
 from weightrelay.protocol.detour import Way
+from weightrelay.protocol.donors import Copy
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.timing import TIMING
@@ -54,6 +56,7 @@ from weightrelay.worker.building.checkpoints import read_checkpoint
 from weightrelay.worker.building.goal import Goal
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.relayout import claim_with_chunks
+from weightrelay.worker.swarm.copier import inputs_of
 from weightrelay.worker.swarm.supply import Swarm
 
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
@@ -296,7 +299,10 @@ class Bootstrap:
                 return False
             pieces.extend(pieces_under(route, Step(target, compacted=True), number))
             began_s = now_s()
-            await self._decode_on_arrival(standby, route.steps[0], target, number)
+            prefers_relays = is_trial or self._prefers_keyframe
+            await self._store_on_arrival(
+                standby, route.steps[0], target, number, prefers_relays=prefers_relays
+            )
             await self._build_spans(standby, route, target, target.spans[number])
             self._prefers_keyframe |= is_trial and now_s() - began_s < _FILL_S / len(self._spans)
             return True
@@ -321,21 +327,44 @@ class Bootstrap:
             unclaimed.give_back(number)
         return is_taken
 
-    async def _decode_on_arrival(
-        self, standby: Buffer, start: Step, target: Manifest, number: int
+    async def _store_on_arrival(
+        self, standby: Buffer, start: Step, target: Manifest, number: int, *, prefers_relays: bool
     ) -> None:
-        """Only what a snapshot piece decodes to can vouch for it. So it is decoded straight into
-        the buffer, and the build then finds it there."""
+        """Writes a span of a snapshot straight into the buffer, where the build then finds it.
+
+        Nobody signs such a span, so only the hashes of what was written can vouch for it.
+        """
+        if not (start.compacted and _are_cut_alike(start.manifest, target)):
+            return
+        span, contents = target.spans[number], standby.contents
+        rows = contents.rows(span)
+
+        def check() -> None:
+            unlike = contents.unlike(start.manifest, rows)
+            if len(unlike) and np.isin(unlike, contents.unlike(target, rows)).any():
+                raise Corrupt(f"a chunk of {start.piece(number)} does not match its hash")
+
+        def decode(copy: Copy) -> None:
+            out = contents.places(rows)
+            inputs = inputs_of(copy, span, contents.chunks[rows], np.asarray(out.sizes))
+            made = decode_rows(*inputs, out, standby.layout.chunk_dtypes[rows])
+            contents.note(rows, made.hashes, made.checks)
+
+        async def store(copy: Copy) -> None:
+            async with standby.writing(rows):
+                await in_thread(self._passes.pool, decode, copy)
+            check()
 
         async def prove(piece: Piece) -> None:
             await self._passes.apply(piece, None, standby)
-            if not standby.has(start.manifest, piece.span):
+            if not standby.has(start.manifest, span):
                 raise Corrupt(f"a chunk of {piece.name} does not match its hash")
 
-        if start.compacted and _are_cut_alike(start.manifest, target):
-            span = target.spans[number]
-            if not any(self._buffers.holding(it, span) for it in (target, start.manifest)):
-                await self._swarm.piece(start, number, prove)
+        if not any(self._buffers.holding(it, span) for it in (target, start.manifest)):
+            or_later = target.attempt if target is not start.manifest else None
+            await self._swarm.span(
+                start, number, store, prove, or_later=or_later, prefers_relays=prefers_relays
+            )
 
     def _offered(self, target: Manifest, versions: list[Entry]) -> tuple[int, int]:
         """The spans that are announced as snapshots of these versions, and those of the keyframe.

@@ -16,15 +16,15 @@ from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.timing import TIMING
 from weightrelay.storage.paths import CHUNK_ROUTE
 from weightrelay.storage.remote import Remote
-from weightrelay.worker.swarm.snapshots import Snapshots
+from weightrelay.worker.swarm.donations import Donations
 
 
 class Repairs:
     def __init__(
-        self, relays: Sources, sources: Callable[[], list[str]], snapshots: Snapshots
+        self, relays: Sources, sources: Callable[[], list[str]], donations: Donations
     ) -> None:
         """`sources` gives the addresses of all that this worker subscribes to."""
-        self._relays, self._sources, self._snapshots = relays, sources, snapshots
+        self._relays, self._sources, self._donations = relays, sources, donations
         # They are chosen once for a version, so that those who withhold don't delay each chunk.
         self._peers: dict[Attempt, Remote] = {}
 
@@ -53,4 +53,4 @@ class Repairs:
 
     async def _get_chunk(self, request: web.Request) -> web.Response:
         attempt, index = Attempt.parse(request.match_info["attempt"]), request.match_info["index"]
-        return web.Response(body=await self._snapshots.code_chunk(attempt, int(index)))
+        return web.Response(body=await self._donations.code_chunk(attempt, int(index)))

@@ -4,7 +4,7 @@ It checks all that arrives before the cache takes it, and joins the other parts 
 """
 
 import contextlib
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
 from itertools import chain
 from weakref import WeakValueDictionary
 
@@ -16,7 +16,6 @@ from weightrelay.codec.piece import (
     Piece,
     PieceName,
     attempt_of,
-    is_compacted,
 )
 from weightrelay.config import Settings, WorkerNode, addresses_of
 from weightrelay.errors import Corrupt, Missing
@@ -29,10 +28,11 @@ from weightrelay.protocol.announcements import (
     PeerList,
     Series,
     bitmap_of,
+    locate,
 )
 from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.donors import Copy, WorkerScheduler
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import SERVER, State
 from weightrelay.protocol.timing import TIMING, worker_timing
 from weightrelay.runtime.recent import Recent
@@ -50,13 +50,14 @@ from weightrelay.storage.checks import (
 from weightrelay.transfer.assembler import Assembler
 from weightrelay.transfer.ended_chain import EndedChain
 from weightrelay.transfer.fetcher import Fetcher
-from weightrelay.transfer.read_ahead import ReadAhead
 from weightrelay.transfer.uploader import in_blocks
 from weightrelay.weights.parts import select
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.peers import Peers
 from weightrelay.worker.swarm.cache import Cache, Cached
+from weightrelay.worker.swarm.copier import Copier, Store, piece_of
+from weightrelay.worker.swarm.donations import Donations
 from weightrelay.worker.swarm.pending import PendingVersions
 from weightrelay.worker.swarm.proofs import Proofs, Prove
 from weightrelay.worker.swarm.repairs import Repairs
@@ -78,19 +79,18 @@ class Swarm:
         self._node, self._part, self._keys = node, node.model_part, relays.client.keys
         self._relays, self._watcher, self._buffers = relays, watcher, buffers
         timing = worker_timing(settings.min_publish_interval_s)
-        self._scheduler = Scheduler(timing=timing)
+        self._scheduler = WorkerScheduler(timing)
         self._fetcher = Fetcher(
             relays.client, self._scheduler, self._accept, sources_show_all=False
         )
         self._held = ItemSet()  # what it announces: the cache, and the snapshots
-        ahead = ReadAhead(self._read, is_compacted)
         self._peers = Peers(
             node.address,
             lambda: relays.addresses,
             self._scheduler,
             self._fetcher,
             self._held,
-            ahead.read,
+            self._read,
             self._part,
         )
         self._cache: Cache = Cache(
@@ -100,9 +100,13 @@ class Swarm:
             self._fetcher.set_prefetching,
         )
         self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held, self._part)
-        self._repairs = Repairs(relays, lambda: self._fetcher.sources, self._snapshots)
+        self._donations = Donations(buffers, self._cache, self._manifest_at_hand, self._is_busy)
+        self._copier = Copier(
+            relays.client, self._scheduler.donors, self._fetcher.clock_s, self._fetcher.changes
+        )
+        self._copier.on_copied = self._note_copy
+        self._repairs = Repairs(relays, lambda: self._fetcher.sources, self._donations)
         self._assembler = Assembler(self._manifest_at_hand, self._accept_assembled)
-        self._peers.on_request = ahead.prepare
         self.pending = PendingVersions(
             watcher,
             buffers,
@@ -136,7 +140,7 @@ class Swarm:
             timing.stall_s,
         )
         self.changes, self.detour = self._fetcher.changes, self.stalls.detour
-        self.used_peers = False  # whether one has sent a snapshot piece since the last swap
+        self.used_peers = False  # whether one has sent a span since the last swap
 
     async def run(self) -> None:
         region, hello = self._node.region, [self._peers.hello]
@@ -146,6 +150,7 @@ class Swarm:
                     lambda now: addresses_of(now.relays_of(region)), SERVER, hello
                 ),
                 forever("check deadlines", self._fetcher.tick),
+                forever("copy from peers", self._copier.follow_changes),
                 forever("announce pieces", self._peers.send_announcements),
                 forever("find peers", self._peers.keep_enough),
                 forever("say what it waits for", self.stalls.say_what_it_waits_for),
@@ -154,10 +159,11 @@ class Swarm:
                 forever("watch an ended chain", self._watch_ended_chain),
             )
         finally:
-            await self._peers.close()
+            await gather_or_cancel(self._peers.close(), self._copier.close())
 
     def routes(self) -> list[ChannelRoute | web.RouteDef]:
-        return [self._peers.route("/subscribe/worker"), self._repairs.route()]
+        subscribe = self._peers.route("/subscribe/worker")
+        return [subscribe, self._donations.route(), self._repairs.route()]
 
     @property
     def busy_sources(self) -> list[str]:
@@ -173,23 +179,43 @@ class Swarm:
         assert isinstance(manifest, Manifest)
         return manifest
 
-    async def piece(self, step: Step, index: int, prove: Prove | None = None) -> Piece:
-        """A snapshot piece that arrives meanwhile is checked by `prove`, if that is given."""
-        name = step.piece(index)
-        if step.compacted:
-            self._awaited_snapshots[step.manifest.attempt] = step.manifest
+    async def piece(self, step: Step, index: int) -> Piece:
         self._building[step.manifest.attempt] = step.manifest
-        if prove and step.compacted:
-            piece = await first_of(self._take(name), self._proofs.judge(name, prove))
-        else:
-            piece = await self._take(name)
-        assert isinstance(piece, Piece)
-        try:
-            check_piece(step, index, piece)
-        except Corrupt:
-            self._cache.evict([piece.name])
-            raise
-        return piece
+        if not step.compacted:
+            return await self._take_piece(step, index)
+        name, made = step.piece(index), list[Piece]()
+
+        async def keep(copy: Copy) -> None:
+            data, piece = await in_thread(None, piece_of, copy, step, index, self._part)
+            self._keep(name, Cached(data, piece))
+            made.append(piece)
+            if self._cache.get(name):
+                self._cache.take(name)
+
+        return await self._span(step, index, keep, lambda: self._take_piece(step, index)) or made[0]
+
+    async def span(
+        self,
+        step: Step,
+        index: int,
+        store: Store,
+        prove: Prove,
+        *,
+        or_later: Attempt | None,
+        prefers_relays: bool,
+    ) -> None:
+        """Fetches one span of a snapshot, and has the caller write it straight into its buffer.
+
+        `store` is given a peer's copy, which may be of the version `or_later` instead. `prove` is
+        given a relay's piece. A piece that is in the cache already is given to neither.
+        """
+
+        async def take() -> Piece:
+            taking = self._take_piece(step, index)
+            return await first_of(taking, self._proofs.judge(step.piece(index), prove))
+
+        self._building[step.manifest.attempt] = step.manifest
+        await self._span(step, index, store, take, or_later, prefers_relays=prefers_relays)
 
     async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
         await self._repairs.fetch(manifest, index, out)
@@ -213,7 +239,8 @@ class Swarm:
                 self._fetcher.prefetch(series, 0)
 
     def is_within_reach(self, item: Item) -> bool:
-        return self._cache.get(item) is not None or self._scheduler.is_available(item)
+        is_here = self._cache.get(item) is not None or self._copier.has_arrived(item)
+        return is_here or self._scheduler.is_available(item)
 
     def offered_pieces(self, attempt: Attempt, *, compacted: bool) -> int:
         """A bitmap of those that a source has announced, by their indexes."""
@@ -250,6 +277,46 @@ class Swarm:
 
     # Fetching.
 
+    async def _span(
+        self,
+        step: Step,
+        index: int,
+        store: Store,
+        take: Callable[[], Awaitable[Piece]],
+        or_later: Attempt | None = None,
+        *,
+        prefers_relays: bool = False,
+    ) -> Piece | None:
+        """Copies a span from a peer, or returns a relay's piece of it if no peer offers it."""
+        name = step.piece(index)
+        series, position = locate(name)
+        self._awaited_snapshots[name.attempt] = step.manifest
+
+        def has_relay() -> bool:
+            return bool(self._scheduler.available_from(series, [SERVER]) >> position & 1)
+
+        async def until_only_peers_offer_it() -> None:
+            await self.changes.until(lambda: self._copier.offers(name) and not has_relay())
+
+        while True:
+            if self._cache.get(name):
+                return await take()
+            if self._copier.offers(name) and not (prefers_relays and has_relay()):
+                if await self._copier.copy(name, store, or_later):
+                    return None
+            elif piece := await first_of(take(), until_only_peers_offer_it()):
+                return piece
+
+    async def _take_piece(self, step: Step, index: int) -> Piece:
+        piece = await self._take(step.piece(index))
+        assert isinstance(piece, Piece)
+        try:
+            check_piece(step, index, piece)
+        except Corrupt:
+            self._cache.evict([piece.name])
+            raise
+        return piece
+
     async def _take(self, item: Item) -> Piece | Manifest:
         if self._cache.get(item):
             return self._cache.take(item)
@@ -267,7 +334,7 @@ class Swarm:
             self.stalls.report_if_urgent(item)
 
     async def _accept(self, source: str, item: Item, data: memoryview) -> Piece | Manifest:
-        """A snapshot piece has no signature. Only what it decodes to can vouch for it."""
+        """A compacted piece has no signature. Only what it decodes to can vouch for it."""
         opened: Piece | Manifest
         if isinstance(item, PieceName) and item.compacted:
             if (manifest := self._awaited_snapshots.get(item.attempt)) is None:
@@ -277,14 +344,21 @@ class Swarm:
             if not await self._proofs.is_proven(opened):
                 own = chain(*select(self._part, manifest.layout).clip(opened.span))
                 await in_thread(None, prove_chunks, manifest, opened, own)
-            self.used_peers |= source not in self._relays.addresses
         else:
             opened = await self._check_signed(item, data)
+        self._note_delivery(source, item)
+        self._keep(item, Cached(data, opened))
+        return opened
+
+    def _note_copy(self, donor: str, name: PieceName, size_bytes: int) -> None:
+        self.used_peers = True
+        self._scheduler.copied(name, size_bytes, self._fetcher.clock_s())
+        self._note_delivery(donor, name)
+
+    def _note_delivery(self, source: str, item: Item) -> None:
         self._watcher.timeline.mark_received(attempt_of(item).version, source)
         self._peers.note_delivery(source)
         self.detour.delivered(item)
-        self._keep(item, Cached(data, opened))
-        return opened
 
     async def _accept_assembled(self, attempt: Attempt, data: bytes) -> None:
         opened = await self._check_signed(attempt, data)
@@ -358,5 +432,11 @@ class Swarm:
 
     async def _read(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
         cached = self._cache.get(item)
-        async for block in in_blocks(cached.data if cached else await self._snapshots.read(item)):
+        data = cached.data if cached else self._snapshots.encoded_manifest(item)
+        async for block in in_blocks(data):
             yield block
+
+    def _is_busy(self) -> bool:
+        """Returns whether this worker serves a version, and is taking in a later one."""
+        own = self._buffers.version
+        return bool(own and (own < self._watcher.version or self.pending.live()))
