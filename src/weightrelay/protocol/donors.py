@@ -19,7 +19,7 @@ from weightrelay.codec.piece import Attempt, Item
 from weightrelay.codec.placement import MAX_SPAN_CHUNKS
 from weightrelay.protocol.announcements import Block, ItemSet, Refusal, Request, Series, locate
 from weightrelay.protocol.scheduler import Scheduler
-from weightrelay.protocol.sources import PEER, SERVER, Kind, Source, State
+from weightrelay.protocol.sources import PEER, SERVER, Kind, Pace, Source, State
 from weightrelay.protocol.timing import Timing
 
 MOST_OWED_SPANS = 24  # by one donor
@@ -115,6 +115,10 @@ class Donors(Scheduler):
             self._sources[name] = _Donor(name, PEER)
             for series in self._offers[name].series:
                 self.announced(name, series, self._offers[name][series])
+
+    def forget_pace(self) -> None:
+        """The next copy may come days later, so it must not be held to the speed of the last."""
+        self._region_pace = Pace()
 
     def state_of(self, name: str) -> State:
         return State.OVERDUE if name in self._left_out_until_s else super().state_of(name)

@@ -43,6 +43,7 @@ from weightrelay.weights.parts import Part, select
 COPY_PATH = "/copy"
 _MOST_CONNECTIONS = 4  # to one donor
 _OWED_PER_CONNECTION = 2  # Another is opened once each owes this many spans.
+_MOST_LATE_SPANS = 8  # that are kept though nobody awaits them
 
 # Stores a copy and hashes it. It raises Corrupt if the copy is not the span that was asked for.
 Store = Callable[[Copy], Awaitable[None]]
@@ -219,9 +220,12 @@ class Copier:
         for donor in self._donors.tick(now_s).to_disconnect:
             self._give_up(donor, "it has not sent what it announced")
         self._donors.readmit(now_s)
-        oldest_s = now_s - TIMING.deadline_s
-        for name in [it for it, arrival in self._arrivals.items() if arrival.at_s < oldest_s]:
-            del self._arrivals[name]
+        for age_rank, (name, arrival) in enumerate(reversed(list(self._arrivals.items()))):
+            is_old = age_rank >= _MOST_LATE_SPANS or arrival.at_s < now_s - TIMING.disconnect_s
+            if is_old and name not in self._wants:
+                del self._arrivals[name]
+        if not (self._connections or self._wants):
+            self._donors.forget_pace()
 
     # Connections.
 
