@@ -225,9 +225,9 @@ def _time_version(local: LocalCluster, publisher: weightrelay.Publisher, model: 
     return until_served(local, model, version)
 
 
-def has_all_pages(local: LocalCluster) -> bool:
+def has_all_pages(local: LocalCluster, name: str = WORKER) -> bool:
     """A new worker takes those of its second buffer after its first swap."""
-    files = map(Path.stat, local.cluster.shm_dir(WORKER).glob("*.safetensors"))
+    files = map(Path.stat, local.cluster.shm_dir(name).glob("*.safetensors"))
     return all(512 * file.st_blocks >= file.st_size for file in files)
 
 

@@ -1,0 +1,1 @@
+"""Measures how soon a worker serves after it starts."""
