@@ -290,6 +290,12 @@ def slow_join(loses_peer: bool, rng: Random) -> Fault:
     return Fault([new_worker], Damage(down=Names([new_worker])), inject)
 
 
+def donor_rots(rng: Random) -> Fault:
+    new_worker = _one(rng, "worker")
+    inject = partial(peers.joining_slowly, new_worker=new_worker, peer_fault="rot")
+    return Fault([new_worker], Damage(down=Names([new_worker])), inject)
+
+
 def of_busiest(fault: Callable[[str], Fault], _: Random) -> Fault:
     """It strikes the worker that is forwarding most."""
     workers = FLEET.having("worker")
@@ -416,6 +422,7 @@ KINDS: dict[str, Kind] = {
     "many_joiners": Kind(many_new_workers, in_crowd=True),
     "slow_join": Kind(partial(slow_join, False), "root", alone=True, in_crowd=True),
     "donor_lost": Kind(partial(slow_join, True), "root", alone=True, in_crowd=True),
+    "donor_rots": Kind(donor_rots, "root", alone=True, in_crowd=True, is_extra=True),
     **{
         f"engine_{how.replace('-', '_')}": Kind(partial(engine_fault, how), "gateway")
         for how in ("restart", "freeze", "fail-load", "hang-load")

@@ -20,11 +20,13 @@ from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, Missing
 from weightrelay.net.channel import Channel
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.protocol.announcements import ItemSet, Refusal, Series
+from weightrelay.protocol.donors import Copy
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.transfer.uploader import Subscriber, in_blocks
 from weightrelay.worker.peers import Peers
+from weightrelay.worker.swarm.donations import Donations
 from weightrelay.worker.swarm.supply import Swarm
 
 LIES = ("withholds", "corrupts", "trickles", "refuses", "boasts", "sends_a_failed_attempt")
@@ -42,6 +44,20 @@ class LyingPeers(Peers):
             await super()._reply(connection, subscriber, item)
 
 
+class LyingDonations(Donations):
+    async def _next_reply(self, queue: Any) -> Copy | Refusal | None:
+        if not isinstance(reply := await super()._next_reply(queue), Copy):
+            return reply
+        print(LIED, flush=True)
+        if Liar.lie == "refuses":
+            return Refusal(reply.series, reply.position)
+        if Liar.lie in ("withholds", "boasts", "trickles"):
+            return None
+        data = bytearray(reply.data)
+        data[len(data) // 2] ^= 1
+        return replace(reply, data=memoryview(data))
+
+
 class Liar(Swarm):
     lie: str
     trainer: Keyring  # A failed attempt's pieces have the trainer's signature.
@@ -49,6 +65,7 @@ class Liar(Swarm):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._claimed = ItemSet()
+        self._donations = LyingDonations(self._buffers, self._cache, self._manifest_at_hand, bool)
         self._peers = self.stalls._peers = LyingPeers(
             self._node.address,
             lambda: self._relays.addresses,

@@ -2,11 +2,12 @@
 
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 from tests.faults import liar
 from tests.faults.damage import Damage, Names, excuses
 from tests.faults.history import Publishing
+from tests.faults.injectors.disks import memory_rotted
 from tests.faults.injectors.processes import frozen, killed
 from tests.faults.rig import FLEET, TRAINER_PAUSE_S, Rig, confirm, within
 
@@ -78,13 +79,18 @@ def _peer_lost(
         return
     peer = _busiest_peer(rig, before)
     confirm(rig.local.status(new_worker)["version"] == 0, "it had joined already")
-    damage = Damage(down=Names([peer]))
+    damage = Damage(rotted=Names([peer])) if how == "rot" else Damage(down=Names([peer]))
     name = rig.recorder.fault(f"{how}_donor", [peer], **excuses(FLEET, damage, Damage()))
-    with (killed if how == "kill" else frozen)(rig, [peer]):
+    inject = {"kill": killed, "freeze": frozen, "rot": _rotted}[how]
+    with inject(rig, [peer]):
         rig.recorder.step(name, "struck")
         yield
         rig.recorder.step(name, "healing")
     rig.recorder.step(name, "healed")
+
+
+def _rotted(rig: Rig, workers: Sequence[str]) -> AbstractContextManager[None]:
+    return memory_rotted(rig, workers[0], seed=rig.publishes.head)
 
 
 def _busiest_peer(rig: Rig, before: dict[str, int]) -> str:
