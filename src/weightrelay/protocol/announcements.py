@@ -6,7 +6,7 @@ with a refusal, and nobody fetches on a subscriber's behalf. So a source that is
 
 An *item* is a manifest or a piece. A *series* is the items of one attempt to publish: either its
 own pieces, or its *compacted* ones, which hold the whole version with no base. A compacted piece
-that a worker encodes out of its buffer is also called a snapshot piece.
+is also called a snapshot piece. Between workers those are copied in bulk: see `donors.py`.
 
 Sets of items are bitmaps, one for each series, and are held as Python integers. At 1 TB one is
 16 kB long. `&`, `|` and `^` then take a microsecond, but `~`, `>>` and whatever has a negative

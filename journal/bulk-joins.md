@@ -1,0 +1,49 @@
+# A join as a bulk copy
+
+## The problem
+
+A new worker got 1.0 to 1.4 GB/s on 16 threads, which projects to 88 to 125 s at 140 GB. A NIC of 25 Gbit/s needs 31 s for the coded bytes, and 90 s are promised.
+[The earlier page](joins.md) has those runs. A review at cd62d906 then found three limits in a row, on 8 cores of a busy Xeon VM with AVX-512, with TLS on loopback:
+
+- A lone peer spent 1.7 to 2.4 processor seconds for each GB, where coding needs 0.6. It also copied each piece twice into new memory, and hashed it for the piece's checksum.
+- One connection carries 12 to 14 Gbit/s at most, because one thread decrypts it at a time.
+- The new worker's event loop needed about 0.2 s for each GB, which would stop it near 5 GB/s on any hardware.
+
+**The roofline.** Plain TCP from buffer to buffer, with the hash, costs the new worker 0.5 s/GB. TLS and the pump's copies bring that to about 1.0, and new pages to 1.3.
+
+## The spike
+
+It asked for runs of 16 MiB outside the product, with no failures, no deltas and no last pass. One call of the existing kernel stored, hashed and checked each run.
+
+| 4 cores at each end, unless it says | Connections | GB/s of weights | New worker, s/GB | Source, s/GB |
+|---|---|---|---|---|
+| The product, from a peer | 1 | 0.7 to 1.2 | 1.8 to 3.5 | 1.7 to 2.4 |
+| The product, from two relays | 2 | 1.2 to 1.7 | 1.7 to 2.3 | 0.8 to 1.0 |
+| Coded by the peer | 1 | 1.8 to 2.0 | 1.5 | 1.6 to 1.9 |
+| The same | 4 | 2.2 to 2.5 | 1.4 | 1.4 to 1.7 |
+| Raw | 1 | 1.4 to 1.8 | 1.2 to 1.4 | 0.6 to 0.7 |
+| The same | 4 | 2.4 to 2.9 | 1.3 to 1.6 | 0.6 to 0.8 |
+| The same on 5 cores, in a tmpfs with `huge=always` | 4 | 3.2 to 3.6 | 1.2 to 1.4 | 0.6 |
+| The same on 4 cores, with its pages there already | 4 | 3.4 to 3.9 | 0.9 to 1.1 | 0.7 |
+| Coded already, as from a relay; 6 cores | 1 | 1.8 to 1.9 | 1.6 to 1.9 | 0.5 |
+| The same | 4 | 3.1 to 3.7 | 1.5 to 1.8 | 0.5 |
+| Raw, into memory that the VM's host had taken back | 4 | 1.4 to 1.8 | 2.0 to 2.6 | 0.7 |
+| The floor: no TLS, no pump, pages there | 4 | 5.5 to 6.6 | 0.5 | 0.35 |
+
+So raw bytes help the source and not the new worker. At 25 Gbit/s raw needs 47 s, and coded 31.
+
+## What was built
+
+A worker asks a peer for a span on connections that carry nothing else, up to four to each peer. The reply is the span's coded chunks, or a view of the donor's buffer. It has no envelope and no checksum.
+The new worker writes it into its buffer with one call of the kernel, and compares the hashes with the manifest's. Peers no longer code snapshot pieces on their subscriptions.
+
+| Decision | What was chosen | What was not, and why |
+|---|---|---|
+| Who keeps the deadlines | A second table of the scheduler's class, with only donors and spans in it. | A new class would have had to repeat the rules for trickling peers and for a queue in front of a slow NIC. Further subscriptions to one peer would have kept the piece's two copies and its checksum. |
+| Coded or raw | The donor codes two spans ahead on each connection, on threads of low priority. A third goes raw only if the connection would otherwise be idle. | A threshold on the rate can't tell a slow NIC from a donor whose coders get no core. A setting would be wrong for some of a mixed fleet. |
+| A donor that moves on | The request names the head too, and the donor sends whichever of the two versions it holds. | With refusals alone, donors that patch one buffer in place would all fail at once after each commit, and the new worker would turn to the relays. |
+| A wrong span | That donor is not asked for it again. Three in a row leave the donor out for a while. | Hanging up on it, as for a wrong delta, would lose a sound donor for one span that was patched in flight. |
+| The donor's own work | While it takes in a version, it sends each host one span at a time. | A full pause would miss the new worker's deadline of 1 s. |
+
+**Wrong guesses.** The first version dropped a late reply after 1 s, and remembered the pace of the last join. In the simulation a worker that had once joined quickly, and now had a slow NIC, took its only donor for a trickler.
+It fetched three spans twice in the first eight, and then had old deltas fetched over the link. Late replies are now kept, and each join learns its own pace.
