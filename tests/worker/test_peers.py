@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Unavailable
-from weightrelay.protocol.announcements import Hello, ItemSet, Series, Stalled
+from weightrelay.protocol.announcements import Hello, ItemSet, PeerList, Series, Stalled
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.transfer.uploader import Subscriber
 from weightrelay.worker.peers import Peers
@@ -30,7 +30,7 @@ class Worker:
 
     async def hear(self, relay: str, *addresses: str) -> list[str]:
         """Returns its peers, once it has acted on this list."""
-        self.peers.take_list(relay, list(addresses))
+        self.peers.take_list(relay, PeerList(list(addresses)))
         await asyncio.sleep(0)
         return list(self.subscriptions)
 

@@ -110,9 +110,19 @@ def _summary(found: FleetStatus) -> Table:
     if short := [region for region in found.regions if region.missing]:
         counts = (f"{it.name} {it.missing}/{it.workers} ({it.may_miss} allowed)" for it in short)
         rows.add_row("missing", f"{', '.join(counts)}, by missing_workers_share")
+    for region in (it for it in found.regions if it.without_inbound):
+        rows.add_row("no inbound", _cost_of_no_inbound(region))
     if shares := [f"{node.name} {node.disk_share:.0%}" for node in _with_disks(found)]:
         rows.add_row("disks", ", ".join(shares))
     return rows
+
+
+def _cost_of_no_inbound(region: RegionReport) -> str:
+    text = f"{region.name}: no peer can connect to {region.without_inbound} of {region.workers}"
+    if not (count := region.fed_by_relays):
+        return f"{text} workers, so the others send more"
+    in_all = f", or {size(count * region.head_link_bytes)}" if region.head_link_bytes else ""
+    return f"{text} workers, so its relays send {count} more copies of each version{in_all}"
 
 
 def _head(found: FleetStatus) -> str:

@@ -84,6 +84,9 @@ class Doctor:
         sources = [source for source in sources if source.name in answered]
         if not self._model.size_bytes:
             yield await self._find_model(client, sources)
+        if isinstance(node, WorkerNode):
+            for finding in await network.check_inbound(client, node, self._model.delta_bytes):
+                yield finding
         if sources:
             yield await network.check_speed(
                 cluster, client, sources[0], node, self._model.delta_bytes

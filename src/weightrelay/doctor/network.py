@@ -40,7 +40,7 @@ async def check_address(cluster: Cluster, client: Client, node: Node) -> Finding
         with contextlib.ExitStack() as stack:
             bound = [listener.getsockname()[0] for listener in bind(address, stack)]
     except BadConfig as error:
-        if await _name_at(client, node.address) == node.name:
+        if (await _own_status(client, node)).get("name") == node.name:
             return Finding("address", "ok", f"{node.name} is already running at {node.address}")
         text, _, advice = str(error).partition("; ")
         return Finding("address", "fail", text, advice)
@@ -51,11 +51,27 @@ async def check_address(cluster: Cluster, client: Client, node: Node) -> Finding
     return Finding("address", "ok", f"{node.name} can listen on {address}")
 
 
-async def _name_at(client: Client, address: str) -> object:
+async def _own_status(client: Client, node: Node) -> dict[str, object]:
+    """Asks the node where it listens, since behind a NAT its address may not lead to it."""
+    host, port = split_address(address := node.listen or node.address)
+    address = {"0.0.0.0": f"127.0.0.1:{port}", "::": f"[::1]:{port}"}.get(host, address)
+    client.introduce(address, client.role_at(node.address))
     with contextlib.suppress(WeightRelayError, msgspec.DecodeError):
         reply = await client.request(address, "GET", "/status", timeout_s=TIMEOUT_S)
-        return msgspec.json.decode(reply, type=dict).get("name")
-    return None
+        return msgspec.json.decode(reply, type=dict[str, object])
+    return {}
+
+
+async def check_inbound(client: Client, node: Node, delta_bytes: int) -> list[Finding]:
+    """Reports a running worker that no peer can connect to. Only its peers can show that."""
+    status = await _own_status(client, node)
+    if status.get("name") != node.name or not status.get("is_unreachable"):
+        return []
+    sender = "its relays send" if status.get("is_alone") else "another worker sends"
+    cost = f" ({decimal(delta_bytes)})" if delta_bytes else ""
+    text = f"no peer can connect to {node.address}, so {sender} one more copy of each version{cost}"
+    advice = "open that port to the region's workers, on at least one in three of them"
+    return [Finding("peers", "warn", text, advice)]
 
 
 async def check_peer(client: Client, peer: Node) -> Finding:

@@ -116,6 +116,8 @@ class WorkerReport(NodeReport, kw_only=True):
     part: str | None = None
     waits_for: tuple[str, ...] = ()  # the hosts that keep its replica from serving or swapping
     is_first: bool = True  # of its replica, as it last said
+    is_unreachable: bool = False  # No peer can connect to it, so it passes nothing on.
+    is_alone: bool = False  # It reaches no peer either, so its relays send it every version.
     is_excused: bool = False  # It is missing, and its region may miss that many.
     last_state: str | None = None  # what one that is unreachable last said, or `restarting`
 
@@ -146,6 +148,8 @@ class RegionReport(msgspec.Struct, kw_only=True):
     serving: int = 0
     at_head: int = 0
     missing: int = 0  # silent, or slow to start
+    without_inbound: int = 0  # that no peer can connect to
+    fed_by_relays: int = 0  # those of them that have no peer
     just_stopped: int = 0  # so lately that they may be about to start again
     may_miss: int = 0  # by `missing_workers_share`
     # Of the worker that is furthest behind, among those that are heard from and have a version.
@@ -257,6 +261,9 @@ def _sum_up_region(region: RegionReport, workers: list[WorkerReport], head: int)
     following = [worker for worker in workers if worker.is_following]
     region.workers = sum(worker.state != "stopped" for worker in workers)
     region.serving = sum(worker.state == "serving" for worker in workers)
+    heard = [it for it in workers if it.state not in ("stopped", "unreachable")]
+    region.without_inbound = sum(worker.is_unreachable for worker in heard)
+    region.fed_by_relays = sum(worker.is_alone for worker in heard)
     region.at_head = sum(worker.version >= head for worker in following)
     region.lag_versions = max((worker.lag_versions for worker in following), default=0)
     region.lag_s = max((worker.lag_s for worker in following), default=0.0)

@@ -111,6 +111,8 @@ class _WorkerStatus(msgspec.Struct):
     waits_for: HostNames = ()
     keys_tag: Natural | None = None
     last_load: str | None = None
+    is_unreachable: bool = False
+    is_alone: bool = False
 
 
 class Questions:

@@ -165,6 +165,10 @@ class Hello(_Message, frozen=True, tag=1):
     address: Address
     part_tag: int = 0  # the same for workers that hold the same part of the model: 0 for all of it
     stages: int = 1  # of its replica, or 0 if that is split by patterns
+    # The rest is for a worker that accepts no inbound connection: see `reach.py`.
+    is_unreachable: bool = False
+    is_alone: bool = False  # It has no peer at all.
+    most_guests: int = 0  # A peer is to accept it only if that has fewer such subscribers.
 
 
 class Request(_Message, frozen=True, tag=2):
@@ -273,6 +277,9 @@ class Refusal(_Message, frozen=True, tag=6):
 
 class PeerList(_Message, frozen=True, tag=7):
     addresses: Annotated[list[Address], msgspec.Meta(max_length=16)]
+    # These count the workers of the part that accept inbound connections, and those that don't.
+    reachable: Annotated[int, msgspec.Meta(ge=0)] = 0
+    unreachable: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 class Lacking(_Message, frozen=True, tag=30):

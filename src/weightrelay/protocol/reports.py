@@ -85,6 +85,8 @@ class Condition(_Record, frozen=True):
     keys_tag: Natural | None = None
     seen_version: Natural = 0  # by its disk, while it has no version since its start
     last_load: Text | None = None  # whether its engine took a patch or a full load, and why
+    is_unreachable: bool = False  # by its peers: see `reach.py`
+    is_alone: bool = False
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
@@ -94,6 +96,8 @@ class Condition(_Record, frozen=True):
         said = cls(name, status["version"], status["hash"], status["state"], reason, *rest)
         last_load = (status.get("last_load") or "")[:MAX_TEXT] or None
         said = replace(said, keys_tag=status.get("keys_tag"), last_load=last_load)
+        reach = {it: bool(status.get(it)) for it in ("is_unreachable", "is_alone")}
+        said = replace(said, **reach)
         if (part := status["part"]) is None:
             return said
         said = replace(said, is_first=status["first_host"] == name)

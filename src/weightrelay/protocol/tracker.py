@@ -12,6 +12,9 @@ All workers show the same certificate, so one may connect any number of times. S
 and help are therefore shared out among the hosts that connections come from. But it may have many
 hosts, or its victims'. So a worker that goes on lacking what the relay holds is *rescued*: it is
 unchoked by its own wait alone, and only its own word chokes it again.
+
+A worker that accepts no inbound connection could pass nothing on, so it is no seed, and is listed
+last. If it has no peer either, it is shown everything without a stall. See `reach.py`.
 """
 
 import math
@@ -25,7 +28,7 @@ from typing import Generic, TypeVar
 
 from weightrelay.codec.piece import Item, attempt_of
 from weightrelay.codec.placement import MAX_PIECES, PIECES_PER_RANGE
-from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.protocol.announcements import ALL, ItemSet, Series
 
 T = TypeVar("T")
 W = TypeVar("W", bound=Hashable)
@@ -104,6 +107,7 @@ class _Worker:
     address: str
     host: str
     seeded: ItemSet = field(default_factory=ItemSet)
+    is_alone: bool = False
     unchoked_version: int = 0
     wait: _Wait = field(default_factory=_Wait)
     rescued_version: int = 0
@@ -157,6 +161,7 @@ class Tracker(Generic[W]):
         self._rng = rng
         self._stall_s = stall_s
         self._workers: dict[W, _Worker] = {}
+        self._unreachable: set[W] = set()
         self._hosts = Counter[str]()  # with how many workers each has
         self._turns: list[W] = []  # one of each host that has not been seeded in this pass
         self._round = _Round[W](-math.inf)
@@ -180,7 +185,20 @@ class Tracker(Generic[W]):
             self._hosts[host] += 1
         return self._sample(self._workers, worker)
 
+    def note_reach(self, worker: W, *, is_unreachable: bool, is_alone: bool) -> bool:
+        """Returns whether this changes what the worker may be shown."""
+        if (known := self._workers.get(worker)) is None:
+            return False
+        (self._unreachable.add if is_unreachable else self._unreachable.discard)(worker)
+        was_alone, known.is_alone = known.is_alone, is_unreachable and is_alone
+        return was_alone != known.is_alone
+
+    def count_by_reach(self) -> tuple[int, int]:
+        """Returns how many workers accept inbound connections, and how many don't."""
+        return len(self._workers) - len(self._unreachable), len(self._unreachable)
+
     def leave(self, worker: W) -> None:
+        self._unreachable.discard(worker)
         if known := self._workers.pop(worker, None):
             self._hosts -= Counter([known.host])
 
@@ -192,9 +210,10 @@ class Tracker(Generic[W]):
         while len(hosts) < count:
             if not self._turns:
                 self._turns = self._one_of_each_host(self._workers)
-            if (worker := self._turns.pop()) in self._workers and self._host_of(
-                worker
-            ) not in hosts:
+                if len(hosts) >= len(self._turns):  # The other hosts' workers are unreachable.
+                    return
+            worker = self._turns.pop()
+            if self._may_seed(worker) and self._host_of(worker) not in hosts:
                 hosts.add(self._host_of(worker))
                 self._workers[worker].seeded.add(item)
 
@@ -225,7 +244,10 @@ class Tracker(Generic[W]):
         last_shown = max(known.unchoked_version, known.rescued_version)
         if len(self._workers) == 1:
             return ~self._held_back[series] | known.seeded[series]
-        unchoked = ~self.spreading[series] if series.version <= last_shown else 0
+        if known.is_alone and len(self._workers) == len(self._unreachable):  # There is no mesh.
+            return ALL
+        is_shown = known.is_alone or series.version <= last_shown
+        unchoked = ~self.spreading[series] if is_shown else 0
         return unchoked | known.seeded[series]
 
     def help(
@@ -305,17 +327,27 @@ class Tracker(Generic[W]):
         """If all come from one address, as behind a proxy, only connections tell them apart."""
         return self._workers[worker].host if len(self._hosts) > 1 else worker
 
+    def _may_seed(self, worker: W) -> bool:
+        return worker in self._workers and worker not in self._unreachable
+
     def _one_of_each_host(self, among: Iterable[W]) -> list[W]:
-        """In random order."""
-        known = [it for it in among if it in self._workers]
+        """Returns workers that can be seeds, in random order."""
+        known = list(filter(self._may_seed, among))
         return list({self._host_of(it): it for it in self._rng.sample(known, len(known))}.values())
 
     def _sample(self, among: Iterable[W], but: W) -> list[str]:
-        """From as many hosts as there are."""
+        """Unreachable workers fill up a short list, since some may only not have been tried."""
+        others = [it for it in among if it != but and it in self._workers]
+        listed = self._across_hosts(it for it in others if it not in self._unreachable)
+        if self._unreachable and len(listed) < _LISTED_PEERS:
+            listed += self._across_hosts(it for it in others if it in self._unreachable)
+        return listed[:_LISTED_PEERS]
+
+    def _across_hosts(self, workers: Iterable[W]) -> list[str]:
+        """Returns the addresses of some of these, from as many hosts as there are."""
         by_host: dict[Hashable, list[str]] = {}
-        for other in among:
-            if other != but and other in self._workers:
-                by_host.setdefault(self._host_of(other), []).append(self._workers[other].address)
+        for other in workers:
+            by_host.setdefault(self._host_of(other), []).append(self._workers[other].address)
         hosts = self._some_of(list(by_host.values()))
         drawn = [self._some_of(addresses) if addresses[1:] else addresses for addresses in hosts]
         return list(filter(None, chain(*zip_longest(*drawn))))[:_LISTED_PEERS]

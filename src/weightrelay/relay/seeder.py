@@ -204,7 +204,11 @@ class Seeder(Uploader):
             self._trackers[tag] = self._new_tracker()
         tracker, self._addresses[subscriber] = self._trackers[tag], hello.address
         self._stages.setdefault(tag, hello.stages)
-        subscriber.send(PeerList(tracker.join(subscriber, hello.address, subscriber.host)))
+        peers = tracker.join(subscriber, hello.address, subscriber.host)
+        reach = {"is_unreachable": hello.is_unreachable, "is_alone": hello.is_alone}
+        if tracker.note_reach(subscriber, **reach):
+            self._announce_all_to(subscriber)
+        subscriber.send(PeerList(peers, *tracker.count_by_reach()))
         self._refresh_if_few(tracker)
 
     def _note_awaited(self, subscriber: Subscriber, series: Series) -> None:
@@ -243,7 +247,7 @@ class Seeder(Uploader):
         peers = self._tracker_of(subscriber).help(
             subscriber, series.version, now_s(), is_owed=is_owed, is_repeated=stalled.is_repeated
         )
-        subscriber.send(PeerList(peers))
+        subscriber.send(PeerList(peers, *self._tracker_of(subscriber).count_by_reach()))
         self._rescue(subscriber, stalled, held)
 
     def _rescue(self, subscriber: Subscriber, stalled: Stalled, held: int) -> None:

@@ -168,6 +168,7 @@ class Worker:
             "members_tag": self._client.cluster.members_tag,
             "keys_tag": self._client.keys.tag,
             "has_outdated_keys": self._client.keys.is_outdated,
+            **self._swarm.status(),
             **self.replica.status(),
         }
 

@@ -2,7 +2,7 @@
 
 Pieces flow one way on a subscription. So a worker that is picked subscribes back, and each pair of
 peers has two. A peer that fails is simply replaced: nobody has a place that others depend on.
-Peers hold the same part of the model.
+Peers hold the same part of the model. `protocol/reach.py` is about workers that nobody can dial.
 """
 
 import asyncio
@@ -17,14 +17,17 @@ from weightrelay.protocol.announcements import (
     FromSubscriber,
     Hello,
     ItemSet,
+    PeerList,
     Series,
     Stalled,
     unpack,
 )
+from weightrelay.protocol.reach import MOST_GUESTS, Reach
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import PEER, State
 from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import PICKED_PEERS
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel, mark_seen
 from weightrelay.runtime.waiting import Notifier
@@ -59,7 +62,10 @@ class Peers(Uploader):
     ) -> None:
         super().__init__(held, read)
         tag = 0 if part == WHOLE else 1 + zlib.crc32(str(part).encode())
-        self.hello = Hello(address, tag, part.count if part.pattern is None else 0)
+        # This is what it says on each new connection to a relay, and is kept up to date.
+        self.greeting = [Hello(address, tag, part.count if part.pattern is None else 0)]
+        self._reach = Reach()
+        self._connections: set[object] = set()  # to its picks, when the reach was last reviewed
         self._relays = relays
         self._scheduler = scheduler
         self._fetcher = fetcher
@@ -68,13 +74,40 @@ class Peers(Uploader):
         self._untried: dict[str, list[str]] = {}  # the rest of each relay's last list
         self._addresses: dict[Subscriber, str] = {}
         self._callers: dict[Subscriber, str] = {}  # those of them that have picked this worker
+        self._guests: dict[Subscriber, str] = {}  # those that say that they can't be dialled
         self._replacing: set[str] = set()  # the relays whose next list is to replace a peer
         self._stalls = 0
         self._delivered_at: dict[str, int] = {}  # for each peer, by the count of stalls
         self._losses = Notifier()
 
+    @property
+    def hello(self) -> Hello:
+        return self.greeting[0]
+
+    async def review_reach(self) -> None:
+        """Tells the relays if no peer can reach this worker, or if that has changed."""
+        await self._losses.until(lambda: not self._addresses or self.hello.is_unreachable)
+        await asyncio.sleep(TIMING.tick_s)
+        self._reach.review(now_s(), has_subscriber=bool(self._addresses))
+        if self._reach.is_unreachable and not self.hello.is_unreachable:
+            logger.info("no peer has connected to %s, so it feeds none", self.hello.address)
+            for address in list(self._picked):  # It was taking a place that a full peer could use.
+                self._drop(address)
+        self._update_greeting()
+
+    def _update_greeting(self) -> None:
+        """A connection counts once it has lasted a tick, since a full peer hangs up at once."""
+        former, self._connections = (
+            self._connections,
+            {*map(self._fetcher.connection_to, self._picked)},
+        )
+        has_peer = any(former & self._connections)
+        before, self.greeting[0] = self.hello, self._reach.said_in(self.hello, has_peer=has_peer)
+        for relay in self._relays() if self.hello != before else ():
+            self._fetcher.send(relay, self.hello)
+
     async def keep_enough(self) -> None:
-        await self._losses.until(lambda: len(self._picked) < PICKED_PEERS)
+        await self._losses.until(lambda: len(self._picked) < self._reach.picks)
         await asyncio.sleep(TIMING.deadline_s)
         for relay in filter(self._has_place_for, self._relays()):
             self._fetcher.send(relay, self.hello)
@@ -97,8 +130,9 @@ class Peers(Uploader):
         """Any idle peer may then be replaced."""
         self._delivered_at.clear()
 
-    def take_list(self, relay: str, addresses: list[str]) -> None:
-        self._untried[relay] = list(addresses)
+    def take_list(self, relay: str, peers: PeerList) -> None:
+        self._untried[relay] = addresses = list(peers.addresses)
+        self._reach.listed(relay, peers, len(self._relays()))
         if relay in self._replacing:
             self._replacing.remove(relay)
             if any(map(self._is_stranger, addresses)) and not self._has_place_for(relay):
@@ -116,7 +150,7 @@ class Peers(Uploader):
     def _has_place_for(self, relay: str) -> bool:
         """One place is kept for the other relays' lists, so a relay that lies can't fill all."""
         own = list(self._picked.values()).count(relay)
-        places = min(PICKED_PEERS, _MOST_PEERS - len(self._callers))
+        places = min(self._reach.picks, _MOST_PEERS - len(self._callers))
         return len(self._picked) < places and own < PICKED_PEERS - (len(self._relays()) > 1)
 
     def _pick_from(self, relay: str) -> None:
@@ -134,8 +168,11 @@ class Peers(Uploader):
         proven = list(filter(self._is_proven, self._picked))
         spare = idle if len(proven) > _PROVEN_KEPT else [it for it in idle if it not in proven]
         for address in [*overdue, *spare][:1]:
-            del self._picked[address]
-            self._subscriptions[address].cancel()
+            self._drop(address)
+
+    def _drop(self, address: str) -> None:
+        del self._picked[address]
+        self._subscriptions[address].cancel()
 
     def _is_proven(self, address: str) -> bool:
         return self._stalls - self._delivered_at.get(address, -math.inf) < _PROOF_STALLS
@@ -173,19 +210,32 @@ class Peers(Uploader):
         if message.part_tag != self.hello.part_tag:
             return  # It has nothing for this worker, and will replace it like any idle peer.
         self._addresses[subscriber] = address = message.address
-        if address in self._picked:  # It is subscribing back.
+        if message.is_unreachable:
+            self._admit_guest(subscriber, message)
+        elif address in self._picked:  # It is subscribing back.
             return
-        if len(self._callers) >= _MOST_CALLERS:
+        elif len(self._callers) >= _MOST_CALLERS:
             raise Declined("this worker has enough peers")
-        self._callers[subscriber] = address
-        if self._is_stranger(address):
+        else:
+            self._callers[subscriber] = address
+        if self._is_stranger(address):  # A guest too, which may be mistaken.
             self._subscribe(address)
         if self._picked and len(self._picked) + len(self._callers) > _MOST_PEERS:
             self._drop_one(statistics.mode(self._picked.values()))
 
+    def _admit_guest(self, subscriber: Subscriber, hello: Hello) -> None:
+        """The share falls as more reachable workers are found, and then guests are shed."""
+        most = min(max(hello.most_guests, 1), MOST_GUESTS)
+        if len(self._guests) > most + 1:  # The relays' counts may differ a little.
+            self._subscribers[next(reversed(self._guests))].close()
+        if len(self._guests) >= most:
+            raise Declined("this worker has enough guests")
+        self._guests[subscriber] = hello.address
+
     def _on_leave(self, subscriber: Subscriber) -> None:
-        self._addresses.pop(subscriber, None)
-        address = self._callers.pop(subscriber, "")
-        is_wanted = address in self._picked or address in self._callers.values()
+        if self._addresses.pop(subscriber, None) and not self._addresses:
+            self._losses.announce()
+        address = self._callers.pop(subscriber, "") or self._guests.pop(subscriber, "")
+        is_wanted = address in {*self._picked, *self._callers.values(), *self._guests.values()}
         if address in self._subscriptions and not is_wanted:
             self._subscriptions[address].cancel()

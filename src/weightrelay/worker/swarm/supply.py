@@ -143,7 +143,7 @@ class Swarm:
         self.used_peers = False  # whether one has sent a span since the last swap
 
     async def run(self) -> None:
-        region, hello = self._node.region, [self._peers.hello]
+        region, hello = self._node.region, self._peers.greeting
         try:
             await gather_or_cancel(
                 self._fetcher.follow(
@@ -153,6 +153,7 @@ class Swarm:
                 forever("copy from peers", self._copier.follow_changes),
                 forever("announce pieces", self._peers.send_announcements),
                 forever("find peers", self._peers.keep_enough),
+                forever("learn whether peers reach it", self._peers.review_reach),
                 forever("say what it waits for", self.stalls.say_what_it_waits_for),
                 forever("assemble manifests", self._assembler.finish_one),
                 forever("follow the log", self._follow_the_log),
@@ -164,6 +165,10 @@ class Swarm:
     def routes(self) -> list[ChannelRoute | web.RouteDef]:
         subscribe = self._peers.route("/subscribe/worker")
         return [subscribe, self._donations.route(), self._repairs.route()]
+
+    def status(self) -> dict[str, bool]:
+        hello = self._peers.hello
+        return {"is_unreachable": hello.is_unreachable, "is_alone": hello.is_alone}
 
     @property
     def busy_sources(self) -> list[str]:
@@ -395,7 +400,7 @@ class Swarm:
         if source not in self._relays.addresses:
             return
         if isinstance(message, PeerList):
-            self._peers.take_list(source, message.addresses)
+            self._peers.take_list(source, message)
             self._review_urgency()  # This relay may have been out of reach when it was last told.
         elif isinstance(message, Lacking):
             relays = [it for it in self._fetcher.sources if it in self._relays.addresses]
