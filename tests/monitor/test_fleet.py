@@ -237,3 +237,15 @@ def test_stores_on_one_machine_cannot_publish_with_a_bucket_either() -> None:
     assert at_risk(found, 10) == {"publishable"}
     [able] = (it for it in gauges(found, []) if it.name == "weightrelay_fleet_able_stores")
     assert able.samples[0].value == 1
+
+
+def test_status_says_what_workers_without_inbound_connections_cost_their_relays() -> None:
+    found = healthy(workers=4)
+    found.regions[0].head_link_bytes = 1_500_000_000
+    for number, worker in enumerate(found.workers[:3]):
+        worker.is_unreachable, worker.is_alone = True, number > 0
+    console = Console(width=200, markup=False)
+    with console.capture() as captured:
+        console.print(screen(fleet.conclude(found, {})))
+    cost = "3 of 4 workers, so its relays send 2 more copies of each version, or 3.0 GB"
+    assert f"us: no peer can connect to {cost}" in captured.get()

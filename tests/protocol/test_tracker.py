@@ -51,6 +51,18 @@ def test_a_piece_is_announced_to_the_same_few_however_large_the_region(
     assert list(filter(None, shown)) == [1 << locate(piece)[1]] * (OWNER_SEEDS if is_owner else 1)
 
 
+@pytest.mark.parametrize("reachable", [0, 1, 2])
+def test_unreachable_workers_are_no_seeds_and_are_listed_last(reachable: int) -> None:
+    tracker = region(10)
+    for worker in range(reachable, 10):
+        tracker.note_reach(worker, is_unreachable=True, is_alone=worker == 9)
+    tracker.seed(V1.item_at(1), is_owner=True)
+    shown = {it: tracker.shown_to(it, V1) for it in range(10) if tracker.shown_to(it, V1)}
+    assert shown == {**dict.fromkeys(range(reachable), 0b10), 9: ALL}
+    listed = tracker.join(9, "w9:1")
+    assert (len(listed), {*listed[:reachable]}) == (6, {f"w{it}:1" for it in range(reachable)})
+
+
 def test_seeds_are_spread_over_the_region() -> None:
     tracker = region(10)
     for index in range(500):

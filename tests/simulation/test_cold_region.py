@@ -54,6 +54,14 @@ def _start_cold(keyframe_every: int, fault: str = "") -> Start:
         for name in region:
             fleet.start(name)
         world.run(30)
+        if fault.startswith("a compaction"):
+            if fault == "a compaction and a new worker":
+                fleet.kill(fleet.workers[0])
+            fleet.publish(_USUAL)
+            link_s += fleet.published[ledger.head][1] / fleet.bytes_per_s
+            assert world.run_until(lambda: ledger.state.keyframes[-1] != keyframe, 20)
+            if not fleet.processes[fleet.workers[0]].alive:
+                fleet.start(fleet.workers[0])
         for name in [fleet.relays[0], *fleet.workers[:2]] if fault == "three nodes die" else ():
             fleet.kill(name)
         living = [name for name in fleet.workers if fleet.processes[name].alive]
@@ -77,3 +85,10 @@ def test_a_fault_meanwhile_leaves_it_within_30_s_of_the_link(fault: str) -> None
     print(start := _apart(_start_cold, 3, fault))
     assert start.took_s < start.link_s + 30
     assert start.wasted_s < _MANIFESTS_S + _LOST_S
+
+
+@pytest.mark.parametrize("fault", ["a compaction", "a compaction and a new worker"])
+def test_a_keyframe_that_is_compacted_meanwhile_does_not_cross_too(fault: str) -> None:
+    print(start := _apart(_start_cold, 6, fault))
+    assert start.took_s < start.link_s + 10
+    assert start.wasted_s < _MANIFESTS_S
