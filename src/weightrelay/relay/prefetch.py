@@ -327,6 +327,7 @@ class Prefetcher:
         if not self._is_unfetched(step):
             return
         is_new = keyframe.version > self._watcher.first_version
+        await self._after_older_keyframe(step)
         with contextlib.suppress(NoSpace):  # Then it is passed on only if a worker asks.
             await self._cache.reserve(step)
             if is_new and not keyframe.compacted:
@@ -357,6 +358,7 @@ class Prefetcher:
         if series.attempt in kept:
             step = Step(await self._cache.manifest(series.attempt), series.compacted)
             if self._is_unfetched(step):
+                await self._after_older_keyframe(step)
                 await self._want_deltas_under(step)
                 newest = state.keyframes[-1]
                 if series == (newest.entry.attempt, newest.compacted):  # It needs the chain too.
@@ -373,6 +375,16 @@ class Prefetcher:
                 *map(self._cache.obtain, series.items(needed & existing)),
                 map_bounded(suspects, self._repair, width=min(_REPAIR_WIDTH, len(suspects))),
             )
+
+    async def _after_older_keyframe(self, step: Step) -> None:
+        """Holds back a compacted keyframe while the one before it is crossing for a cold region.
+
+        That one gives the workers all that they need, and this one can then be compacted from it.
+        """
+        older = keyframe_before(self.kept_state(), step.manifest.entry) if step.compacted else None
+        if older:
+            series = Series(older.entry.attempt, older.compacted)
+            await self._link.fetcher.changes.until(lambda: not self.is_asked_for(series))
 
     async def _fetch_preferred(self, series: Series) -> None:
         """Hosts of other parts may add theirs meanwhile."""

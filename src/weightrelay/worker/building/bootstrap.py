@@ -28,6 +28,7 @@ import contextlib
 import secrets
 from collections.abc import Awaitable, Callable
 from functools import partial, reduce
+from itertools import compress
 from operator import or_
 from pathlib import Path
 
@@ -88,6 +89,7 @@ class Bootstrap:
         self._target: Manifest | None = None  # that spans were last taken at
         self._trials = 0  # of the keyframe, while peers were slow
         self._is_trial_due = self._prefers_keyframe = False
+        self._seen_keyframes: set[Keyframe] = set()  # of which some piece has been on offer
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
@@ -115,6 +117,7 @@ class Bootstrap:
     def forget(self) -> None:
         self._built, self._versions, self._target, self._start = {}, {}, None, None
         self._trials, self._is_trial_due, self._prefers_keyframe = 0, False, False
+        self._seen_keyframes.clear()
 
     async def _prepare(self) -> Buffer:
         """Gives the standby buffer the layout that is to be filled, and finds what it has of it."""
@@ -229,11 +232,26 @@ class Bootstrap:
                 continue
             elif self._prefers_keyframe or self._trials < _MOST_TRIALS:
                 self._is_trial_due = not self._prefers_keyframe
-                self._swarm.stalls.ask_relays_for(self._state.keyframes[-1])
+                self._swarm.stalls.ask_relays_for(self._keyframe())
 
     @property
     def _state(self) -> LogState:
         return self._goal.state
+
+    def _keyframe(self) -> Keyframe:
+        """Returns the keyframe to build from where no peer offers a span.
+
+        That is the newest, unless the region was already getting the one before it. A cold region
+        that turned to a keyframe that was compacted meanwhile would bring both over its link.
+        """
+        keyframes = self._state.keyframes[-2:]
+        counts = [
+            self._swarm.offered_pieces(it.entry.attempt, compacted=it.compacted).bit_count()
+            for it in keyframes
+        ]
+        self._seen_keyframes.update(compress(keyframes, counts))
+        is_partial = keyframes[-1].compacted and counts[-1] < len(self._spans)
+        return keyframes[0 if is_partial and keyframes[0] in self._seen_keyframes else -1]
 
     async def _head(self) -> Manifest:
         assert self._state.head is not None
@@ -288,7 +306,7 @@ class Bootstrap:
             return self._best_start(versions, number)
 
         start = best_start(recent)
-        start = start or newest_keyframe(self._state, target.version)
+        start = start or newest_keyframe(self._state, min(target.version, self._keyframe().version))
         pieces: list[PieceName] = []
 
         async def build() -> bool:
@@ -316,7 +334,7 @@ class Bootstrap:
             if not offered >> number & 1 and unclaimed.has_any(offered):
                 return True
             best = best_start(versions)
-            return (best or self._state.keyframes[-1]) != start
+            return (best or self._keyframe()) != start
 
         async def give_up() -> bool:
             await self._swarm.changes.next()  # So a retry can't spin.
@@ -372,7 +390,7 @@ class Bootstrap:
         The keyframe counts only if it is all there. A trainer may have cut it elsewhere, and while
         it is being seeded, the deltas of a span reach only the workers that keep to the same order.
         """
-        offered, keyframe = self._swarm.offered_pieces, self._state.keyframes[-1]
+        offered, keyframe = self._swarm.offered_pieces, self._keyframe()
         kept = (entry.attempt for entry in versions if entry.version >= self._state.floor)
         pieces = offered(keyframe.entry.attempt, compacted=keyframe.compacted)
         counts = pieces.bit_count() >= len(self._spans)
