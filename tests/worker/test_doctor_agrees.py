@@ -1,14 +1,16 @@
 """`doctor` and the worker judge a host's memory alike."""
 
 import asyncio
+import json
 from pathlib import Path
 from typing import Any
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
-from weightrelay.config import Cluster, EngineSettings, Settings
+from weightrelay.config import Cluster, EngineSettings, Settings, WorkerNode
 from weightrelay.doctor.host import check_memory, check_shared_memory
+from weightrelay.doctor.network import check_inbound
 from weightrelay.errors import BadConfig
 from weightrelay.net.keyring import Role
 from weightrelay.runtime.host import MemoryLimit
@@ -81,3 +83,19 @@ def test_a_vllm_that_the_worker_starts_needs_room_beside_the_buffers(
         verdict,
         verdict == "warn",
     )
+
+
+@pytest.mark.parametrize(
+    ("is_unreachable", "is_alone", "sender"),
+    [(False, False, ""), (True, False, "another worker sends"), (True, True, "its relays send")],
+)
+def test_the_doctor_says_what_a_worker_with_no_inbound_port_costs(
+    is_unreachable: bool, is_alone: bool, sender: str
+) -> None:
+    node = WorkerNode(name="w", address="nat.example:7402", listen="0.0.0.0:7402", region="eu")
+    status = {"name": "w", "is_unreachable": is_unreachable, "is_alone": is_alone}
+    client = Mock(request=AsyncMock(return_value=json.dumps(status).encode()))
+    findings = asyncio.run(check_inbound(client, node, 1_600_000_000))
+    assert client.request.call_args.args[0] == "127.0.0.1:7402"
+    cost = f"{sender} one more copy of each version (1.6 GB)"
+    assert [it.text.endswith(cost) for it in findings] == [True] * is_unreachable

@@ -7,7 +7,7 @@ from functools import partial
 from benchmarks.fleet.profiles import Profile
 from benchmarks.fleet.report import Figures
 from benchmarks.fleet.run import Run
-from benchmarks.fleet.scenarios import catch_up, failures, steady, uneven
+from benchmarks.fleet.scenarios import catch_up, failures, spot, steady, uneven
 from weightrelay.local.launcher import LocalCluster
 
 
@@ -43,6 +43,12 @@ SCENARIOS = {
     ),
     "join": Scenario("one new worker, then one and all in an empty region", catch_up.join),
     "crowd": Scenario("one region doubles at once", catch_up.crowd, catch_up.for_crowd),
+    "wave": Scenario(
+        "a third of a region and a relay are replaced", spot.wave, spot.for_one_region
+    ),
+    "no-inbound": Scenario(
+        "few workers, or none, accept connections", spot.no_inbound, spot.for_one_region
+    ),
     "relay-disks": Scenario("all of a region's relays lose their disks", catch_up.relay_disks),
     "faults": Scenario("each role is frozen, and killed, in mid-transfer", failures.faults),
     "destroyed": Scenario(

@@ -1,0 +1,33 @@
+# Workers that accept no inbound connection
+
+## The problem
+
+Many GPU clouds put their hosts behind a NAT. At cd62d906, 32 such workers got each version 16 s after its commit, and `status` said that all was well.
+The relays seeded each piece at three workers that could pass it to nobody. All the others waited 5 s for a stall, and the relays' quota then needed two more rounds to grow from 2 to 32.
+
+**The limit** is what the senders' NICs need together. The senders are the two relays and whichever workers can be reached. For 32 workers that is 16 copies' time with none reachable, and 6.4 with three.
+
+## The options
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who finds out | The worker. Every peer that it picks subscribes back, so 5 s with no subscriber show that it can't be reached. | A relay could dial it. But a firewall may let workers reach each other and keep relays out, and the relays would then serve the whole region. |
+| Who feeds it | One reachable worker, which takes only its share of such guests. The relays feed the rest at once. | With the usual four places on each worker, three reachable ones would feed 12 at most, and each relay 10 or more. A fixed larger number suits only one ratio of the two kinds. |
+| Whether it sends too | No. It is never a seed, and so has nothing that its feeder lacks. | A second connection with the roles reversed would let it send to reachable workers, but those are a tenth of the receivers. It would also make a worker believe a caller's word for its address. |
+
+The last two rows are by arithmetic, and their alternatives were not built.
+
+## What it gives
+
+In the simulation, 32 real workers and two relays have NICs that carry a delta in 0.5 s, as 25 Gbit/s do 1.6 GB. Times run from the first piece that a relay sends until every worker serves.
+
+| Reachable workers | The NICs need | Before | Now |
+|---|---|---|---|
+| None | 8.0 s | 19.1 s | 8.4 s |
+| Three, and the others refuse connections | 3.2 s | 17.3 s | 3.8 s |
+| Three, and the others drop them silently | 3.2 s | 13.5 s | 3.9 s |
+| The same, 1 s after one of the three has died | 3.9 s | 16.8 s | 4.7 s |
+
+"Before" is the same code with the worker's finding switched off.
+
+**What is left.** For its first 5 s a worker is taken to be reachable, so a version of that moment may still stall. No guest is a donor, so a new worker that can reach no peer takes its weights from a relay's keyframe.
