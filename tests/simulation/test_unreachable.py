@@ -16,7 +16,7 @@ from weightrelay.errors import Unavailable
 from weightrelay.protocol.announcements import Block
 
 _WORKERS, _PIECES = 32, 32
-_COPY_S = 0.5  # as for 1.6 GB at 25 Gbit/s
+_COPY_S, _LINK_S = 0.5, 1.3  # as for 1.6 GB at 25 and at 10 Gbit/s
 
 
 class Outcome(NamedTuple):
@@ -24,10 +24,11 @@ class Outcome(NamedTuple):
     least_s: float  # that the NICs of the relays and the reachable workers need together
     unreachable: int  # by the workers' own account
     alone: int
+    crossings: int  # of pieces
 
 
 def _spread(reachable: int, is_refused: bool, loses_a_feeder: bool = False) -> Outcome:
-    connect, send = Wire.connect, Socket.send
+    connect = Wire.connect
     free_s, began_s = Counter[str](), list[float]()
 
     @contextlib.asynccontextmanager
@@ -53,7 +54,9 @@ def _spread(reachable: int, is_refused: bool, loses_a_feeder: bool = False) -> O
         patch.object(Wire, "connect", connect_if_open),
         _started(SomeSpans, workers=_WORKERS) as fleet,
     ):
+        send = Socket.send  # By now this paces the link.
         fleet.world.run(20)
+        fleet.piece_s, fleet.crossed = _LINK_S / _PIECES, []
         if loses_a_feeder:
             fleet.kill(fleet.workers.pop(0))
             fleet.world.run(1)
@@ -62,7 +65,7 @@ def _spread(reachable: int, is_refused: bool, loses_a_feeder: bool = False) -> O
         said = [worker.status(ready=True) for worker in fleet._workers.values()]
         least_s = _COPY_S * len(said) / (len(fleet.relays) + reachable - loses_a_feeder)
         counts = (sum(it[key] for it in said) for key in ("is_unreachable", "is_alone"))
-        return Outcome(fleet.world.now_s - began_s[0], least_s, *counts)
+        return Outcome(fleet.world.now_s - began_s[0], least_s, *counts, len(fleet.crossed))
 
 
 @pytest.mark.parametrize(("reachable", "is_refused"), [(0, True), (3, True), (3, False)])
@@ -71,6 +74,7 @@ def test_a_version_takes_little_longer_than_the_senders_nics_need(
 ) -> None:
     print(outcome := _apart(_spread, reachable, is_refused))
     assert outcome.lag_s < 1.3 * outcome.least_s
+    assert outcome.crossings == _PIECES
     assert outcome.unreachable == _WORKERS - reachable
     assert outcome.alone == _WORKERS if not reachable else 0 < outcome.alone < _WORKERS / 2
 

@@ -3,7 +3,7 @@
 A worker learns this by itself, since every peer that it picks subscribes back. If none has done so
 for a while, it is *unreachable*, and tells its relays. They then neither seed pieces at it nor list
 it first. It becomes the *guest* of a reachable worker, which feeds it and takes nothing back.
-While it has no peer at all it is *alone*, and its relays show it every piece at once.
+While it has no peer at all it is *alone*, and its relays show it every piece without a stall.
 
 The senders are the relays and the reachable workers, and a version is quickest if all of them send
 equally much. So a reachable worker takes only its share of the guests, and the rest stay alone.

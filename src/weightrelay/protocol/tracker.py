@@ -28,7 +28,7 @@ from typing import Generic, TypeVar
 
 from weightrelay.codec.piece import Item, attempt_of
 from weightrelay.codec.placement import MAX_PIECES, PIECES_PER_RANGE
-from weightrelay.protocol.announcements import ALL, ItemSet, Series
+from weightrelay.protocol.announcements import ItemSet, Series
 
 T = TypeVar("T")
 W = TypeVar("W", bound=Hashable)
@@ -155,9 +155,11 @@ class Tracker(Generic[W]):
         stall_s: float,
         spreading: ItemSet | None = None,
         held_back: ItemSet | None = None,
+        arriving: ItemSet | None = None,
     ) -> None:
         """What is in `spreading` is shown only to its seeds: see `spreading_s`. A part's only
-        worker is shown even that, but not what is `held_back` for another relay to send."""
+        worker is shown even that, but not what is `held_back` for another relay to send. A worker
+        with no peer is shown all but what is still `arriving`."""
         self._rng = rng
         self._stall_s = stall_s
         self._workers: dict[W, _Worker] = {}
@@ -168,6 +170,7 @@ class Tracker(Generic[W]):
         self._newest_version = 0
         self.spreading = spreading or ItemSet()
         self._held_back = held_back or ItemSet()
+        self._arriving = arriving or ItemSet()
 
     def __len__(self) -> int:
         return len(self._workers)
@@ -245,9 +248,10 @@ class Tracker(Generic[W]):
         if len(self._workers) == 1:
             return ~self._held_back[series] | known.seeded[series]
         if known.is_alone and len(self._workers) == len(self._unreachable):  # There is no mesh.
-            return ALL
-        is_shown = known.is_alone or series.version <= last_shown
-        unchoked = ~self.spreading[series] if is_shown else 0
+            return ~self._arriving[series]
+        unchoked = ~self.spreading[series] if series.version <= last_shown else 0
+        if known.is_alone:
+            unchoked |= ~(self.spreading[series] | self._arriving[series])
         return unchoked | known.seeded[series]
 
     def help(

@@ -43,6 +43,7 @@ from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 _MOST_TRACKERS = 256
 _HELD_BACK_S = 2.0  # of the 3 that a bad peer may cost.
 _MOST_LATE_SERIES = 16
+_SETTLED_S = 0.1  # without an arrival, after which the other relays have their copies too
 
 
 class Seeder(Uploader):
@@ -63,9 +64,9 @@ class Seeder(Uploader):
         super().__init__(held, ahead.read)
         self.on_request = ahead.prepare
         self._spreading, rng = ItemSet(), random.Random(secrets.randbits(64))
-        self._held_back = ItemSet()
+        self._held_back, self._arriving = ItemSet(), ItemSet()
         self._new_tracker = partial(
-            Tracker[Subscriber], rng, stall_s, self._spreading, self._held_back
+            Tracker[Subscriber], rng, stall_s, self._spreading, self._held_back, self._arriving
         )
         self._trackers = {0: self._new_tracker()}  # by the tag of their part
         self._part_tags: dict[Subscriber, int] = {}
@@ -100,6 +101,8 @@ class Seeder(Uploader):
         is_in_the_way = self.has_withdrawn and not has_crossed and locate(item)[0] in self._late
         if is_compacted(item) or is_in_the_way:
             return
+        if has_sibling() and any(it.count_by_reach()[1] for it in self._trackers.values()):
+            self._note_arriving(item)
         if len(set(self._stages.values())) <= 1:
             self._seed_each_part(item, has_crossed)
             return
@@ -113,6 +116,26 @@ class Seeder(Uploader):
         asyncio.get_running_loop().call_later(
             min(_HELD_BACK_S, self._stall_s), self._release, item, has_crossed
         )
+
+    def _note_arriving(self, item: Item) -> None:
+        """Keeps a version from the workers that have no peer until it is whole here, or for 2 s.
+
+        So many connections would leave the other relay too little of this NIC, and it would then
+        bring this relay's share over the link again.
+        """
+        series, loop = locate(item)[0], asyncio.get_running_loop()
+
+        def show(before: int, latest_s: float) -> None:
+            is_settled = self._arriving[series] == before and self._held[series] & 1
+            if is_settled or now_s() >= latest_s:
+                self._arriving[series] = 0
+                self.announce(series)
+            else:
+                loop.call_later(_SETTLED_S, show, self._arriving[series], latest_s)
+
+        if not self._arriving[series]:
+            loop.call_later(_SETTLED_S, show, 0, now_s() + min(_HELD_BACK_S, self._stall_s))
+        self._arriving.add(item)
 
     def _seed_each_part(self, item: Item, is_owner: bool) -> None:
         for tracker in self._trackers.values():
