@@ -188,14 +188,10 @@ class Swarm:
         self._building[step.manifest.attempt] = step.manifest
         if not step.compacted:
             return await self._take_piece(step, index)
-        name, made = step.piece(index), list[Piece]()
+        made = list[Piece]()
 
         async def keep(copy: Copy) -> None:
-            data, piece = await in_thread(None, piece_of, copy, step, index, self._part)
-            self._keep(name, Cached(data, piece))
-            made.append(piece)
-            if self._cache.get(name):
-                self._cache.take(name)
+            made.append(await self._keep_copy(copy, step, index))
 
         return await self._span(step, index, keep, lambda: self._take_piece(step, index)) or made[0]
 
@@ -213,14 +209,25 @@ class Swarm:
 
         `store` is given a peer's copy, which may be of the version `or_later` instead. `prove` is
         given a relay's piece. A piece that is in the cache already is given to neither.
+
+        A keyframe's span is cached too if deltas are still to be applied to it. Those spread only
+        through the workers that have the span, so it must be passed on while it waits for them.
         """
+        state = self._watcher.state
+        is_keyframe = state and any(it.entry == step.manifest.entry for it in state.keyframes)
+
+        async def store_and_keep(copy: Copy) -> None:
+            await store(copy)
+            if is_keyframe and or_later:
+                with contextlib.suppress(Corrupt):  # The donor has sent the later version.
+                    await self._keep_copy(copy, step, index)
 
         async def take() -> Piece:
             taking = self._take_piece(step, index)
             return await first_of(taking, self._proofs.judge(step.piece(index), prove))
 
         self._building[step.manifest.attempt] = step.manifest
-        await self._span(step, index, store, take, or_later, prefers_relays=prefers_relays)
+        await self._span(step, index, store_and_keep, take, or_later, prefers_relays=prefers_relays)
 
     async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
         await self._repairs.fetch(manifest, index, out)
@@ -311,6 +318,13 @@ class Swarm:
                     return None
             elif piece := await first_of(take(), until_only_peers_offer_it()):
                 return piece
+
+    async def _keep_copy(self, copy: Copy, step: Step, index: int) -> Piece:
+        data, piece = await in_thread(None, piece_of, copy, step, index, self._part)
+        self._keep(piece.name, Cached(data, piece))
+        if self._cache.get(piece.name):
+            self._cache.take(piece.name)
+        return piece
 
     async def _take_piece(self, step: Step, index: int) -> Piece:
         piece = await self._take(step.piece(index))
