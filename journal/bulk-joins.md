@@ -48,11 +48,18 @@ The new worker writes it into its buffer with one call of the kernel, and compar
 **Wrong guesses.** The first version dropped a late reply after 1 s, and remembered the pace of the last join. In the simulation a worker that had once joined quickly, and now had a slow NIC, took its only donor for a trickler.
 It fetched three spans twice in the first eight, and then had old deltas fetched over the link. Late replies are now kept, and each join learns its own pace.
 
+It also passed a copied span on only once the deltas had been applied to it. But an old delta spreads only through the workers that want it, and they want it only once they have the span.
+After a long cut, 26 workers so waited for each other until they stalled. A keyframe's span is now cached and offered while it waits.
+
 ## A compaction during a cold start
 
 A cold region whose stores compacted a keyframe meanwhile brought 1.35 to 1.50 copies over its link, and served after 124 to 138 s. Without the compaction it brought 1.05, and served after 96 s.
 The review blamed the relays, which requested each new piece from a store and then also got it from each other. But the relays only did what they were asked:
 the workers turned to the newest keyframe for every span that they had yet to begin, stalled on it, and so had both keyframes fetched.
 
-Now a worker keeps to a keyframe that it has seen on offer, until all of the next one is on offer. A relay doesn't begin the next one while the older is still crossing for its workers, and then compacts it locally.
+Now a new worker keeps to a keyframe that it has seen partly on offer, until all of the next one is on offer. A relay doesn't begin the next one while the older is still crossing for its workers, and then compacts it locally.
 In the simulation, where the link needs 81.0 s, the region served after 92.7 s and wasted 10.6 s of the link. It now serves after 83.7 s, and the 1.6 s beyond the pieces include the manifests.
+
+At first any worker kept to any older keyframe on offer. In 2 of 36 schedules, workers that came back from a cut then began on a keyframe that their relays still held, and waited for deltas that the region had skipped.
+
+With real nodes on a very busy machine, the script of the review now counts 1.06 copies. Its region served after 110 s, where the link needs about 93 for those bytes.

@@ -89,7 +89,7 @@ class Bootstrap:
         self._target: Manifest | None = None  # that spans were last taken at
         self._trials = 0  # of the keyframe, while peers were slow
         self._is_trial_due = self._prefers_keyframe = False
-        self._seen_keyframes: set[Keyframe] = set()  # of which some piece has been on offer
+        self._seen_keyframes: set[Keyframe] = set()  # that have been partly on offer
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
@@ -244,13 +244,14 @@ class Bootstrap:
         That is the newest, unless the region was already getting the one before it. A cold region
         that turned to a keyframe that was compacted meanwhile would bring both over its link.
         """
-        keyframes = self._state.keyframes[-2:]
+        keyframes, spans = self._state.keyframes[-2:], len(self._spans)
         counts = [
             self._swarm.offered_pieces(it.entry.attempt, compacted=it.compacted).bit_count()
             for it in keyframes
         ]
-        self._seen_keyframes.update(compress(keyframes, counts))
-        is_partial = keyframes[-1].compacted and counts[-1] < len(self._spans)
+        if not self._buffers.version:  # Otherwise an old keyframe's pieces may just be left over.
+            self._seen_keyframes.update(compress(keyframes, (0 < it < spans for it in counts)))
+        is_partial = keyframes[-1].compacted and counts[-1] < spans
         return keyframes[0 if is_partial and keyframes[0] in self._seen_keyframes else -1]
 
     async def _head(self) -> Manifest:
