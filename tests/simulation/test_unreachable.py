@@ -64,8 +64,10 @@ def _spread(reachable: int, is_refused: bool, loses_a_feeder: bool = False) -> O
             fleet.lag_s(fleet.publish())
         said = [worker.status(ready=True) for worker in fleet._workers.values()]
         least_s = _COPY_S * len(said) / (len(fleet.relays) + reachable - loses_a_feeder)
-        counts = (sum(it[key] for it in said) for key in ("is_unreachable", "is_alone"))
-        return Outcome(fleet.world.now_s - began_s[0], least_s, *counts, len(fleet.crossed))
+        unreachable, alone = (sum(it[key] for it in said) for key in ("is_unreachable", "is_alone"))
+        return Outcome(
+            fleet.world.now_s - began_s[0], least_s, unreachable, alone, len(fleet.crossed)
+        )
 
 
 @pytest.mark.parametrize(("reachable", "is_refused"), [(0, True), (3, True), (3, False)])
