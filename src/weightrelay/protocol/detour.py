@@ -25,18 +25,20 @@ class Way(Enum):
 # A relay that held the deltas would have rescued the worker at the stall before.
 _STALLS_BEFORE_SNAPSHOTS = RESCUE_STALLS + 2
 _STALLS_BEFORE_ANY_DELTAS = 2
-_DUE_S = 80.0  # of the 90, for its stalls and its snapshots
+_DUE_S = 83.0  # of the 90, for its stalls and its snapshots. Waking and the swap need the rest.
 
 
 class Detour:
     def __init__(self) -> None:
         self.way = Way.HELD_DELTAS
         self._stalls = Counter[Series]()  # since the last progress
+        self._all_stalls = Counter[Series]()  # since the last turn, whatever came between them
         self._lacking: dict[str, Series] = {}  # by relay: what it has last said that it lacks
         self.fill_s = _DUE_S  # that is left for the snapshots, when it turns to them
 
     def stalled(self, series: Series, *, has_snapshots: bool) -> bool:
         """Returns whether the worker can do without what its relays lack."""
+        self._all_stalls[series] += 1
         self._stalls[series] += has_snapshots or self.way is Way.SNAPSHOTS
         if self.way is Way.HELD_DELTAS and self._stalls[series] >= _STALLS_BEFORE_SNAPSHOTS:
             self._take_snapshots(series)
@@ -65,10 +67,11 @@ class Detour:
         self._turn(Way.HELD_DELTAS)
 
     def _take_snapshots(self, series: Series) -> None:
-        self.fill_s = _DUE_S - TIMING.stall_s * self._stalls[series]
+        self.fill_s = _DUE_S - TIMING.stall_s * self._all_stalls[series]
         self._turn(Way.SNAPSHOTS)
 
     def _turn(self, way: Way) -> None:
         self.way = way
         self._stalls.clear()
+        self._all_stalls.clear()
         self._lacking.clear()

@@ -87,6 +87,7 @@ class Bootstrap:
         # A version whose base numbers its spans otherwise, so that its snapshot is no sure start.
         self._has_new_layout: Entry | None = None
         self._target: Manifest | None = None  # that spans were last taken at
+        self._built_at_s = 0.0  # when a span was last finished
         self._trials = 0  # of the keyframe, while peers were slow
         self._is_trial_due = self._prefers_keyframe = False
         self._seen_keyframes: set[Keyframe] = set()  # that have been partly on offer
@@ -219,14 +220,17 @@ class Bootstrap:
 
     async def _watch_pace(self) -> None:
         detour = self._swarm.detour
-        left_s = detour.fill_s
+        left_s, self._built_at_s = detour.fill_s, now_s()
         while True:
-            before = len(self._built)
+            before, since_s = len(self._built), self._built_at_s
             await asyncio.sleep(_PACE_S)
             built, lacking = len(self._built) - before, len(self._spans) - len(self._built)
             left_s -= _PACE_S
             if detour.way is Way.SNAPSHOTS:
-                if lacking * _PACE_S > built * max(left_s, _PACE_S):
+                # Whole spans are timed, since rounding their count down could cost a sixth.
+                least_s = _PACE_S * built / (built + 1) if built > 0 else _PACE_S
+                took_s = max(self._built_at_s - since_s, least_s)
+                if lacking * took_s > built * max(left_s, _PACE_S):
                     detour.snapshots_are_slow()
             elif not lacking or built * _FILL_S >= _PACE_S * len(self._spans):
                 continue
@@ -439,6 +443,7 @@ class Bootstrap:
         for number in range(span_of(chunks[0]).start, span_of(chunks[-1]).stop):
             self._built[number] = self._versions[target.attempt] = target
             self._swarm.offer_span(target, number)
+        self._built_at_s = now_s()
         self._hand_over_files(standby, target)
 
     # An engine starts on the small files while the weights arrive, so those spans are taken first.
