@@ -84,7 +84,7 @@ def _start(config: Path, rank: int, count: int, cores: list[int], synth: Synth, 
             rows = data.view(like.dtype).reshape(like.shape)[start:stop]
             tensors[name] = weightrelay.Rows(rows, start=start, total=len(like))
         ranks = weightrelay.Ranks(rank, count, "127.0.0.1:29631")
-        with weightrelay.Publisher(config, ranks=ranks) as publisher:
+        with weightrelay.Publisher(config, ranks=ranks, snapshot=False) as publisher:
             for step, _ in enumerate(iter(pipe.recv, False)):
                 began_s = time.monotonic()
                 future = publisher.submit(tensors, step=step)

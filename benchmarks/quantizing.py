@@ -61,7 +61,9 @@ def main() -> None:
             stack.enter_context(local)
             for name in ("us-worker-1", "us-relay-1", "us-relay-2"):
                 local.stop(name)
-            publisher = weightrelay.Publisher(local.config_path, threads=options.threads)
+            publisher = weightrelay.Publisher(
+                local.config_path, threads=options.threads, snapshot=False
+            )
             publishers[form] = stack.enter_context(publisher)
         model: Arrays = {}
         for layer in islice(steps(), 1 + options.versions):

@@ -124,7 +124,9 @@ def _train(
 ) -> None:
     shard, counts = Shard(place, options.layers, options.hidden), _count_messages()
     kernel = BareKernel(shard.words, options.threads) if options.kernel else None
-    opened = partial(weightrelay.Publisher, config, ranks=place, threads=options.threads)
+    opened = partial(
+        weightrelay.Publisher, config, ranks=place, threads=options.threads, snapshot=False
+    )
     rows: list[dict[str, float]] = []
 
     def timed(name: str, work: Callable[[], object]) -> None:

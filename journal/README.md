@@ -37,6 +37,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [many-tensors](many-tensors.md): a version that costs what changed
 - [resume](resume.md): a trainer starts from its checkpoint
 - [trainers](trainers.md): taking weights as trainers have them
+- [streams](streams.md): coding tensors as they arrive, before their layout is known
+- [snapshots](snapshots.md): a trainer that waits only for a copy
 - [task-pages](task-pages.md): publishers that name each other, and rollouts for a trainer
 - [lower-bounds](lower-bounds.md): what failed at the oldest releases that the package allowed
 - [head-precision](head-precision.md): how the callback sees that a loss computes the head in FP32

@@ -20,7 +20,7 @@ from weightrelay.errors import (
 
 if TYPE_CHECKING:
     from weightrelay.client.trust import worker_tls
-    from weightrelay.publisher import Publisher, Ranks, Rows, Version
+    from weightrelay.publisher import Publisher, Ranks, Replicated, Rows, Version
     from weightrelay.rollouts.workers import Workers
     from weightrelay.trainers.logprobs.check import LogprobCheck
     from weightrelay.worker.attachment import Weights, attach
@@ -37,6 +37,7 @@ __all__ = [
     "Publisher",
     "Ranks",
     "Rejected",
+    "Replicated",
     "Rows",
     "Stale",
     "Unavailable",
@@ -54,6 +55,7 @@ _HOMES = {
     "LogprobCheck": "trainers.logprobs.check",
     "Publisher": "publisher",
     "Ranks": "publisher",
+    "Replicated": "publisher",
     "Rows": "publisher",
     "Version": "publisher",
     "Weights": "worker.attachment",

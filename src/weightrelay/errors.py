@@ -37,6 +37,10 @@ class Declined(Unavailable):
     """A node has answered, and can't do it just now."""
 
 
+class Unexpected(Unavailable):
+    """A stream has brought other tensors than the last one, so its ranks code it again."""
+
+
 class Cut(Unavailable):
     """A swap has cut a rollout whose tokens could not be returned. A retry would bias samples."""
 

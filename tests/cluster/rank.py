@@ -75,7 +75,8 @@ class Rank:
 
 def _serve(config: str) -> None:
     ranks = weightrelay.Ranks.from_env()
-    with weightrelay.Publisher(config, ranks=ranks, threads=2) as publisher:
+    # Without a snapshot, "free" shows that the rank has coded its share.
+    with weightrelay.Publisher(config, ranks=ranks, threads=2, snapshot=False) as publisher:
         print(json.dumps("open"), flush=True)
         for command in map(json.loads, sys.stdin):
             shard = shard_of(command["step"], ranks.rank, ranks.count) | command.get("add", {})

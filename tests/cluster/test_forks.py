@@ -37,7 +37,7 @@ def call():
         return "refused"
 
 def look_at_the_base():
-    bases = [rank._role._share._base for rank in ranks]
+    bases = [rank._role.share._base for rank in ranks]
     held = [base.view(row) for base in bases for row in range(len(base.extents))]
     return f"{sum(any(it[:8]) for it in held)} of {len(held)} chunks"
 

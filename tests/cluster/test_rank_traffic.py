@@ -62,7 +62,7 @@ def test_a_copy_of_an_edge_that_has_rotted_costs_only_bytes(
     trainer: Sharded, monkeypatch: pytest.MonkeyPatch, whose: str
 ) -> None:
     trainer.publish(1)
-    for share in (publisher._role._share for publisher in trainer.publishers):
+    for share in (publisher._role.share for publisher in trainer.publishers):
         base = share._base if whose == "owners'" else share._edges._copies
         for bits in map(base.view, range(len(base.extents))):
             bits[0] ^= 1
@@ -91,7 +91,7 @@ def test_ranges_that_are_packed_in_bundles_give_the_same_version(
     monkeypatch.setattr("weightrelay.publisher.ranks.ownership._LEAST_BUNDLES", 2)
     trainer.publish(1)
     assert not trainer.publish(2).keyframe
-    tasks = [task for it in trainer.publishers for task in it._role._share._assignment.tasks]
+    tasks = [task for it in trainer.publishers for task in it._role.share._assignment.tasks]
     assert any(len(task.packs) > 1 and task.helpers for task in tasks)
 
 

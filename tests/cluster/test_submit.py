@@ -59,13 +59,27 @@ def test_a_version_that_is_on_its_way_is_never_said_to_be_cancelled(
 def test_a_keyframe_waits_for_the_stores_rather_than_pile_up(launch: Launch) -> None:
     local = launch(settings=QUICK)
     noise = {"w": np.frombuffer(np.random.default_rng(0).bytes(100_000_000), np.uint8)}
-    with weightrelay.Publisher(local.config_path) as publisher, ThreadPoolExecutor() as pool:
+    publisher = weightrelay.Publisher(local.config_path, snapshot=False)
+    with publisher, ThreadPoolExecutor() as pool:
         publisher.publish({"w": np.zeros(1)})
         with pieces_stuck(local):
             submitting = pool.submit(publisher.submit, noise, new_layout=True)
             wait_until(lambda: files_of(local, "store-1", 2))
             assert not wait([submitting], timeout=2).done
         assert submitting.result().result().number == 2
+
+
+def test_with_a_snapshot_the_trainer_waits_for_no_store(launch: Launch) -> None:
+    local, weights = launch(settings=QUICK), np.arange(1000)
+    with weightrelay.Publisher(local.config_path, snapshot=True) as publisher:
+        publisher.publish({"w": weights})
+        with pieces_stuck(local):
+            noise = np.random.default_rng(0).bytes(60_000_000)  # more than may wait for the stores
+            lent = np.frombuffer(bytearray(noise), np.uint8)
+            future = publisher.submit({"w": lent}, new_layout=True)
+            lent[:] = 0
+            assert not future.done()
+        assert served_by(local, "us-worker-1", future.result().number) == (2, noise)
 
 
 def test_versions_are_published_in_order_and_close_waits_for_the_last(launch: Launch) -> None:

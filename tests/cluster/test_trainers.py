@@ -485,7 +485,8 @@ with weightrelay.Publisher(sys.argv[1]) as publisher:
 def interrupted_at(moment: int, handler: Callable[[], None] | None = None) -> Iterator[None]:
     """A signal's handler runs as a function begins, or as one in C returns."""
     moments = itertools.count()
-    places = ("blocking.py", "threads.py", "threading.py", "futures/_base.py", "asyncio/tasks.py")
+    ours = ("blocking.py", "job.py", "arguments.py", "threads.py")
+    places = (*ours, "threading.py", "futures/_base.py", "asyncio/tasks.py")
 
     def interrupt(frame: FrameType, event: str, _: object) -> None:
         may_run = event in ("call", "c_return") and frame.f_code.co_filename.endswith(places)

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from weightrelay.publisher.blocking import _plan_tensors
+from weightrelay.publisher.arguments import plan_tensors
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.fp8.quantized import Quantized
 from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
@@ -16,7 +16,7 @@ Bits = dict[str, tuple[str, tuple[int, ...], bytes]]
 
 
 def tensors_of(weights: Any, dtype: object, merge_lora: bool = False) -> Tensors:
-    return _plan_tensors(weights, dtype, merge_lora)()
+    return plan_tensors(weights, dtype, merge_lora)()
 
 
 def published(
@@ -27,7 +27,7 @@ def published(
     engines_compute_the_same: bool = False,
 ) -> Bits:
     """Each tensor's dtype, shape and bytes."""
-    tensors = _plan_tensors(
+    tensors = plan_tensors(
         weights, dtype, merge_lora, bool(quantize), 1, engines_compute_the_same
     )()
     if quantize:

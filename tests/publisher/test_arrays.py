@@ -110,7 +110,7 @@ optional = tuple(f"weightrelay.{name}" for name in packages)
 for module in pkgutil.walk_packages(weightrelay.__path__, "weightrelay."):
     if not module.name.startswith(optional):
         importlib.import_module(module.name)
-assert weightrelay.publisher.blocking._plan_tensors({"w": numpy.ones(3)}, "bfloat16")().holdings
+assert weightrelay.publisher.arguments.plan_tensors({"w": numpy.ones(3)}, "bfloat16")().holdings
 needs = importlib.metadata.requires("weightrelay")
 assert not [it for it in needs if "torch" in it and "extra" not in it]
 """

@@ -39,7 +39,7 @@ class Base:
         # These are several times cheaper to test than the hashes.
         self._checks = np.zeros((len(extents), SHORT_CHECK_BYTES), np.uint8)
         rooms_bytes = -(-extents.sizes_bytes // _CACHE_LINE_BYTES) * _CACHE_LINE_BYTES
-        self._slabs = [_new_slab(int(rooms_bytes.sum()))]
+        self._slabs = [new_slab(int(rooms_bytes.sum()))]
         self._numbers = np.zeros(len(extents), np.int64)  # of each row's slab
         self._starts_bytes = rooms_bytes.cumsum() - rooms_bytes
 
@@ -65,6 +65,10 @@ class Base:
     def view(self, row: int) -> memoryview:
         slab, start_bytes = self._slabs[self._numbers[row]], self._starts_bytes[row]
         return memoryview(slab)[start_bytes : start_bytes + self.extents.sizes_bytes[row]]
+
+    def checked_view(self, row: int) -> memoryview:
+        self._check(slice(row, row + 1))
+        return self.view(row)
 
     def note(self, rows: Selection, hashes: ByteRows, checks: ByteRows) -> None:
         """Records what has been written to these rows' places."""
@@ -93,12 +97,15 @@ class Base:
         """What `advance` would make of the bits that are held."""
         places, zeros = self.places(rows), np.zeros_like(self._numbers[rows])
         coded = (b"", zeros) if delta else encode_rows(places, None, self.extents[rows].dtypes)
-        if (check_rows(places)[:, :SHORT_CHECK_BYTES] != self._checks[rows]).any():
-            raise Unavailable("the publisher's copy of the weights has rotted: publish again")
+        self._check(rows)
         return Captured(*coded, self.hashes[rows], self._checks[rows], zeros)
 
+    def _check(self, rows: Selection) -> None:
+        if (check_rows(self.places(rows))[:, :SHORT_CHECK_BYTES] != self._checks[rows]).any():
+            raise Unavailable("the publisher's copy of the weights has rotted: publish again")
 
-def _new_slab(size_bytes: int) -> mmap.mmap:
+
+def new_slab(size_bytes: int) -> mmap.mmap:
     """Its pages are taken as they are written. A forked child doesn't get them, or a data loader's
     idle workers would hold on to an old copy of the model."""
     slab = mmap.mmap(-1, max(size_bytes, 1), mmap.MAP_PRIVATE)

@@ -4,15 +4,14 @@ import asyncio
 import contextlib
 import itertools
 import os
-import sys
 import threading
 import weakref
-from collections.abc import Awaitable, Callable, Coroutine, Iterator, Mapping, Set
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Set
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Any, Generic, NamedTuple, NoReturn, Protocol, Self, TypeVar
+from typing import Any, NoReturn, Self, TypeVar
 
 from weightrelay.client.latest import Latest
 from weightrelay.config import load_cluster
@@ -21,21 +20,33 @@ from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.publisher import lora_targets
-from weightrelay.publisher.casting import casts_to_fp16
+from weightrelay.publisher.arguments import (
+    Form,
+    Model,
+    corrector,
+    plan_tensors,
+    recorded,
+    step_label,
+)
+from weightrelay.publisher.casting import rules_of
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.fp8.scheme import Quantize, scheme_of
+from weightrelay.publisher.job import Job, closed, pass_on
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.lineage import lineage_of
 from weightrelay.publisher.loop import PublisherLoop
 from weightrelay.publisher.metrics import Meter
-from weightrelay.publisher.previous import Files, Options
+from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
-from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors, Timed
-from weightrelay.publisher.version import Version, step_in
+from weightrelay.publisher.snapshot import Copier
+from weightrelay.publisher.stream.calls import Streams, unanimous
+from weightrelay.publisher.stream.intake import Intake
+from weightrelay.publisher.stream.pairs import Replicated, is_stream, unless_dict_items
+from weightrelay.publisher.tensors import Tensors, Timed
+from weightrelay.publisher.version import Version
 from weightrelay.runtime.garbage import without_collections
-from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import Latch, core_count
 from weightrelay.runtime.unexpected import report_loop_error
@@ -44,75 +55,10 @@ from weightrelay.storage.keeping import Keeper
 T = TypeVar("T")
 V = TypeVar("V", bound=Version | None)
 _OPENING = 0  # the number of the ranks' first call
-_LOCK_WAIT_S = 1.0  # for the lock of a future that the caller has
 
 
-class Module(Protocol):
-    def state_dict(self) -> Mapping[str, Any]: ...
-
-
-Model = Module | Mapping[str, Any] | TensorFiles
 _OnEnd = Callable[[asyncio.Task[T]], None]
 _Work = Callable[[Tensors], Awaitable[T]]
-
-
-class _Form(NamedTuple):
-    """What the weights are published as."""
-
-    dtype: object
-    merge_lora: bool
-    is_quantized: bool
-
-
-class _Job(Generic[T]):
-    """Work on the loop, for a thread in which a signal's handler may raise at any moment.
-
-    It can be cancelled whether or not `start` got as far as the loop, and shares no lock with it.
-    """
-
-    def __init__(
-        self, loop: asyncio.AbstractEventLoop, work: Callable[[], Coroutine[Any, Any, T]]
-    ) -> None:
-        self._loop, self._work = loop, work
-        self._task: asyncio.Task[T] | None = None
-        self.ended = Latch()
-
-    def start(self, *on_end: Callable[[asyncio.Task[T]], None]) -> None:
-        def begin() -> None:
-            self._task = self._loop.create_task(self._work())
-            for callback in (*on_end, self._end):
-                self._task.add_done_callback(callback)
-
-        try:
-            self._loop.call_soon_threadsafe(begin)
-        except RuntimeError:  # A signal's handler has called `close`, at any point of this call.
-            raise _closed() from None
-
-    def cancel(self) -> None:
-        """On the loop."""
-        if self._task:
-            self._task.cancel()
-        else:
-            self.ended.set()
-
-    def run(self) -> T:
-        self.start()
-        return self.result()
-
-    def result(self) -> T:
-        try:
-            self.ended.wait()
-        except BaseException:  # a KeyboardInterrupt
-            if not self._loop.is_closed():  # A signal's handler may have called `close`.
-                self._loop.call_soon_threadsafe(self.cancel)
-            raise
-        assert self._task
-        return self._task.result()
-
-    def _end(self, task: asyncio.Task[T]) -> None:
-        if not task.cancelled():
-            task.exception()  # The caller may have left, and asyncio would log it as a bug.
-        self.ended.set()
 
 
 class Publisher:
@@ -133,6 +79,9 @@ class Publisher:
         # no engine runs that code. Turn it on if the code changes no logits beyond rounding, as a
         # value head or a fused kernel doesn't. See journal/own-code.md.
         engines_compute_the_same: bool = False,
+        # With a snapshot, `submit` waits only for a copy, but holds a second copy of the rank's
+        # share. None takes one if the host has memory to spare. See journal/snapshots.md.
+        snapshot: bool | None = None,
     ) -> None:
         """After a rollback it raises Fenced, unless `after_rollback` is the number that the
         rollback printed. Say that only once the trainer has loaded a good checkpoint."""
@@ -144,6 +93,8 @@ class Publisher:
         self._calling = threading.RLock()  # held by whichever thread is giving the loop work
         self._is_closing = self._is_closed = False
         self._exchanged: threading.Event | None = None  # set once the last collectives are over
+        self._intake: Intake | None = None  # of the stream that the caller is being asked for
+        self._may_snapshot = snapshot is not False
         self._pid = os.getpid()  # A forked child has the loop, but not its thread.
         self._loop = PublisherLoop()
         self._loop.set_exception_handler(report_loop_error)
@@ -156,6 +107,7 @@ class Publisher:
         _PUBLISHERS.add(self)
         try:
             threads = threads or self._cluster.settings.threads or _threads(ranks)
+            self._copier = Copier(threads, ranks.local_count, snapshot=snapshot)
             self._job(partial(self._open, ranks, threads, after_rollback)).run()
         except BaseException:
             self.close()
@@ -187,9 +139,8 @@ class Publisher:
         def prepare() -> _Work[None]:
             return partial(self._role.resume, scheme=scheme_of(quantize))
 
-        self._enter(
-            weights, _Form(dtype, merge_lora, bool(quantize)), prepare, lambda _: None
-        ).result()
+        form = Form(dtype, merge_lora, bool(quantize))
+        self._enter(weights, form, prepare, lambda _: None).result()
 
     # `Options` explains why `keyframe`, `new_layout`, `keep_files`, `quantize` (its `scheme`) and
     # `begins_run` are off.
@@ -217,6 +168,10 @@ class Publisher:
         the versions. Several ranks must give the same `step`, and a new one whenever the weights
         have changed. Otherwise rank 0's options count.
 
+        `weights` may be a stream: an iterable of `(name, tensor)`, or of lists or dicts of those.
+        Each may be freed as soon as the next is asked for. If every rank gets every tensor, give
+        `Replicated(stream)`. A stream that raises, repeats a name or lacks one raises BadWeights.
+
         `files` are the model's configuration, tokenizer and so on, as bytes by name or as a Hugging
         Face folder. By default a version keeps the last one's, and with `files={}` it has none.
 
@@ -239,10 +194,10 @@ class Publisher:
         the call no worker serves it. With `begins_run`, that is done whatever the steps say.
         So it is in a process's first call, unless that has arrays and says `begins_run=False`.
         """
-        options = Options(_recorded(labels), keyframe, None, new_layout, keep_files)
+        options = Options(recorded(labels), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run)
-        form = _Form(dtype, merge_lora, bool(quantize))
-        return self._submit(weights, form, step, files, quantize, options, lambda _: None).result()
+        form = Form(dtype, merge_lora, bool(quantize))
+        return self._submit(weights, form, step, files, quantize, options, None).result()
 
     def submit(
         self,
@@ -262,19 +217,20 @@ class Publisher:
     ) -> Future[Version]:
         """`publish`, but it returns as soon as the tensors may be changed again.
 
+        That is once they are copied, or without a snapshot once they are coded.
         The future has the version, or whatever `publish` would have raised, which is logged too.
         Versions are published in order: the next call, and `close`, wait for this one to finish.
 
         With `if_changed`, weights that this publisher has just published make no new version.
         """
-        options = Options(_recorded(labels), keyframe, None, new_layout, keep_files)
+        options = Options(recorded(labels), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run, if_changed=if_changed)
         # It must not agree to be cancelled, since the commit may be on its way.
         outcome, is_done = Future[Version](), threading.Event()
         outcome.set_running_or_notify_cancel()
         outcome.add_done_callback(lambda _: is_done.set())
-        form = _Form(dtype, merge_lora, bool(quantize))
-        on_end = partial(_pass_on, outcome, is_done)
+        form = Form(dtype, merge_lora, bool(quantize))
+        on_end = partial(pass_on, outcome, is_done)
         self._submit(weights, form, step, files, quantize, options, on_end)
         return outcome
 
@@ -297,6 +253,8 @@ class Publisher:
             return
         self._is_closing = True
         with self._calling:
+            if self._intake:  # A signal's handler has interrupted it, so it can't go on meanwhile.
+                self._intake.end(closed())
             try:
                 if not self._is_closed:
                     self._job(self._resources.aclose).run()
@@ -316,17 +274,19 @@ class Publisher:
     def _submit(
         self,
         weights: Model,
-        form: _Form,
+        form: Form,
         step: object,
         files: SmallFiles | None,
         quantize: Quantize,
         options: Options,
-        on_end: _OnEnd[Version],
-    ) -> _Job[Version]:
+        on_end: _OnEnd[Version] | None,
+    ) -> Job[Version]:
+        """Without `on_end`, the caller waits for the job, so a snapshot would gain nothing."""
+
         def prepare() -> _Work[Version]:
             given = replace(
                 options,
-                labels=options.labels | _step_label(step),
+                labels=options.labels | step_label(step),
                 scheme=scheme_of(quantize),
                 is_from_memory=not isinstance(weights, TensorFiles),
                 on_disk=weights if isinstance(weights, TensorFiles) else None,
@@ -336,21 +296,38 @@ class Publisher:
                 if files is not None and options.keep_files:
                     raise BadWeights("give either files or keep_files, and not both")
                 contents = contents_of(files)
-                correct = _corrector(weights, bool(contents))
+                correct = corrector(weights, bool(contents))
                 given = replace(given, files=contents, correct_files=correct)
             return lambda tensors: self._role.publish(tensors, given)
 
         latest = Latest()
-        job = self._enter(weights, form, prepare, partial(_tell_both, latest, on_end))
+        job = self._enter(
+            weights,
+            form,
+            prepare,
+            partial(_tell_both, latest, on_end or (lambda _: None)),
+            snapshots=bool(on_end) and self._may_snapshot and not isinstance(weights, TensorFiles),
+            # FP8 and `if_changed` may read the tensors twice.
+            reads_once=not (quantize or options.if_changed),
+        )
         latest.put_up_for(self._config)
         return job
 
     def _enter(
-        self, weights: Model, form: _Form, prepare: Callable[[], _Work[V]], on_end: _OnEnd[V]
-    ) -> _Job[V]:
+        self,
+        weights: Model,
+        form: Form,
+        prepare: Callable[[], _Work[V]],
+        on_end: _OnEnd[V],
+        *,
+        snapshots: bool = False,
+        reads_once: bool = False,
+    ) -> Job[V]:
         with self._while_open():
             self._check_left_collectives()
-            return self._hand_over(weights, form, prepare, on_end)
+            if is_stream(weights := unless_dict_items(weights)):
+                return self._feed(weights, form.dtype, prepare, on_end, snapshots, reads_once)
+            return self._hand_over(weights, form, prepare, on_end, snapshots)
 
     def _run_alone(self, work: Callable[[], Awaitable[object]]) -> None:
         """It waits for the calls before it, but of later ones only `close` waits for it."""
@@ -362,7 +339,7 @@ class Publisher:
                 await work()
 
         with self._while_open():
-            (job := _Job(self._loop, in_turn)).start()
+            (job := Job(self._loop, in_turn)).start()
         job.result()
 
     @contextlib.contextmanager
@@ -371,12 +348,19 @@ class Publisher:
             raise BadConfig("this publisher was opened before a fork: call it from that process")
         with self._calling:
             if self._is_closing:
-                raise _closed()
+                raise closed()
+            if self._intake:
+                raise BadConfig("the publisher is reading a stream: call it once that has ended")
             yield
 
     def _hand_over(
-        self, weights: Model, form: _Form, prepare: Callable[[], _Work[V]], on_end: _OnEnd[V]
-    ) -> _Job[V]:
+        self,
+        weights: Model,
+        form: Form,
+        prepare: Callable[[], _Work[V]],
+        on_end: _OnEnd[V],
+        snapshots: bool,
+    ) -> Job[V]:
         """Returns once the tensors are no longer read."""
         meeting = next(self._calls)
         exchanging, publishing = meeting + 1, meeting + 2
@@ -384,22 +368,28 @@ class Publisher:
         try:
             work, ranks = prepare(), len(self._group.followers) + 1
             exchange = without_collections(
-                _plan_tensors, weights, *form, ranks, self._allows_own_code
+                plan_tensors, weights, *form, ranks, self._allows_own_code
             )
             if self._group.followers:
                 due = exchanging
                 # No rank may enter a collective that another stays away from.
-                self._job(partial(self._group.call, meeting, self._group.meet)).run()
+                meet = partial(self._group.meet, None, unanimous)
+                self._job(partial(self._group.call, meeting, meet)).run()
                 due = publishing
                 tensors = Timed(self._exchange(exchanging, exchange))
             else:
                 tensors = Timed(exchange())
         except WeightRelayError as error:  # The other ranks are to hear of it too.
-            job: _Job[V] = self._call(due, partial(_fail, error))
+            job: Job[V] = self._call(due, partial(_fail, error))
             job.start(on_end)
             self._check_left_collectives()
             return job
-        job = self._call(publishing, partial(work, tensors), tensors.stuck_s)
+
+        def work_on_them() -> Awaitable[V]:
+            self._streams.forget()
+            return self._copier.on_a_snapshot(work, tensors) if snapshots else work(tensors)
+
+        job = self._call(publishing, work_on_them, tensors.stuck_s)
         try:
             # A call that fails early never reads them.
             job.start(on_end, lambda _: tensors.released.set())
@@ -411,6 +401,42 @@ class Publisher:
                 pass
             else:  # Its threads are still reading, and the caller may free the tensors next.
                 job.ended.wait()
+            raise
+        return job
+
+    def _feed(
+        self,
+        weights: Any,
+        dtype: object,
+        prepare: Callable[[], _Work[V]],
+        on_end: _OnEnd[V],
+        snapshots: bool,
+        reads_once: bool,
+    ) -> Job[V]:
+        """Read a stream on the caller's thread, which has its device and its process groups."""
+        due = meeting = next(self._calls)
+        is_replicated = isinstance(weights, Replicated)
+        try:
+            work, _ = prepare(), rules_of(dtype)
+            due = meeting + 2
+            how = {"is_replicated": is_replicated, "may_expect": reads_once, "snapshots": snapshots}
+            intake = self._job(partial(self._streams.begin, meeting, dtype, **how)).run()
+        except WeightRelayError as error:  # The other ranks are to hear of it too.
+            job: Job[V] = self._call(due, partial(_fail, error))
+            job.start(on_end)
+            return job
+        job = self._measured(partial(self._streams.finish, meeting, intake, dtype, work))
+        try:
+            self._intake = intake
+            job.start(on_end, lambda _: intake.drop())
+            intake.feed(weights.stream if is_replicated else weights)
+            self._intake = None
+        except BaseException:  # a KeyboardInterrupt
+            self._intake = None
+            try:  # noqa: SIM105 - Nothing may be called first, or a second signal could raise there.
+                self._loop.call_soon_threadsafe(job.cancel)
+            except RuntimeError:  # A signal's handler has called `close`.
+                pass
             raise
         return job
 
@@ -479,6 +505,8 @@ class Publisher:
         role = Leader if ranks.rank == LEADER else Follower
         self._role: Leader | Follower = role(cluster, client, threads, self._group)
         self._resources.push_async_callback(self._role.close)
+        self._resources.callback(self._copier.close)
+        self._streams = Streams(self._group, ranks, self._role.share, self._copier)
         await self._group.call(_OPENING, partial(self._role.open, after_rollback))
 
     def _call(
@@ -486,19 +514,22 @@ class Publisher:
         number: int,
         work: Callable[[], Awaitable[V]],
         stuck_s: Callable[[], float] = lambda: 0.0,
-    ) -> _Job[V]:
+    ) -> Job[V]:
+        return self._measured(partial(self._group.call, number, work, stuck_s))
+
+    def _measured(self, work: Callable[[], Awaitable[V]]) -> Job[V]:
         async def call() -> V:
             await self._keys.renew_now()  # So no key that was replaced before the call signs it.
-            return await self._group.call(number, work, stuck_s)
+            return await work()
 
         return self._job(partial(self._meter.measured, call))
 
-    def _job(self, work: Callable[[], Awaitable[T]]) -> _Job[T]:
+    def _job(self, work: Callable[[], Awaitable[T]]) -> Job[T]:
         async def alone() -> T:
             async with self._one_at_a_time:
                 return await work()
 
-        return _Job(self._loop, alone)
+        return Job(self._loop, alone)
 
 
 async def _close_keeper(keeper: Keeper, keeping: asyncio.Lock) -> None:
@@ -540,71 +571,8 @@ _PUBLISHERS = weakref.WeakSet[Publisher]()
 threading._register_atexit(_close_all)  # type: ignore[attr-defined]
 
 
-def _recorded(labels: Mapping[str, str] | None) -> dict[str, str]:
-    return {str(key): str(value) for key, value in (labels or {}).items()}
-
-
-def _step_label(step: Any) -> dict[str, str]:
-    """Trainers also count in tensors and floats. A step that couldn't be read back would hide a
-    resume."""
-    if step is None:
-        return {}
-    with contextlib.suppress(TypeError, ValueError, OverflowError, RuntimeError):
-        label = {"step": str(int(step))}
-        if step_in(label) is not None and float(step).is_integer():
-            return label
-    raise BadWeights(f"the step {step!r} is no whole number of up to 18 digits: give one")
-
-
 def _threads(ranks: Ranks) -> int:
     return max(min(core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
-
-
-def _plan_tensors(
-    weights: Any,
-    dtype: object,
-    merge_lora: bool = False,
-    is_quantized: bool = False,
-    ranks: int = 1,
-    allows_own_code: bool = False,
-) -> Callable[[], Tensors]:
-    """It checks what this rank can check alone. Only what it returns may enter collectives."""
-    if isinstance(weights, TensorFiles):
-        if dtype is not None:
-            raise BadWeights("files are published as they are: leave out dtype")
-        tensors: Tensors = OnDisk(weights)
-        return lambda: tensors
-    if "torch" in sys.modules:  # Otherwise these are not its tensors.
-        from weightrelay.publisher.torch.state import plan_state
-
-        if own_state := plan_state(
-            weights, casts_to_fp16(dtype), merge_lora, ranks, allows_own_code
-        ):
-
-            def exchange() -> Tensors:
-                state = own_state()
-                # 16 bits would round most of a small update out of the sums.
-                needs_fp32 = state.has_narrow_sums and dtype is None and not is_quantized
-                wanted = "float32" if needs_fp32 else dtype
-                own = Arrays(state.tensors, wanted, state.uncast, state.statistics)
-                own.lacking, own.elsewhere = state.lacking, state.elsewhere
-                return own
-
-            return exchange
-    tensors = Arrays(weights, dtype)
-    return lambda: tensors
-
-
-def _corrector(weights: Any, are_given: bool) -> Callable[[Files], Files] | None:
-    if "transformers.modeling_utils" not in sys.modules:  # Otherwise this is none of its models.
-        return None
-    from weightrelay.publisher.torch.state import files_corrector
-
-    return files_corrector(weights, are_given)
-
-
-def _closed() -> BadConfig:
-    return BadConfig("this publisher is closed: open another")
 
 
 async def _fail(error: WeightRelayError) -> NoReturn:
@@ -614,22 +582,3 @@ async def _fail(error: WeightRelayError) -> NoReturn:
 def _tell_both(latest: Latest, on_end: _OnEnd[Version], task: asyncio.Task[Version]) -> None:
     latest.end(None if task.cancelled() or task.exception() else task.result().number)
     on_end(task)
-
-
-def _pass_on(
-    outcome: Future[Version], is_done: threading.Event, task: asyncio.Task[Version]
-) -> None:
-    """On a thread that can be left behind, as an interrupted caller may hold the future's lock."""
-    try:
-        settle: Callable[[], None] = partial(outcome.set_result, task.result())
-    except BaseException as error:
-        logger.error("a publish failed: %s", str(error) or "it was interrupted")
-        settle = partial(outcome.set_exception, error)
-    settling = threading.Thread(target=settle, name="weightrelay-outcome", daemon=True)
-    try:
-        settling.start()
-    except RuntimeError:  # No thread is to be had.
-        settle()
-    else:
-        if is_done.wait(_LOCK_WAIT_S):
-            settling.join()  # The future's callbacks end before the next version, and the exit.

@@ -74,6 +74,7 @@ class Coordinator:
                 "with several ranks, publish needs step=: nothing else shows that a rank has"
                 " skipped a call, and would add another step's weights"
             )
+        replicas.check_samples([offer.sampled for offer in offers])
         check_lacks_nothing([offer.lacking for offer in offers])
         given = [
             self._given[rank] if offer.holdings is None else offer.holdings

@@ -89,6 +89,10 @@ class WithFiles(Tensors):
         held = [Holding(name, "U8", (len(data),)) for name, data in self._files.items()]
         super().__init__([*weights.holdings, *held], weights.is_in_place)
 
+    @property
+    def weights(self) -> Tensors:
+        return self._weights
+
     def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
         count = bisect_left(names, True, key=self._files.__contains__)  # Files come last.
         buffers, starts_bytes = self._weights.locate(names[:count])

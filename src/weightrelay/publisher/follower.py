@@ -38,8 +38,8 @@ class Follower:
         self._client = client
         self._group = group
         self._stores = Stores(cluster, client)
-        self._share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
-        self.runs = self._share.runs
+        self.share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
+        self.runs = self.share.runs
         self._uploaded: Attempt | None = None  # Until then, rank 0 can't commit.
         self._is_repeating = False  # a version of this call that is committed, after a resume
         self._accepted: list[Holding] | None = None  # by rank 0, as far as this rank knows
@@ -50,7 +50,7 @@ class Follower:
 
     async def close(self) -> None:
         await self._stores.close()
-        self._share.close()
+        self.share.close()
 
     async def publish(self, tensors: Tensors, options: Options) -> Version:
         self._uploaded, self._is_repeating = None, False
@@ -71,30 +71,32 @@ class Follower:
         await self._group.take_part(self._obey(RESUMING, checkpoint, scheme))
 
     async def _obey(self, moment: str | None, given: Tensors, scheme: Scheme) -> NoReturn:
-        tensors, maxima = await self._share.quantized(given, scheme)
+        tensors, maxima = await self.share.quantized(given, scheme)
         if tensors.holdings != self._accepted:
             self._accepted = None
         holdings = tensors.holdings if self._accepted is None else None
         elsewhere = () if holdings is None else given.elsewhere
         tag = self._client.cluster.members_tag
         reply: Offer | Hashes | Ready | Uploaded
-        reply = Offer(moment, holdings, tag, scheme, maxima, given.lacking, elsewhere)
+        reply = Offer(
+            moment, holdings, tag, scheme, maxima, given.lacking, elsewhere, given.sampled
+        )
         while True:
             await self._group.send(LEADER, messages.encode(reply))
             order = messages.decode(await self._group.receive(LEADER), Order).what
             uploaded, self._uploaded = self._uploaded, None
             self._accepted = tensors.holdings
             if isinstance(order, Settle):
-                reply = await self._share.settle(order, tensors)
+                reply = await self.share.settle(order, tensors)
             elif isinstance(order, Compare):
-                reply = await self._share.hash_replicas(order, tensors)
+                reply = await self.share.hash_replicas(order, tensors)
             elif isinstance(order, Recall):
                 self._is_repeating |= bool(order.head and order.head.attempt == uploaded)
                 if order.assignment:
-                    await in_thread(None, self._share.take_on, order.assignment)
+                    await in_thread(None, self.share.take_on, order.assignment)
                 if order.is_resuming:
-                    await self._share.load(tensors)
-                reply = await self._share.recall(order)
+                    await self.share.load(tensors)
+                reply = await self.share.recall(order)
             else:
-                reply = await self._share.upload(order.attempt, tensors)
+                reply = await self.share.upload(order.attempt, tensors)
                 self._uploaded = order.attempt

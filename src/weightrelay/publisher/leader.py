@@ -54,9 +54,9 @@ class Leader:
         self._group, self._sign = group, client.keys.sign
         self._client = client
         self._session = Session(cluster, client)
-        self._share = Share(self._session.stores, group, self._sign, threads, timeout_s)
-        self.runs = self._share.runs
-        self._ranks = Coordinator(group, self._share)
+        self.share = Share(self._session.stores, group, self._sign, threads, timeout_s)
+        self.runs = self.share.runs
+        self._ranks = Coordinator(group, self.share)
         self._previous = Previous(self._session.stores.supply, timeout_s)
         self._resuming = Resuming(self._session.stores.supply, self._session.step_of)
         self._last: tuple[str | None, Entry] | None = None  # this one's last commit, and its step
@@ -76,7 +76,7 @@ class Leader:
 
     async def close(self) -> None:
         await self._session.close()
-        self._share.close()
+        self.share.close()
 
     async def resume(self, checkpoint: Tensors, scheme: Scheme = ()) -> None:
         async with self._session.naming_successor():
@@ -159,9 +159,10 @@ class Leader:
         self, moment: str | None, given: Tensors, scheme: Scheme
     ) -> tuple[Tensors, set[int]]:
         """Returns what this rank is to publish, and the ranks' tags."""
-        tensors, maxima = await self._share.quantized(given, scheme)
+        tensors, maxima = await self.share.quantized(given, scheme)
         tag = self._client.cluster.members_tag
-        offer = Offer(moment, tensors.holdings, tag, scheme, maxima, given.lacking, given.elsewhere)
+        about = given.lacking, given.elsewhere, given.sampled
+        offer = Offer(moment, tensors.holdings, tag, scheme, maxima, *about)
         return tensors, await self._ranks.collect_offers(offer, tensors)
 
     async def _commit(self, state: LogState, tensors: WithFiles, options: Options) -> Version:
@@ -206,7 +207,7 @@ class Leader:
             options.lineage.hash = manifest.hash
         if begins_run or version.number <= self._resuming.safe_from:
             return version  # The weights may well be the head's, or far from them.
-        if base and (advice := _surprise(base, manifest, changed, self._share.has_head_layout)):
+        if base and (advice := _surprise(base, manifest, changed, self.share.has_head_layout)):
             logger.warning(
                 "version %d %s", version.number, advice, extra={"version": version.number}
             )
@@ -248,7 +249,7 @@ class Leader:
         """Returns the manifest, and about what share of the weights changed."""
         plan, stores = self._ranks.plan(base), self._session.stores
         # Workers pre-apply a pending version only on a base that has the same layout.
-        pending_base = base.attempt if base and self._share.has_head_layout else None
+        pending_base = base.attempt if base and self.share.has_head_layout else None
         ranges = len(plan_delta_pieces(plan.layout)) if base else 0
         outline = make_outline(attempt, plan.layout, self._sign) if attempt.version == 1 else b""
         stores.announce(PendingVersion(attempt, pending_base, ranges, outline))

@@ -30,6 +30,8 @@ from weightrelay.publisher.ranks.messages import Compare, Hashes, Ready, Recall,
 from weightrelay.publisher.ranks.ownership import Assignment, Task, runs_alike
 from weightrelay.publisher.recovery import Recovery
 from weightrelay.publisher.resuming import fingerprint
+from weightrelay.publisher.stream.intake import Intake
+from weightrelay.publisher.stream.upload import StreamUpload
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
@@ -147,6 +149,7 @@ class Share:
             await borrower.await_loans(job.rows)
             await in_thread(self._pool, copy, job.rows)
             borrower.forget(job.rows)
+            checkpoint.weights.forget(base.extents[job.rows])
             stage.done_bytes += job.size_bytes
 
         await gather_or_cancel(
@@ -179,6 +182,13 @@ class Share:
         `sealed` gets the same result as soon as it is known."""
         self._holds, delta = None, self._head is not None
         self.runs.add(attempt.fence)
+        stream = None
+        if isinstance(tensors.weights, Intake) and not tensors.released.is_set():
+            tasks = self._assignment.tasks
+            stream = StreamUpload(tensors, self._base, tasks, self._group, self._pool)
+            if not delta:  # Its unfinished pieces would take too much memory.
+                await stream.load(self._threads)
+                stream = None
         # What has to be copied is coded while it is still in the cache.
         jobs = self._plan_jobs(_MAX_JOB_BYTES if tensors.is_in_place else MAX_SPAN_BYTES)
         sizes_bytes = defaultdict[int, list[int]](list)
@@ -196,36 +206,48 @@ class Share:
             return f"piece-{attempt}-{task.index}"  # A call may make several attempts.
 
         async def code() -> None:
-            uploaded.changed_bytes = await self._code(jobs, tensors, outbox)
+            coding = stream.code(self._threads) if stream else self._code(jobs, tensors, outbox)
+            uploaded.changed_bytes = await coding
             await packer.has_sealed(sum(len(task.packs) for task in own))
             if sealed and not sealed.done():
                 sealed.set_result(uploaded)
 
+        async def send(task: Task, codings: list[Codings]) -> None:
+            message = messages.encode(codings)
+            codings.clear()
+            await self._group.send(task.packer, message, topic_of(task))
+
+        async def receive(task: Task, helper: int) -> list[Codings]:
+            return messages.decode(await self._group.receive(helper, topic_of(task)), list[Codings])
+
+        async def put(task: Task, codings: list[Codings]) -> None:
+            try:
+                await packer.put_all({n: range(*it) for n, it in task.packs.items()}, codings)
+            except Missing as error:  # It would be taken to mean that the head is lost.
+                raise Unavailable(str(error)) from None
+
         async def hand_over(task: Task) -> None:
             async with outbox.take(task.index) as codings:
-                message = messages.encode(codings)
-                codings.clear()
-                await self._group.send(task.packer, message, topic_of(task))
+                await send(task, codings)
 
         async def pack(task: Task) -> None:
             await packer.admit(len(task.packs), max(_UNSEALED_RANGES, 2 * most_ranges))
             async with outbox.take(task.index) as codings:
                 for helper in task.helpers:
-                    receiving = self._group.receive(helper, topic_of(task))
-                    codings += messages.decode(await receiving, list[Codings])
-                try:
-                    await packer.put_all({n: range(*it) for n, it in task.packs.items()}, codings)
-                except Missing as error:  # It would be taken to mean that the head is lost.
-                    raise Unavailable(str(error)) from None
+                    codings += await receive(task, helper)
+                await put(task, codings)
 
         # Every rank works in the same order, so the first unfinished task is never stuck.
         # What it codes for others doesn't queue behind its own pieces, which wait for the stores.
         most_ranges = max((len(task.packs) for task in own), default=1)
-        await gather_or_cancel(
-            code(),
-            map_bounded(others, hand_over, width=_MESSAGES_AT_ONCE),
-            map_bounded(own, pack, width=max(packer.width // most_ranges, 2)),
-        )
+        if stream:
+            await gather_or_cancel(code(), stream.deliver(send, receive, put))
+        else:
+            await gather_or_cancel(
+                code(),
+                map_bounded(others, hand_over, width=_MESSAGES_AT_ONCE),
+                map_bounded(own, pack, width=max(packer.width // most_ranges, 2)),
+            )
         self._holds = self._edges.holds = attempt
         self._held_layout = self._layout
         return uploaded
@@ -274,6 +296,7 @@ class Share:
                     made = await in_thread(self._pool, lambda: base.repeat(job.rows, delta=delta))
                 else:
                     made = await self._advance(borrower, job.rows)
+                    tensors.weights.forget(base.extents[job.rows])
                 codings = Codings.of(0, made.body, made.sizes, made.hashes.tobytes())
                 outbox.put(job.task, job.size_bytes, list(codings.split(job.runs)))
             changed_bytes += int(made.changed_bytes @ is_weight[job.rows])

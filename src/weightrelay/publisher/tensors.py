@@ -24,7 +24,7 @@ from weightrelay.publisher.casting import carrier_of, convert, dtype_of, rules_o
 from weightrelay.publisher.description import Kind, describe
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.lora_targets import adds_only_others_layers
-from weightrelay.publisher.ranks.ownership import Holding
+from weightrelay.publisher.ranks.ownership import Holding, Sampled
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import Latch
 from weightrelay.weights.adapter import CONFIG_TENSOR
@@ -65,12 +65,18 @@ class Tensors(ABC):
 
     lacking = frozenset[str]()  # what its model's configuration calls for besides
     elsewhere: tuple[str, ...] = ()  # sharded tensors of which it has no part
+    sampled: Sampled | None = None  # of a stream that every rank is said to have
 
     def __init__(self, holdings: list[Holding], is_in_place: bool) -> None:
         self.holdings = holdings
         self.is_in_place = is_in_place  # so `places` copies nothing
         self.released = Latch()
         self._staging = _Staging()
+
+    @property
+    def weights(self) -> "Tensors":
+        """These without the model's files."""
+        return self
 
     def places(self, extents: Extents) -> Places:
         """Where their bytes are. Those that had to be copied last until this thread's next call."""
@@ -111,6 +117,9 @@ class Tensors(ABC):
     def widen_adapter_config(self, whole: bytes) -> None:
         """Takes the one that has the other ranks' layers too."""
         raise NotImplementedError
+
+    def forget(self, chunks: Extents) -> None:  # noqa: B027
+        """These chunks are in the base, and will not be read again."""
 
     def release(self) -> None:
         """They will not be read again."""
@@ -193,7 +202,7 @@ class InMemory(msgspec.Struct, frozen=True, gc=False):
         return _MEMORY[self.address - 1 : self.address - 1 + self.size_bytes]
 
 
-_Source = npt.NDArray[Any] | InMemory | Lazy
+Source = npt.NDArray[Any] | InMemory | Lazy
 
 
 class Arrays(Tensors):
@@ -210,8 +219,8 @@ class Arrays(Tensors):
         statistics: Collection[str] = (),
     ) -> None:
         if not isinstance(tensors, Mapping):
-            raise BadWeights("publish takes tensors by name: pass a module or a state dict")
-        self._sources: list[_Source] = []
+            raise BadWeights("publish takes tensors by name: pass a module, a dict or a stream")
+        self._sources: list[Source] = []
         self._in_place: list[Any] = []  # the same, or None for those that must be copied
         kinds: dict[Kind, int] = {}  # Most tensors share theirs with many others.
         numbers = [kinds.setdefault(self._add(*it), len(kinds)) for it in tensors.items()]
@@ -261,24 +270,13 @@ class Arrays(Tensors):
         super().release()
 
     def _add(self, name: str, value: object) -> Kind:
-        rows = None
-        if isinstance(value, Rows):
-            value, rows = value.array, (operator.index(value.start), operator.index(value.total))
-        if isinstance(value, InMemory):
-            array_name, is_in_order = value.array_name, True
-        elif isinstance(value, _NUMPY_TYPES):
-            value = np.asarray(value)
-            if value.dtype.byteorder == ">":
-                value = value.byteswap().view(value.dtype.newbyteorder())
-            array_name, is_in_order = _name_of(value.dtype), value.flags.c_contiguous
-        elif isinstance(value, Lazy):
-            array_name, is_in_order = value.array_name, False
-        else:
-            kind = type(value).__name__
-            raise BadWeights(f"{name!r} is a {kind}: pass a numpy array or a torch tensor")
-        self._sources.append(value)
-        self._in_place.append(value if is_in_order else None)
-        return array_name, value.shape, rows
+        source, kind = source_of(name, value)
+        is_in_order = isinstance(source, InMemory) or (
+            isinstance(source, np.ndarray) and source.flags.c_contiguous
+        )
+        self._sources.append(source)
+        self._in_place.append(source if is_in_order else None)
+        return kind
 
     def _small_cast(self, extent: tuple[str, int, int]) -> tuple[str, str] | None:
         """Its array's dtype and the published one, if it is all of a small tensor in memory."""
@@ -301,15 +299,37 @@ class Arrays(Tensors):
         source, dtype = self._sources[number], DTYPES[self.holdings[number].dtype]
         into = np.frombuffer(out, carrier_of(dtype))
         start = (offset_bytes - self._about.starts_bytes.item(number)) // into.itemsize
-        if isinstance(source, InMemory):
-            source = np.frombuffer(source.bits(), carrier_of(dtype_of(name, source.array_name)))
-        if isinstance(source, np.ndarray) and source.flags.c_contiguous:
-            convert(source.reshape(-1)[start : start + len(into)], into)
-            return
-        for box in _boxes(source.shape, start, start + len(into)):
-            part = source.fetch(box, dtype) if isinstance(source, Lazy) else source[box]
-            convert(part, into[: part.size].reshape(part.shape))
-            into = into[part.size :]
+        read_elements(name, source, dtype, start, into)
+
+
+def source_of(name: str, value: object) -> tuple[Source, Kind]:
+    rows = None
+    if isinstance(value, Rows):
+        value, rows = value.array, (operator.index(value.start), operator.index(value.total))
+    if isinstance(value, InMemory | Lazy):
+        return value, (value.array_name, value.shape, rows)
+    if not isinstance(value, _NUMPY_TYPES):
+        kind = type(value).__name__
+        raise BadWeights(f"{name!r} is a {kind}: pass a numpy array or a torch tensor")
+    array = np.asarray(value)
+    if array.dtype.byteorder == ">":
+        array = array.byteswap().view(array.dtype.newbyteorder())
+    return array, (_name_of(array.dtype), array.shape, rows)
+
+
+def read_elements(
+    name: str, source: Source, dtype: DType, start: int, into: npt.NDArray[Any]
+) -> None:
+    """Fill `into` with the source's elements from `start` on, cast to that dtype."""
+    if isinstance(source, InMemory):
+        source = np.frombuffer(source.bits(), carrier_of(dtype_of(name, source.array_name)))
+    if isinstance(source, np.ndarray) and source.flags.c_contiguous:
+        convert(source.reshape(-1)[start : start + len(into)], into)
+        return
+    for box in _boxes(source.shape, start, start + len(into)):
+        part = source.fetch(box, dtype) if isinstance(source, Lazy) else source[box]
+        convert(part, into[: part.size].reshape(part.shape))
+        into = into[part.size :]
 
 
 def check_lacks_nothing(by_rank: Sequence[frozenset[str]]) -> None:

@@ -53,6 +53,12 @@ def memory_limits() -> Iterator[MemoryLimit]:
             yield MemoryLimit(int((folder / limit).read_text()), _used_bytes(folder, kinds))
 
 
+def spare_memory_bytes() -> int:
+    """Return how much more memory this process could take, by its host and by its limits."""
+    rooms_bytes = (it.limit_bytes - it.used_bytes for it in memory_limits())
+    return min([available_memory_bytes(), *rooms_bytes])
+
+
 def cpu_quotas() -> Iterator[int]:
     """Likewise, in cores, rounded up. A quota leaves every core in a process's affinity."""
     for folder, names in product(_cgroups("cpu"), _QUOTA_NAMES):

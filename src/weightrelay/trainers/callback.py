@@ -40,7 +40,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
     """Publishes the weights that training starts from, those of every step, and the last ones.
 
     Training begins once the first version is published, and no worker serves a run that this one
-    abandons. After that it waits while the weights are coded, and not while they are stored and
+    abandons. After that it waits while the weights are copied, and not while they are stored and
     committed. A failure is raised from `train` a step later, unless `max_failures` allows it.
     """
 
@@ -68,6 +68,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         threads: int | None = None,
         after_rollback: int | None = None,
         engines_compute_the_same: bool = False,  # publisher/blocking.py explains it.
+        snapshot: bool | None = None,  # publisher/blocking.py explains it too.
         check_every: int | None = 10,
         check_tolerance: float = 1.0,
     ) -> None:
@@ -91,6 +92,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
             threads=threads,
             after_rollback=after_rollback,
             engines_compute_the_same=engines_compute_the_same,
+            snapshot=snapshot,
         )
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
         self._dtype, self._given_files, self._merge_lora = dtype, files, merge_lora

@@ -13,10 +13,17 @@ import msgspec
 from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.manifest import Entry, PieceInfo
 from weightrelay.publisher.fp8.scheme import Scheme
-from weightrelay.publisher.ranks.ownership import Assignment, Holding
+from weightrelay.publisher.ranks.ownership import Assignment, Holding, Sampled
 from weightrelay.publisher.version import Version
 
 RESUMING = "nothing (it called resume)"  # in place of a step
+
+
+class Ended(msgspec.Struct, frozen=True, array_like=True):
+    """A rank has coded all of a stream that it expected."""
+
+    is_as_expected: bool
+    sampled: Sampled | None
 
 
 class Offer(msgspec.Struct, frozen=True, array_like=True):
@@ -29,6 +36,7 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     border_maxima: bytes = b""  # of its part of the blocks that lie across ranks
     lacking: frozenset[str] = frozenset()  # parameters that its model leaves to other ranks
     elsewhere: tuple[str, ...] = ()  # tensors that others must offer. It is sent with the holdings.
+    sampled: Sampled | None = None
 
 
 class Settle(msgspec.Struct, frozen=True, array_like=True, tag=True):

@@ -13,6 +13,7 @@ If bundles were coded in the order of the layers, each host of a pipeline would 
 in one burst, and the last would only begin to decode as the link finished. So they are interleaved.
 """
 
+import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
@@ -50,6 +51,18 @@ class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def span(self) -> tuple[int, int]:
         """The start and stop of its rows. A scalar has one."""
         return self.rows or (0, self.shape[0] if self.shape else 1)
+
+    @property
+    def size_bytes(self) -> int:
+        start, stop = self.span
+        return (stop - start) * math.prod(self.shape[1:]) * DTYPES[self.dtype].bits // 8
+
+
+class Sampled(msgspec.Struct, frozen=True, array_like=True):
+    """What a rank saw of a stream that every rank is said to have."""
+
+    count: int  # of tensors
+    digest: int  # of their names, shapes and ends
 
 
 class Edge(msgspec.Struct, frozen=True, array_like=True):

@@ -14,7 +14,7 @@ import numpy as np
 from weightrelay.codec.tables import ByteRows
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.extents import Extents
-from weightrelay.publisher.ranks.ownership import Holding
+from weightrelay.publisher.ranks.ownership import Holding, Sampled
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Layout, Tensor
@@ -76,6 +76,23 @@ def check_alike(
                     f"ranks {first} and {rank} have different bits in {name!r}: if these are"
                     " shards, pass DTensors or weightrelay.Rows, and otherwise give it on one rank"
                 )
+
+
+def check_samples(by_rank: Sequence[Sampled | None]) -> None:
+    """Raise BadWeights unless the ranks' replicated streams look alike, or none has one."""
+    first = by_rank[0]
+    for rank, other in enumerate(by_rank):
+        if other == first:
+            continue
+        if first is None or other is None:
+            raise BadWeights(f"only one of ranks 0 and {rank} gave Replicated: give it on all")
+        how = "tensors of other names, shapes or values"
+        if other.count != first.count:
+            how = f"{other.count} tensors where rank 0's has {first.count}"
+        raise BadWeights(
+            f"nothing was published: the Replicated stream of rank {rank} has {how}. Give every"
+            " rank the same whole tensors, or each its own without Replicated"
+        )
 
 
 def _part(holding: Holding) -> _Part:

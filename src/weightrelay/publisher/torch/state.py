@@ -83,6 +83,23 @@ def plan_state(
     return None
 
 
+@outside_autograd()
+def readable_pairs(pairs: list[tuple[str, Any]]) -> list[tuple[str, Any]]:
+    """Prepare one item of a stream, as a state dict is prepared. Ties are not looked for, since a
+    stream may reuse one buffer for many tensors. For a DTensor this may be a collective."""
+    own = [
+        (_plain(name), _own(name, it)) for name, it in pairs if not name.endswith("_extra_state")
+    ]
+    for name, value in pairs:
+        _check_none_is_missing({name: value})
+    for name, value in own:
+        for tensor in _torch_tensors({name: value}):
+            check_has_values(name, tensor)
+            check_has_memory(name, tensor)
+    wait_for_devices(_torch_tensors(dict(own)))
+    return [(name, _readable(name, it)) for name, it in own if it is not None]
+
+
 def files_corrector(weights: Any, are_given: bool) -> Callable[[Files], Files] | None:
     """None unless these weights are a model that has a configuration."""
     model = find_policy(weights).model if isinstance(weights, torch.nn.Module) else None

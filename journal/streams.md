@@ -1,0 +1,54 @@
+# Coding tensors as they arrive
+
+## The problem
+
+Trainers built on Megatron hand over one gathered tensor at a time, and free it for the next. `publish` refused such an iterator. The verl backend copied the whole model first, so nothing overlapped, and each rank held two shares.
+
+A publish needs the whole layout before it codes anything. The layout numbers the chunks, cuts the pieces, and decides which rank codes and packs each. A stream reveals it only at its end.
+
+## The options
+
+Only the chosen one was built. The first is also its fallback, so it has figures.
+
+| Option | Verdict |
+|---|---|
+| Copy the stream, then publish a state dict | It holds two shares, and nothing overlaps. |
+| Code each tensor against a base that is kept by name, and run the protocol after the stream | The upload can't overlap, and at 141 GB the upload is the longer part. |
+| Have the caller declare the layout | Exporters don't know it either, short of a dry run of their collectives. |
+| Expect the last stream's tensors | **Chosen.** The ranks offer what they had last time, and the protocol runs unchanged beside the stream. |
+
+If the expectation was wrong, the attempt is abandoned once every stream has ended. Each rank copies what it had coded back out of its base, and the call goes on as a state dict's would.
+So a lacking tensor is refused by the same check as ever, and an added or moved one is published.
+
+## Ranks that wait for each other
+
+A stream's items may come from collectives. So rank A must never wait, between two items, for something that needs rank B's stream to go on. That ruled out three simpler designs:
+
+- **The outbox's bound.** It counts the codings of unfinished pieces, and relies on all ranks coding in one order. A stream's order is the trainer's, so only whole pieces count against its bound.
+- **Reading helpers' messages in turn.** An unread message holds up its sender, so a packer reads all of them as they come.
+- **Finding out whether every rank gets every tensor,** by comparing the first names. A rank that gets nothing from the first collective goes on to the second, and waits there for the rank that is waiting for its name.
+  So the caller says it, with `Replicated`.
+
+For the same reason the ranks agree on whether to expect their streams before any begins, and a stream is read to its end after a failure.
+
+Under `Replicated`, giving each tensor to one rank would make the ranks copy in turn, since they get each tensor together. So each large tensor is cut among the ranks, between chunks, starting at a rank that its name chooses.
+Hashing every replica, as a state dict's ranks do, would have every rank read the whole model. They compare the ends of each tensor instead.
+
+## Copying before coding
+
+Coding a tensor where it lies would save a copy, but the stream would stand still meanwhile, and a tensor on a device has to be copied anyway. So every part goes through a few blocks of 8 MB.
+
+## Figures
+
+`python -m benchmarks.streams --hidden 4096 --layers 2 --ranks 3` publishes 0.86 GB from three ranks of one thread each. These are medians of three deltas, **on a very busy machine**.
+
+| Way | Seconds to the commit | Processor seconds of a rank |
+|---|---|---|
+| A state dict | 0.92 | 0.41 |
+| A stream to all ranks, with a barrier before each tensor | 1.03 | 0.50 |
+| A stream to each rank | 0.89 | 0.47 |
+
+## What is left
+
+- A restarted publisher that doesn't call `resume` holds two shares in its first call, since it fetches the head before it codes. It could fetch the head in parts, but a head that turned out to be lost would then fail the call.
+- FP8 needs a first pass for its scales, and a chunk that lies across ranks needs their loans. Both keep the stream whole.

@@ -1,0 +1,32 @@
+"""A stream that was kept until it ended. Each tensor is freed as soon as it is in the base."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from weightrelay.publisher.extents import Extents
+from weightrelay.publisher.tensors import Arrays
+
+_NOTHING = np.empty(0, np.uint8)
+
+
+class Kept(Arrays):
+    def __init__(self, tensors: Mapping[str, object], dtype: object) -> None:
+        super().__init__(tensors, dtype)
+        self._sizes_bytes = [it.size_bytes for it in self.holdings]
+        self._left_bytes = list(self._sizes_bytes)
+
+    @property
+    def left_bytes(self) -> int:
+        """How much of it this rank has not coded, since other ranks have."""
+        return sum(self._left_bytes)
+
+    def forget(self, chunks: Extents) -> None:
+        for name, offset_bytes, size_bytes in chunks:
+            if (number := self._about.numbers.get(name)) is None:  # It is a file.
+                continue
+            start = offset_bytes - self._about.starts_bytes.item(number)
+            held_bytes = min(start + size_bytes, self._sizes_bytes[number]) - max(start, 0)
+            self._left_bytes[number] -= max(held_bytes, 0)
+            if not self._left_bytes[number]:
+                self._sources[number] = self._in_place[number] = _NOTHING

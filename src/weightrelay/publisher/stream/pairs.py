@@ -1,0 +1,146 @@
+"""Turns the items of a stream into this rank's parts of tensors."""
+
+import math
+import sys
+import zlib
+from collections import OrderedDict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+from blake3 import blake3
+
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.casting import FP4_PAIRS, carrier_of, dtype_of
+from weightrelay.publisher.description import Kind
+from weightrelay.publisher.ranks.ownership import Sampled
+from weightrelay.publisher.ranks.place import Ranks
+from weightrelay.publisher.tensors import Source, read_elements, source_of
+from weightrelay.weights.layout import CHUNK_BYTES
+
+Pair = tuple[str, Any]
+Stream = Iterable[Pair | Iterable[Pair] | Mapping[str, Any]]
+
+_DICT_ITEMS: tuple[type, ...] = type({}.items()), type(OrderedDict[str, Any]().items())
+_LEAST_PART_BYTES = 4 * CHUNK_BYTES
+_SAMPLED_ELEMENTS = 64  # at each end of a tensor
+
+
+@dataclass(frozen=True, slots=True)
+class Replicated:
+    """Marks a stream that brings every tensor to every rank. Each rank then reads only its share,
+    and the ranks compare only the first and last elements of each tensor."""
+
+    stream: Stream
+
+
+class Part(NamedTuple):
+    """Some rows of a tensor, or all of it. It is valid until the stream's next item."""
+
+    name: str
+    source: Source
+    kind: Kind
+    first: int = 0  # the part's first element in the source
+
+    @property
+    def size(self) -> int:
+        """In elements."""
+        return math.prod(self.kind[1])
+
+
+def is_stream(weights: Any) -> bool:
+    """Tell a stream from the other things that can be iterated, such as a module or a tensor."""
+    is_other = isinstance(weights, Mapping | str | bytes) or any(
+        hasattr(weights, it) for it in ("state_dict", "dtype")
+    )
+    return isinstance(weights, Replicated) or (isinstance(weights, Iterable) and not is_other)
+
+
+def unless_dict_items(weights: Any) -> Any:
+    """Return the dict whose items these are. Its tensors are all alive, and its ties are known."""
+    return dict(weights) if type(weights) in _DICT_ITEMS else weights
+
+
+class Pairs:
+    """Checks the items of one stream, and remembers what came."""
+
+    def __init__(self, ranks: Ranks, *, is_replicated: bool) -> None:
+        self._ranks, self._is_shared = ranks, is_replicated and ranks.count > 1
+        self.names: dict[str, None] = {}  # in the order in which they came
+        self._samples = 0  # the XOR of a digest of each tensor, so their order doesn't count
+
+    @property
+    def sampled(self) -> Sampled | None:
+        return Sampled(len(self.names), self._samples) if self._is_shared else None
+
+    def parts_of(self, item: Any) -> list[Part]:
+        """An item is a pair, or a bucket of pairs."""
+        pairs = _pairs_in(item)
+        if "torch" in sys.modules:  # Otherwise these are not its tensors.
+            from weightrelay.publisher.torch.state import readable_pairs
+
+            pairs = readable_pairs(pairs)
+        parts = []
+        for name, value in pairs:
+            if name in self.names:
+                raise BadWeights(
+                    f"nothing was published: the stream has {name!r} twice. Give each tensor once"
+                )
+            self.names[name] = None
+            part = Part(name, *source_of(name, value))
+            if self._is_shared and part.kind[2] is None:  # Rows are a rank's own already.
+                self._samples ^= _sample(part)
+                parts += share_of(part, self._ranks)
+            else:
+                parts.append(part)
+        return parts
+
+
+def share_of(whole: Part, ranks: Ranks) -> list[Part]:
+    """Return this rank's rows of a tensor that every rank has, if it gets any.
+
+    Many ranks share each large tensor, since they receive it together and wait for the slowest.
+    The cuts lie between chunks, so no rank needs another's bytes. They depend only on the tensor,
+    so a rank keeps its share when the stream's order changes.
+    """
+    array_name, shape, _ = whole.kind
+    turn = (ranks.rank - zlib.crc32(whole.name.encode(errors="replace"))) % ranks.count
+    itemsize = carrier_of(dtype_of(whole.name, array_name)).itemsize
+    if whole.size * itemsize < 2 * _LEAST_PART_BYTES or array_name == FP4_PAIRS:
+        return [] if turn else [whole]
+    row_elements = whole.size // shape[0]
+    # No dtype that a tensor may be cast to has fewer than two bytes.
+    unit_rows = CHUNK_BYTES // math.gcd(CHUNK_BYTES, row_elements * min(itemsize, 2))
+    units = -(-shape[0] // unit_rows)
+    count = min(ranks.count, units, whole.size * itemsize // _LEAST_PART_BYTES)
+    if turn >= count:
+        return []
+    start, stop = (min(it * units // count * unit_rows, shape[0]) for it in (turn, turn + 1))
+    kind = array_name, (stop - start, *shape[1:]), (start, shape[0])
+    return [Part(whole.name, whole.source, kind, start * row_elements)]
+
+
+def _pairs_in(item: Any) -> list[Pair]:
+    if isinstance(item, Mapping):
+        item = item.items()
+    found = list(item) if is_stream(item) and not isinstance(item, Replicated) else [item]
+    pairs = [found] if found and isinstance(found[0], str) else found
+    for pair in pairs:
+        if not (isinstance(pair, tuple | list) and len(pair) == 2 and isinstance(pair[0], str)):
+            raise BadWeights(
+                "publish takes tensors by name: a stream must yield (name, tensor), or a list or a"
+                f" dict of those, and this one gave a {type(item).__name__} of another form"
+            )
+    return [(name, value) for name, value in pairs]
+
+
+def _sample(whole: Part) -> int:
+    """Digest a tensor's name, shape and ends, which shows a shard that is passed for the whole."""
+    dtype = dtype_of(whole.name, whole.kind[0])
+    ends = np.empty((2, min(whole.size, _SAMPLED_ELEMENTS)), carrier_of(dtype))
+    if ends.size:
+        for first, into in zip((0, whole.size - ends.shape[1]), ends, strict=True):
+            read_elements(whole.name, whole.source, dtype, first, into)
+    digest = blake3(repr((whole.name, whole.kind)).encode() + ends.tobytes())
+    return int.from_bytes(digest.digest(7))
