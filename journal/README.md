@@ -119,6 +119,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [vllm-attached](vllm-attached.md): a vLLM that the user starts, its other routes, and new files
 - [vllm-loads](vllm-loads.md): a rank's load against vLLM's own reload
 - [vllm-patches](vllm-patches.md): how vLLM takes patches, its trial, and its pause through a real worker
+- [sglang-patches](sglang-patches.md): how SGLang takes patches, and how its requests go on across versions
 - [patch-maps](patch-maps.md): how a rank learns where its weights lie, and takes a patch in place of a load
 - [patch-kernels](patch-kernels.md): native loops for staging, the exchange and the check
 - [vllm-self-check](vllm-self-check.md): checking vLLM's reload against a fresh server

@@ -1,6 +1,6 @@
 # How a rank takes a patch
 
-The code is `integrations/patching/`. **No engine calls it yet, and nothing has run on a GPU.** The last section says what each engine still needs.
+The code is `integrations/patching/`. [vLLM](vllm-patches.md) and [SGLang](sglang-patches.md) call it. **Nothing has run on a GPU.**
 
 ## The problem
 
@@ -107,28 +107,7 @@ A bare copy took 0.09 to 0.11 s, and learning 5.7 to 6.6 s. So the pause at 3% i
 
 ## What the engines still need
 
-For every engine:
-
-1. Call `reserve` before the cache is sized. At 3% of BF16 it needs 9% of the rank's weights. Also leave about 100 MB of a GPU free, for the blocks that wait and for temporaries.
-2. After the first full load of a layout, call `learn` on all ranks. Then call `load_through_map`, reload the derived layers, and require the full load's logprobs. If either fails, load in full, keep to full loads, and report the reason.
-3. Call `forget` before each full load, and `anchor` after it. A new layout needs a new map. An adapter that is merged into the weights, or experts that move, need a full load.
-4. In a thread, call `begin`, then `add(name, *changes)` for each tensor, and then `finish`. A tensor that the worker's patch leaves out means a full load. On a GPU, give that thread its own stream, and wait for the stream before the exchange.
-5. In the pause, withdraw the load's token, drop the caches, and call `exchange` and `check`. Then vote. If all ranks pass, reload the derived layers, `check` again if there were any, and `accept`. Otherwise `undo`, and load in full.
-6. Renew the scrub's checksums, and let the scrub call `compare` once the worker has patched its buffer.
-
-In vLLM's rank:
-
-- `Engine.storages` is `storages_of` over the listing in `integrations/vllm/checksums.py`, less the caches, the adapters' slots and scratch space. `Engine.gather` is `_of_all_ranks`, and `ties` is `Conditions.copies`. `tests/engines/vllm_patches.py` shows the calls.
-- `Engine.load` is `_Reloader.load`, which **must first become lazy**: it joins its tensors into dictionaries, which would hold a whole probe. Its faults about values must not be raised for probes. `Conditions` must also be checked against the changes, as they are against a full load's tensors.
-- Reserve in the worker's `load_model`, before vLLM profiles its memory.
-- Reload derived layers by showing vLLM's layerwise reload only the layers that `layer_of` names. The map doesn't say which tensors feed a layer, so note that during a full load, and treat the unplaced tensors that no rank reads as handled.
-- On a CPU, packing must be off for patches to pay. A stage of a replica learns with its own share as the checkpoint, and gathers only within that stage.
-
-In SGLang:
-
-- Add scheduler hooks in `integrations/sglang/launch.py` for learning, staging and the exchange, since its custom loader runs only between calls that reprocess all weights.
-- `Engine.load` is the model's `load_weights` on a generator, with the repacking that `integrations/sglang/loads.py` does. List the target model alone, and not its draft. Reserve before the memory pool is made.
-- SGLang has not run with this library. In the spike its copies `w_kc` and `w_vc` fitted the tables.
+No engine calls `compare`, so a change that the worker's proof had not listed would go unseen.
 
 In transformers:
 

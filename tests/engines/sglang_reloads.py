@@ -2,10 +2,12 @@
 
 SGLang takes this CPU for a GPU, so it builds and repacks its layers for Marlin, CUTLASS and
 DeepGEMM. Only the repacking kernels are stand-ins, which give the real shapes. No token is made.
+Some formats, and some models that derive or copy their weights, then take patches too.
 """
 
 import importlib
 import json
+import math
 import runpy
 import sys
 import sysconfig
@@ -16,13 +18,30 @@ from typing import Any
 from unittest.mock import Mock, patch
 
 import torch
+from safetensors.torch import load_file, save_file
 
 from tests.engines import models
+from tests.engines.patch_kit import GrowingPatch, copy_of, step
 from tests.ports import reserved_port
+from weightrelay.integrations.patch_orders import Offer, Order
+from weightrelay.integrations.sglang.patching import Patching
+from weightrelay.integrations.sglang.wire import Manifest
 
 Json = dict[str, Any]
 FP8 = torch.float8_e4m3fn
 EXPERTS: Any = {"num_experts": 2, "num_experts_per_tok": 2, "moe_intermediate_size": 256}
+LATENT: Json = {
+    **{"n_routed_experts": 4, "num_experts_per_tok": 2, "n_group": 1, "topk_group": 1},
+    **{"first_k_dense_replace": 1, "moe_intermediate_size": 128, "num_key_value_heads": 4},
+    **{
+        "q_lora_rank": 64,
+        "moe_layer_freq": 1,
+        "topk_method": "noaux_tc",
+        "scoring_func": "sigmoid",
+    },
+    "rope_parameters": {"rope_type": "yarn", "factor": 2, "original_max_position_embeddings": 1024},
+}
+PATCHED = "powers of two", "fp8 rows", "w8a8", "gptq"
 
 
 def _compressed(form: str, weights: Json, inputs: Json | None = None) -> Json:
@@ -161,9 +180,22 @@ class Started:
         is_done, message = self._updater.update_weights_from_disk(str(folder), "safetensors")
         return "" if is_done else str(message)
 
+    def try_patches(self, folder: Path) -> Any:
+        """Takes the rank through its part of the trial. Returns the rank, or why it has refused."""
+        rank = Patching(self._model, torch.bfloat16, math.inf)
+        rank.note_full_load(Order("layout"), "")
+        for order in Order("layout", trial="begin"), Order("layout", trial="end"):
+            if refusal := rank.carry_out(order, Manifest(), str(folder), ""):
+                return refusal
+        rank.forget()
+        assert not self.load(folder)
+        rank.note_full_load(Order("layout", verdict=""), "0")
+        return rank
+
     def tensors(self) -> Iterator[tuple[str, Any]]:
         """Yields all that a kernel is given, which is what a CUDA graph would capture."""
         yield from self._model.named_parameters()
+        yield from self._model.named_buffers()
         for name, layer in self._model.named_modules():
             scheme = getattr(layer, "scheme", None)
             for holder in layer, scheme, getattr(scheme, "kernel", None):
@@ -198,6 +230,29 @@ def outcome(plain: Path, form: str) -> str:
     return "exact"
 
 
+def patched(folder: Path) -> str:
+    """Returns "exact" and what is reloaded with each patch, or why the rank takes no patches."""
+    server = Started(folder)
+    captured = {name: it.data for name, it in server.tensors()}
+    rank, weights = server.try_patches(folder), copy_of(load_file(folder / "model.safetensors"))
+    if isinstance(rank, str):
+        assert not server.load(folder)
+    for number in range(0 if isinstance(rank, str) else 3):
+        update = step(weights, number, 0.01)
+        save_file(weights, folder / "next")
+        (folder / "next").replace(folder / "model.safetensors")
+        patch = GrowingPatch(folder / "patch", *update, str(number)).publish()
+        order = Order("layout", Offer.of(patch))
+        assert not (why := rank.carry_out(order, Manifest(), str(folder), str(number + 1))), why
+    fresh = {name: _stored(it) for name, it in Started(folder).tensors()}
+    for held in captured, dict(server.tensors()):
+        if odd := [name for name, it in fresh.items() if _stored(held[name]) != it]:
+            return f"{odd[0]} differs from a fresh server's"
+    if isinstance(rank, str):
+        return rank
+    return " ".join(["exact", *sorted({it.split(".")[-2] for it in rank._reloaded_tensors})])
+
+
 _MISSHAPEN = {"model.norm.weight": torch.ones(3)}
 
 
@@ -227,7 +282,11 @@ def main(root: Path) -> Json:
     found = {form: outcome(dense, form) for form in CONFIGS}
     for form in "blocks", "powers of two", "one scale", "fp8 rows", "w4a16", "gptq", "awq":
         found[f"experts, {form}"] = outcome(experts, form)
-    return found
+    patches = {form: patched(quantized(dense, form, 3)) for form in PATCHED}
+    patches["experts, fp8 rows"] = patched(quantized(experts, "fp8 rows", 3))
+    for kind, config in ("gemma3_text", {}), ("deepseek_v3", LATENT):
+        patches[kind] = patched(models.save(models.tiny_model(1, kind, **config), root / kind))
+    return found | {"patches": patches}
 
 
 if __name__ == "__main__":

@@ -41,6 +41,7 @@ from tests.engines.contract import (
 )
 from tests.engines.models import EOS, edited, greedy, save, tiny_model
 from tests.engines.rot import assert_one_flip_is_found, assert_rot_is_found
+from tests.engines.sglang_patches import TakesPatches, assert_patches_give_a_fresh_server
 from tests.engines.sglang_server import API_KEY, Server
 from tests.waiting import wait_until
 from weightrelay import segments
@@ -58,7 +59,8 @@ HELLO = [{"role": "user", "content": "hello"}]
 TOOLS = [{"type": "function", "function": {"name": "rm"}}]
 CALL = '<tool_call>\n{"name": "rm", "arguments": {"a": "/b/c"}}\n</tool_call>'
 LORA = ("--enable-lora", "--max-lora-rank=8", "--lora-target-modules=all")
-NO_TOKEN = {"SGLANG_ENABLE_HEALTH_ENDPOINT_GENERATION": "0"}  # for a model that a CPU can only load
+# for a model that a CPU can only load
+NO_TOKEN = {"SGLANG_ENABLE_HEALTH_ENDPOINT_GENERATION": "0", "WEIGHTRELAY_PATCH_RESERVE": "0"}
 
 
 @contextlib.contextmanager
@@ -82,13 +84,18 @@ def engine_for(server: Server, folder: Path, **more: object) -> SglangEngine:
 
 
 @contextlib.contextmanager
-def driving(folder: Path, *arguments: str, **environment: str) -> Iterator[Driver]:
+def driving(
+    folder: Path, *arguments: str, patches: bool = False, **environment: str
+) -> Iterator[Driver]:
+    """With `patches`, the server is first tested on those, since a start is slow."""
     with started(folder, *arguments, **environment) as server, asyncio.Runner() as runner:
         makes_tokens = NO_TOKEN.keys().isdisjoint(environment)
         make = partial(engine_for, server, folder, self_check=makes_tokens)
         subject = Subject(make, (folder, folder), greedy)
         driver = Driver(subject, runner, folder.parent)
         try:
+            if patches:
+                assert_patches_give_a_fresh_server(driver, server, folder)
             yield driver
         finally:
             driver.run(driver.engine.close())
@@ -152,7 +159,7 @@ def root(tmp_path_factory: pytest.TempPathFactory) -> Path:
     return root
 
 
-class TestSglang(Contract):
+class TestSglang(Contract, TakesPatches):
     @pytest.fixture(scope="class")
     @classmethod
     def server(cls, root: Path) -> Iterator[Server]:
@@ -853,7 +860,7 @@ def test_a_penalty_counts_the_newest_token_though_steps_overlap(root: Path) -> N
         right.append(max(32, 33, key=lambda it: logits[it] + bias[str(it)] - 2 * right.count(it)))
     with (
         patch.object(sglang_server, "_ARGUMENTS", overlapping),
-        driving(root / "0", "--dtype=float32") as driver,
+        driving(root / "0", "--dtype=float32", patches=True) as driver,
     ):
         asked: Json = {"prompt": [5, 33], "logit_bias": bias, "frequency_penalty": 2}
         assert ids(driver.ask(load := driver.load(root / "1"), **asked)) == right
@@ -861,11 +868,15 @@ def test_a_penalty_counts_the_newest_token_though_steps_overlap(root: Path) -> N
 
 
 def test_a_decoding_has_the_chats_reasoning_or_is_refused(tmp_path: Path) -> None:
-    path = (folder := save(tiny_model(1).float(), tmp_path / "model")) / "tokenizer.json"
+    experts: Json = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
+    folder = save(tiny_model(1, "qwen3_moe", **experts).float(), tmp_path / "model")
+    path = folder / "tokenizer.json"
     path.write_text(path.read_text().replace("<298>", "<think>").replace("<299>", "</think>"))
     with (folder / "chat_template.jinja").open("a") as template:
         template.write("{{ opening }}")
-    with driving(folder, "--dtype=float32", "--reasoning-parser=deepseek-r1") as driver:
+    with driving(
+        folder, "--dtype=float32", "--reasoning-parser=deepseek-r1", patches=True
+    ) as driver:
         load = driver.load(folder)
 
         def ask(opening: str) -> tuple[Json, Json]:
@@ -930,7 +941,7 @@ def test_rotary_settings_that_sglang_would_mistake_are_the_trainers(
         "--context-length=2048",
         f"--detokenizer-worker-num={detokenizers}",
     )
-    with driving(folder, *arguments) as driver:
+    with driving(folder, *arguments, patches=True) as driver:
         assert_has_logprobs_of(model, driver, driver.load(folder))
 
 

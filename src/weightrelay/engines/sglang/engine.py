@@ -10,7 +10,7 @@ import contextlib
 import sys
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,7 @@ from typing import Any
 import msgspec
 
 from weightrelay.config import Seconds
+from weightrelay.engines.patches import FULL, Observation, Patches
 from weightrelay.engines.sglang import decoding, logprobs
 from weightrelay.engines.sglang.adapter import Lora, unload_adapters
 from weightrelay.engines.sglang.departures import check_computes_as_configured
@@ -26,8 +27,8 @@ from weightrelay.engines.sglang.fitness import Fitness
 from weightrelay.engines.sglang.folder import Folder, check_unchanged
 from weightrelay.engines.sglang.native import OTHER_ROUTES, Generate, choice_of
 from weightrelay.engines.sglang.probe import Findings, Probe, checksums_of, kind_of
+from weightrelay.engines.sglang.ranks import Base, SglangRanks
 from weightrelay.engines.sglang.requests import check_gives_own_logprobs, check_request
-from weightrelay.engines.sglang.scratch import scratch_in, write_part
 from weightrelay.engines.sglang.server import Server
 from weightrelay.engines.sglang.settings import PLAIN_CACHES, SANITIZE, Settings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
@@ -46,6 +47,7 @@ from weightrelay.integrations.sglang.wire import (
     RESUMED,
     TELLS_STEPS,
     WOULD_ROUND,
+    Manifest,
     public_name,
 )
 from weightrelay.integrations.small_files import Comparer
@@ -54,7 +56,7 @@ from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import base_hash, base_hash_of_data, base_of
 from weightrelay.weights.layout import Layout
-from weightrelay.worker.engine import Json, Load, Request, Setup, progress_of
+from weightrelay.worker.engine import Json, Load, PatchFile, Request, Setup, progress_of
 from weightrelay.worker.passing import Call, Event
 
 _IDLE_WAIT_S = 30
@@ -85,9 +87,14 @@ class _Plan:
     lora: Lora | None
     folder_hash: str
     scratch_dir: Path
+    manifest: Manifest
 
     def label(self, token: str) -> str:
-        return f"{token}{BEFORE_HASH}{self.folder_hash}"
+        return _label_of(self.folder_hash, token)
+
+
+def _label_of(folder_hash: str, token: str) -> str:
+    return f"{token}{BEFORE_HASH}{folder_hash}"
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,10 +108,6 @@ class _Held:
     ends: frozenset[int | str]
     sees: bool
     has_template_stops: bool
-
-    @property
-    def longest_prompt(self) -> int:
-        return int(self.settings.get("max_req_input_len")) - 1
 
 
 class SglangEngine:
@@ -125,13 +128,32 @@ class SglangEngine:
         self._abort: asyncio.Task[None] | None = None
         self._fits: dict[tuple[bytes, Layout], Fit] = {}
         self._findings = defaultdict[tuple[str, ...], Findings](Findings)
+        self._patches, self._base = Patches(), Base()
+        self._ranks: SglangRanks | None = None  # as of the last load
+
+    @property
+    def last_load(self) -> str:
+        return self._patches.last_load
+
+    async def stage(self, patch: PatchFile) -> None:
+        if self._ranks:
+            await self._patches.stage(self._ranks, patch)
+
+    async def observe(self, load: Load) -> Observation:
+        """Examines the server, which must hold that load, as the trial of patches does."""
+        self._holding(load.token)
+        assert self._ranks
+        return await self._ranks.observe(load)
 
     async def check(self, load: Load) -> None:
         with contextlib.suppress(Unavailable):  # That is no fault of the version's.
-            await self._plan(load)
+            plan = await self._plan(load)
+            await self._patches.finish_staging(self._ranks_for(plan), load)
 
     async def load(self, load: Load) -> None:
         last, self._held = None if self._scrub.found_rot else self._held, None
+        if self._scrub.found_rot:
+            self._patches.forget("the engine's weights were damaged in memory")
         await self._scrub.end()
         # SGLang can't be told to stop an update, and two at once could finish in either order.
         # A late abort would end the next version's requests.
@@ -147,7 +169,7 @@ class SglangEngine:
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
         await self._try(held, plan)
         self._held, self._silence_s = held, 0.0
-        self._scrub.begin(partial(self._checksums, held, plan.findings))
+        self._scrub.begin(partial(self._checksums, held.label, plan.findings))
 
     async def holds(self, token: str) -> bool:
         self._scrub.check()
@@ -187,7 +209,7 @@ class SglangEngine:
         if request.route == "chat/completions":
             decoding.check_goes_on_by_ids(request.body, held.settings, held.has_template_stops)
         said = await decoding.decoded(self._server, held.settings, request, prompt_ids, ids)
-        _check_label(await self._server.label(), held)
+        _check_label(await self._server.label(), held.label)
         return said
 
     async def state(self, path: str) -> tuple[str, bytes]:
@@ -197,7 +219,7 @@ class SglangEngine:
         held = self._holding(call.token)
         if OTHER_ROUTES[call.path] == "reading":
             said = await self._server.post(call.path, call.body)
-            _check_label(await self._server.label(), held)
+            _check_label(await self._server.label(), held.label)
             yield said
             return
         asked = Generate.of(call.body)
@@ -209,7 +231,7 @@ class SglangEngine:
             said = await self._post(held, call.path, asked.for_server())
         self._scrub.check()
         for reply in (replies := said if isinstance(said, list) else [said]):
-            _check_label(reply["meta_info"].pop("weight_version"), held)
+            _check_label(reply["meta_info"].pop("weight_version"), held.label)
             reply["meta_info"].pop("weight_versions", None)
             choice = choice_of(reply)
             logprobs.check_draws(choice, len(choice["token_ids"]), held.vocabulary_size)
@@ -254,7 +276,14 @@ class SglangEngine:
         findings = self._findings[*settings.launch, folder_hash]
         await in_thread(None, fitness.check_against, findings)
         scratch_dir = Path(self._options.scratch_dir or load.folder)
-        return _Plan(settings, fitness, findings, lora, folder_hash, scratch_dir)
+        manifest = await in_thread(None, lambda: Manifest(fitness.withheld, fitness.ties))
+        return _Plan(settings, fitness, findings, lora, folder_hash, scratch_dir, manifest)
+
+    def _ranks_for(self, plan: _Plan) -> SglangRanks:
+        observe = partial(self._observe, plan.settings, plan.findings)
+        labelled = partial(_label_of, plan.folder_hash)
+        start = plan.settings.start
+        return SglangRanks(self._server, start, self._base, labelled, observe, plan.manifest)
 
     async def _fit(self, folder: Folder, layout: Layout) -> Fit:
         key = folder.files["config.json"], layout
@@ -301,6 +330,7 @@ class SglangEngine:
         if plan.lora and last and last.label == await self._server.label():
             wanted = await in_thread(None, base_hash, load.layout, load.chunk_hashes)
             if wanted == last.base_hash:
+                self._patches.last_load = "adapter"
                 return last.label, last.base_hash
         self._scrub.forget()
         probed = await in_thread(None, lambda: plan.fitness.probed)
@@ -310,17 +340,14 @@ class SglangEngine:
         await probe.extend(plan.findings, probed)
         await in_thread(None, plan.fitness.check_against, plan.findings)
         label = plan.label(load.token)
-        handed = await in_thread(None, lambda: plan.fitness.handed)
-        if len(handed.tensors) == len(load.layout.weights.tensors):
-            await self._server.update(load.folder, label)
-        else:
-            with scratch_in(plan.scratch_dir) as folder:
-                await in_thread(None, write_part, folder / "model.safetensors", handed, load)
-                await self._server.update(folder, label)
-        if plan.lora:
-            own_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
-            return public_name(label), own_hash
-        return public_name(label), None
+        self._ranks = self._ranks_for(plan)
+        if not plan.lora:
+            await self._patches.load(self._ranks, load)
+            return public_name(label), None
+        self._patches.forget("the engine held an adapter")
+        await self._server.update(load.folder, label, manifest=plan.manifest)
+        self._patches.last_load = FULL + "it has an adapter"
+        return public_name(label), await in_thread(None, base_hash_of_data, load.layout, load.data)
 
     async def _try(self, held: _Held, plan: _Plan) -> None:
         try:
@@ -329,7 +356,7 @@ class SglangEngine:
                 async for _ in self._ask(held, Request(held.token, "completions", _TRIAL)):
                     pass
             if self._options.self_check:
-                await self._compare_with_transformers(replace(held, adapter=None), plan)
+                await self._compare_with_transformers(held, plan)
         except logprobs.NoTokenToPick:
             raise BadWeights(
                 "its logits are NaN, and SGLang would sample at random: roll it back"
@@ -339,11 +366,11 @@ class SglangEngine:
                 f"SGLang must give a token with its logprob, and said: {error}"
             ) from None
 
-    async def _compare_with_transformers(self, base: _Held, plan: _Plan) -> None:
+    async def _compare_with_transformers(self, held: _Held, plan: _Plan) -> None:
         setup, load = (*plan.settings.launch, plan.folder_hash), plan.fitness.load
         if not self._comparisons.is_due(setup, load):
             return
-        tokens, scores = await self._score(base)
+        tokens, scores = await self._score(held.label, held.settings)
         if plan.settings.get("kv_cache_dtype") in PLAIN_CACHES:
             asked = Question(plan.fitness.folder.config, str(load.path), tokens)
             reference = await reference_in(self._options.python, {}, asked)
@@ -351,11 +378,15 @@ class SglangEngine:
             reference = Reference(unknown="its cache is quantized")
         self._comparisons.judge(setup, load, scores, reference)
 
-    async def _checksums(self, held: _Held, findings: Findings) -> Checksums:
+    async def _observe(self, settings: Settings, findings: Findings, label: str) -> Observation:
+        _, scores = await self._score(label, settings, forced=_COMPARED_PROMPT[0])
+        return Observation(scores, await self._checksums(label, findings))
+
+    async def _checksums(self, label: str, findings: Findings) -> Checksums:
         """Returns the checksums of the parameters that a load writes, and of the adapter."""
         written = set[str]().union(*findings.writes.values())
         found = (await checksums_of(self._server)).items()
-        _check_label(await self._server.label(), held)  # Another load is no rot.
+        _check_label(await self._server.label(), label)  # Another load is no rot.
         return {
             f"{name} on rank {rank}": it
             for (rank, name), it in found
@@ -390,10 +421,10 @@ class SglangEngine:
             async with contextlib.aclosing(answers):
                 async for reply in answers:
                     if "choices" not in reply:
-                        _check_label(reply["label"], held)
+                        _check_label(reply["label"], held.label)
                         logprobs.check_step(reply, held.vocabulary_size)
                         yield reply
-        _check_label(reply.pop("metadata")["weight_version"], held)
+        _check_label(reply.pop("metadata")["weight_version"], held.label)
         for choice in reply["choices"]:
             ids = choice.setdefault("token_ids", choice.get("response_token_ids"))
             logprobs.check_draws(choice, len(ids), held.vocabulary_size)
@@ -401,14 +432,20 @@ class SglangEngine:
         await heed_endings(self._server, reply["choices"], body, held.ends)
         yield reply | {"model": body.get("model")}
 
-    async def _score(self, held: _Held) -> tuple[list[int], list[float]]:
-        """A prompt's tokens and its reply's, and the logprob of each after the first."""
-        later = min(LATER_TOKENS, held.longest_prompt // 3)
-        tokens = _COMPARED_PROMPT[: held.longest_prompt - later]
+    async def _score(
+        self, label: str, settings: Settings, forced: int | None = None
+    ) -> tuple[list[int], list[float]]:
+        """Returns a prompt's tokens and its reply's, and the base's logprob of each after the
+        first. The reply is greedy, or repeats the `forced` token."""
+        longest_prompt = int(settings.get("max_req_input_len")) - 1
+        later = min(LATER_TOKENS, longest_prompt // 3)
+        tokens = _COMPARED_PROMPT[: longest_prompt - later]
         body: Json = {"input_ids": tokens, "return_logprob": True, "logprob_start_len": 0}
         body["sampling_params"] = {"max_new_tokens": later, "temperature": 0, "ignore_eos": True}
-        told = (await self._post(held, "/generate", body))["meta_info"]
-        _check_label(told["weight_version"], held)
+        if forced is not None:
+            body["sampling_params"]["logit_bias"] = {str(forced): 100}
+        told = (await self._server.post("/generate", body))["meta_info"]
+        _check_label(told["weight_version"], label)
         found = [it[0] for it in told.get("input_token_logprobs") or ()][1:]
         if len(found) != len(tokens) - 1:
             raise Unavailable("SGLang did not score a prompt")
@@ -442,8 +479,8 @@ def _blaming(held: _Held) -> Iterator[None]:
         raise
 
 
-def _check_label(label: str, held: _Held) -> None:
-    if label != held.label:
+def _check_label(label: str, expected: str) -> None:
+    if label != expected:
         raise Unavailable("SGLang has been restarted, and has lost that version")
 
 

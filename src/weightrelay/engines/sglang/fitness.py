@@ -54,6 +54,16 @@ class Fitness:
         unknown = set(self.fit.spare) - self.folder.layout.starts_bytes.keys()
         return Layout(it for it in base_of(self.load.layout).tensors if it.name not in unknown)
 
+    @property
+    def withheld(self) -> list[str]:
+        """The version's tensors that are not `handed`."""
+        return sorted(self.load.layout.weights.numbers.keys() - self.handed.numbers.keys())
+
+    @property
+    def ties(self) -> dict[str, str]:
+        """From each tensor that must equal another, to that one."""
+        return dict(self._with_tied_head([*base_of(self.load.layout).numbers]).copies)
+
     def check_names(self) -> None:
         if faults := self.fit.faults():
             raise refusal(faults)

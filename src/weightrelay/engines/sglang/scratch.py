@@ -9,7 +9,6 @@ from pathlib import Path
 from weightrelay.errors import BadConfig
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import Layout
-from weightrelay.worker.engine import Load
 
 
 @contextlib.contextmanager
@@ -36,10 +35,3 @@ def write_tensors(path: Path, layout: Layout, starts: Mapping[str, bytes | memor
         for name, data in starts.items():
             file.seek(len(header) + layout.starts_bytes[name])
             file.write(data)
-
-
-def write_part(path: Path, part: Layout, load: Load) -> None:
-    """Those of the version's tensors. It blocks."""
-    starts = load.layout.starts_bytes
-    data = {it.name: load.data[starts[it.name] :][: it.size_bytes] for it in part.tensors}
-    write_tensors(path, part, data)

@@ -12,6 +12,14 @@ import msgspec
 
 from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.integrations.progress_lines import PROGRESS_HEADER, read_steps
+from weightrelay.integrations.sglang.wire import (
+    ANSWER,
+    ASK_RANKS,
+    Answer,
+    Manifest,
+    Question,
+    refusal_in,
+)
 from weightrelay.integrations.streams import (
     KEEP_ALIVE_S,
     broken_as_unavailable,
@@ -94,15 +102,24 @@ class Server:
         """The most tokens in a prompt and its reply together."""
         return int((await self.get("/v1/models"))["data"][0]["max_model_len"])
 
-    async def update(self, folder: Path, label: str, flush: bool = True) -> None:
-        """Copies the folder's tensors over its own, and takes the label in the same call."""
+    async def update(
+        self, folder: Path, label: str, flush: bool = True, manifest: Manifest | None = None
+    ) -> str:
+        """Copies the folder's tensors over its own, and takes the label in the same call. Returns
+        why it has loaded in full, if the manifest has asked for something else."""
         update = {
             "model_path": str(folder.absolute()),
             "load_format": "safetensors",  # even if it was started on dummy weights
             "weight_version": label,
             "flush_cache": flush,
+            "manifest": msgspec.to_builtins(manifest),
         }
-        await self.post("/update_weights_from_disk", update)
+        return refusal_in((await self.post("/update_weights_from_disk", update))["message"])
+
+    async def ask_ranks(self, question: Question) -> list[Answer]:
+        """The question reaches each rank between two steps."""
+        ranks = (await self.post(ASK_RANKS, msgspec.to_builtins(question)))["ranks"]
+        return [msgspec.json.decode(it["checksums"][ANSWER], type=Answer) for it in ranks]
 
     async def abort_all(self) -> None:
         await self.post("/abort_request", {"abort_all": True})

@@ -9,7 +9,7 @@ from weightrelay.engines.sglang.known_settings import not_known_to_be_safe
 from weightrelay.engines.sglang.server import Server
 from weightrelay.errors import BadConfig
 from weightrelay.integrations.safe_settings import check_trusted
-from weightrelay.integrations.sglang.wire import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY
+from weightrelay.integrations.sglang.wire import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY, START_KEY
 from weightrelay.worker.engine import Json
 
 SANITIZE = "SGLANG_SANITIZE_NAN_LOGITS"
@@ -78,6 +78,11 @@ class Settings:
         """The same for a server that was started again in the same way."""
         variables = [it.get("env_vars") for it in self.get("internal_states") or ()]
         return str(self.get("version")), str(self.get("launch_command")), str(variables)
+
+    @property
+    def start(self) -> str:
+        """Is different for every start of a server."""
+        return str([it.get(START_KEY) for it in self.get("internal_states") or ()])
 
     def check(self, is_quantized: bool, trusted: Collection[str] = ()) -> None:
         unwanted = [name for name, it in _UNWANTED.items() if self.get(name) not in (None, "", it)]

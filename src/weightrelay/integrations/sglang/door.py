@@ -18,7 +18,7 @@ import msgspec
 from weightrelay.integrations.asgi import Message, Receive, Send, again, body_of, reply
 from weightrelay.integrations.progress_lines import PROGRESS_HEADER
 from weightrelay.integrations.sglang.progress import with_progress
-from weightrelay.integrations.sglang.wire import public_name
+from weightrelay.integrations.sglang.wire import ASK_RANKS, ASKING, Manifest, Question, public_name
 
 _RELABEL, _UPDATE = "/update_weight_version", "/update_weights_from_disk"
 _LOAD_ADAPTER, _CHECKSUMS = "/load_lora_adapter", "/weights_checker"
@@ -43,6 +43,7 @@ class _Update(msgspec.Struct):
     weight_version: str
     load_format: Literal["safetensors"] = "safetensors"
     flush_cache: bool = True
+    manifest: Manifest | None = None
 
 
 class _LoadAdapter(msgspec.Struct):
@@ -60,6 +61,7 @@ _GUARDED = {
     _UPDATE: _Update,
     _LOAD_ADAPTER: _LoadAdapter,
     _CHECKSUMS: _Checksums,
+    ASK_RANKS: Question,
 }
 _NAMES = ("new_version", "weight_version", "lora_name")
 
@@ -97,7 +99,12 @@ class Door:
                 await call(
                     _RELABEL, {"new_version": unknown, "abort_all_requests": False}, _expect_ok
                 )
-            await call(scope["path"], msgspec.to_builtins(asked), send)
+            if isinstance(asked, Question):
+                carried = [msgspec.json.encode(asked).decode()]
+                body = {"action": ASKING, "selector": "target", "skip_tensor_list": carried}
+                await call(_CHECKSUMS, body, send)
+            else:
+                await call(scope["path"], msgspec.to_builtins(asked), send)
 
 
 async def _expect_ok(message: Message) -> None:

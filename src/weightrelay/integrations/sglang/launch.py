@@ -24,6 +24,7 @@ from weightrelay.integrations.sglang import (
     loads,
     options,
     overlap,
+    patching,
     progress,
     repacking,
     resuming,
@@ -31,9 +32,11 @@ from weightrelay.integrations.sglang import (
     seeds,
     stops,
 )
-from weightrelay.integrations.sglang.wire import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY
+from weightrelay.integrations.sglang.wire import CHANGED_KEY, PROTOCOL, PROTOCOL_KEY, START_KEY
 from weightrelay.integrations.temporary_folder import shorten_tmpdir
 from weightrelay.runtime.limits import raise_limits
+
+_START = secrets.token_hex(8)
 
 
 def _tell_state(send: Callable[..., None], scheduler: Any, output: Any, *more: Any) -> None:
@@ -41,6 +44,7 @@ def _tell_state(send: Callable[..., None], scheduler: Any, output: Any, *more: A
     the worker notices if either hangs."""
     if isinstance(output, GetInternalStateReqOutput) and scheduler.rust_server is None:
         output.internal_state[PROTOCOL_KEY] = PROTOCOL
+        output.internal_state[START_KEY] = _START
         output.internal_state[CHANGED_KEY] = given.changed_names(scheduler.server_args)
         output.rid = secrets.token_hex(8)  # which picks one of several detokenizers
         scheduler.ipc_channels.send_to_detokenizer.send_output(output, *more)
@@ -57,27 +61,21 @@ def _pass_on_states(make_dispatcher: Callable[[Any], None], detokenizer: Any) ->
 _HOOKS: dict[str, Callable[..., Any]] = {
     "managers.scheduler.Scheduler.send_control_output": _tell_state,
     "managers.detokenizer_manager.DetokenizerManager.init_request_dispatcher": _pass_on_states,
-    **adapter_checksums.HOOKS,
-    **corrections.HOOKS,
-    **door.HOOKS,
-    **draws.HOOKS,
-    **loads.HOOKS,
-    **options.HOOKS,
-    **overlap.HOOKS,
-    **progress.HOOKS,
-    **repacking.HOOKS,
-    **resuming.HOOKS,
-    **sampling.HOOKS,
-    **seeds.HOOKS,
-    **stops.HOOKS,
 }
+# Where two modules hook the same function, the later one's hook is the outer.
+_HOOKING = (
+    *(adapter_checksums, corrections, door, draws, loads, options, overlap, patching, progress),
+    *(repacking, resuming, sampling, seeds, stops),
+)
 
 
 def _install() -> None:
     load_plugins()
-    for name, hook in _HOOKS.items():
-        pkgutil.resolve_name(target := f"sglang.srt.{name}")  # SGLang only logs one that it lacks.
-        HookRegistry.register(target, hook, HookType.AROUND)
+    for hooks in _HOOKS, *(it.HOOKS for it in _HOOKING):
+        for name, hook in hooks.items():
+            # SGLang would only log a target that it lacks.
+            pkgutil.resolve_name(target := f"sglang.srt.{name}")
+            HookRegistry.register(target, hook, HookType.AROUND)
     HookRegistry.apply_hooks()
 
 

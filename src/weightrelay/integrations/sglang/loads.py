@@ -7,17 +7,23 @@ and quantizes some FP8 weights again with other scales, without saying so.
 import contextlib
 import logging
 from collections.abc import Callable
+from contextvars import ContextVar
+from functools import partial
 from typing import Any
 
-import torch
+import msgspec
 
 from weightrelay.integrations.sglang import repacking
-from weightrelay.integrations.sglang.wire import WOULD_ROUND
+from weightrelay.integrations.sglang.patching import Patching, of_all_ranks
+from weightrelay.integrations.sglang.wire import WOULD_ROUND, Manifest, with_refusal
 
 _log = logging.getLogger(__name__)
 
 # For each kind of rounding in the current load, how the user can avoid it.
 _roundings: set[str] = set()
+
+# The update that the scheduler is handling. SGLang passes on only its path and its format.
+_request: ContextVar[Any] = ContextVar("request", default=None)
 
 _POWERS_OF_TWO = (
     'DeepGEMM on this GPU takes only scales that are powers of two: publish with quantize="fp8_'
@@ -35,14 +41,42 @@ def _only_the_policy(select: Callable[..., Any], updater: Any, selector: str = "
     return select(updater, "target" if selector == "all" else selector)
 
 
+def _handle(handle: Callable[..., Any], manager: Any, request: Any) -> Any:
+    before = _request.set(request)
+    try:
+        return handle(manager, request)
+    finally:
+        _request.reset(before)
+
+
+def _carry_out(load: Callable[..., tuple[bool, str]], updater: Any) -> tuple[bool, str]:
+    """Takes a patch or a step of the trial if the request has one, and otherwise loads in full."""
+    if (request := _request.get()) is None:
+        return load()
+    patching: Patching = updater.get_model_runner().weightrelay_patching
+    manifest = msgspec.convert(request.manifest or {}, Manifest)
+    order, label, refusal = manifest.order, request.weight_version, ""
+    if order and (order.patch or order.trial):
+        refusal = patching.carry_out(order, manifest, request.model_path, label)
+        if refusal or order.trial:
+            _roundings.clear()  # It has rounded made-up weights, or is about to load again.
+        if not refusal:
+            return True, "Patched."
+    patching.forget()
+    skipped = set(manifest.skipped)
+    is_done, message = load(weight_name_filter=lambda name: name not in skipped)
+    if is_done and order:
+        patching.note_full_load(order, label)
+    return is_done, with_refusal(message, refusal) if is_done else message
+
+
 def _update(update: Callable[..., Any], updater: Any, *given: Any, **named: Any) -> Any:
     """Returns whether all ranks have loaded exactly. SGLang would report only its first rank."""
     from sglang.srt.model_loader.utils import set_default_torch_dtype
-    from sglang.srt.runtime_context import get_parallel
 
     _roundings.clear()
     try:
-        is_done, message = update(updater, *given, **named)
+        is_done, message = _carry_out(partial(update, updater, *given, **named), updater)
     except Exception as error:
         _log.exception("A load has failed")
         is_done, message = False, f"{type(error).__name__}: {error}"
@@ -51,10 +85,7 @@ def _update(update: Callable[..., Any], updater: Any, *given: Any, **named: Any)
             repacking.repack_the_rest(updater.get_model())
     elif _roundings:
         is_done, message = False, f"{WOULD_ROUND}, since {min(_roundings)}"
-    group = get_parallel().tp_group.cpu_group
-    outcomes: list[Any] = [None] * torch.distributed.get_world_size(group)
-    torch.distributed.all_gather_object(outcomes, (is_done, message), group=group)
-    return min(outcomes)
+    return min(of_all_ranks((is_done, message)))
 
 
 def _with_powers_of_two(quantize: Callable[..., Any], *given: Any, **named: Any) -> Any:
@@ -93,6 +124,8 @@ _KINDS = "layers.quantization"
 HOOKS: dict[str, Callable[..., Any]] = {
     "managers.scheduler_components.weight_updater.SchedulerWeightUpdaterManager"
     "._select_runners": _only_the_policy,
+    "managers.scheduler_components.weight_updater.SchedulerWeightUpdaterManager"
+    ".update_weights_from_disk": _handle,
     "model_executor.model_runner_components.weight_updater.WeightUpdater"
     ".update_weights_from_disk": _update,
     # Its checksums then cover the stored bytes. It can't dequantize every repacked tensor.

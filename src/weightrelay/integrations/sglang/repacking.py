@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 import torch
 
 # A layer keeps part of its state in objects of these packages, such as its scheme and its kernel.
-_PACKAGES = ("sglang.srt.layers.", "sglang.srt.hardware_backend.", "triton_kernels.")
+PACKAGES = ("sglang.srt.layers.", "sglang.srt.hardware_backend.", "triton_kernels.")
 # A checkpoint may leave out a small tensor, such as a cache's scale, which then keeps its value.
 _MOST_KEPT_ELEMENTS = 4096
 _REPACK = "process_weights_after_loading"
@@ -49,7 +49,7 @@ def _entries(layer: Any) -> dict[_Path, _Entry]:
                 visit(value, (*path, key), is_restorable)
             elif isinstance(value, list | tuple):
                 visit(dict(enumerate(value)), (*path, key), False)
-            elif type(value).__module__.startswith(_PACKAGES) and hasattr(value, "__dict__"):
+            elif type(value).__module__.startswith(PACKAGES) and hasattr(value, "__dict__"):
                 visit(vars(value), (*path, key), is_restorable)
 
     visit(vars(layer), (), True)

@@ -1,10 +1,16 @@
 """The names that the worker and the hooks inside SGLang must agree on. Both sides import it."""
 
 import hashlib
+import re
+
+import msgspec
+
+from weightrelay.integrations.patch_orders import Offer, Order
 
 # A scheduler that `launch` has started tells this. A server may outlive an upgrade of its worker.
-PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 9
+PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 10
 CHANGED_KEY = "weightrelay_changed"  # It also names the settings that aren't at their defaults.
+START_KEY = "weightrelay_start"  # And it tells a random name of its own start.
 WOULD_ROUND = "SGLang would round the weights"  # in its refusal of a load
 
 NAME_PREFIX = "weightrelay-"
@@ -13,6 +19,39 @@ BEFORE_HASH = "+folder-"  # in a label, between the secret and the hash of the s
 # These two are keys of a request's `custom_params`.
 TELLS_STEPS = "weightrelay_progress"
 RESUMED = "weightrelay_resumed"
+
+ASK_RANKS = "/weightrelay/ranks"  # It takes a `Question`, and replies as /weights_checker does,
+ANSWER = "answer"  # with each rank's `Answer` in JSON as the checksum of this name.
+ASKING = "weightrelay_question"  # the action under which a question reaches the ranks
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """Comes with an update, in a field that SGLang passes to its schedulers and doesn't read."""
+
+    skipped: list[str] = []  # the file's tensors that the loader must not get
+    ties: dict[str, str] = {}  # from a tensor to the one that it equals
+    order: Order | None = None  # Without one, no patch can follow the load.
+
+
+class Question(msgspec.Struct, frozen=True):
+    layout: str = ""  # as an order names it, for the verdict
+    offer: Offer | None = None  # to be staged
+
+
+class Answer(msgspec.Struct, frozen=True):
+    verdict: str | None
+    is_staging: bool
+
+
+def with_refusal(message: str, refusal: str) -> str:
+    """Adds to an update's message why the ranks have loaded in full, if they were asked not to."""
+    return f"{message} <refusal {refusal.encode().hex()}>" if refusal else message
+
+
+def refusal_in(message: str) -> str:
+    """SGLang joins the messages of its replicas, and this gives the first that has a refusal."""
+    found = re.search(r"<refusal ([0-9a-f]+)>", message)
+    return bytes.fromhex(found[1]).decode() if found else ""
 
 
 def public_name(given: str) -> str:

@@ -1,0 +1,23 @@
+# Patches on SGLang
+
+The ranks' side is `integrations/sglang/patching.py`, and the worker's is `engines/sglang/ranks.py`. The trial and the choice between a patch and a full load are [shared with vLLM](vllm-patches.md). Nothing has run on a GPU.
+
+## Reaching the ranks
+
+| Option | Verdict |
+|---|---|
+| `--custom-weight-loader` | It runs only between calls that unpack and repack all the weights. |
+| Routes and messages of our own | They would need their own copy of the update's lock, its label and its flush, and of the fan-out to replicas. |
+| **An order in the `manifest` of `/update_weights_from_disk`, and questions as an action of `/weights_checker`** | Chosen. SGLang passes that field to its schedulers and doesn't read it. A patch then changes the label and drops the cache exactly as a full load does. |
+
+The same field names the tensors that the loader must skip. Before that, a version with an adapter or with a spare tensor was copied to a scratch folder at each load, which would have cost more than the patch saves.
+
+**The ranks know their base by its label, and not by its hash.** Hashes are public, so whoever has the server's key could load other weights under the base's hash.
+A patch would then carry those weights into a version with a true tag, wherever it changes nothing. The server hashes every label that it is given, so no label can be given twice.
+
+## Layers that are reloaded
+
+vLLM's loader tells which tensors feed a layer, and SGLang's doesn't. So with each patch the loader gets every tensor that has a place in a derived layer, and every tensor that has no place at all. Only the derived layers are unpacked and repacked.
+We first meant to ignore the tensors without a place if nothing was derived. But one that feeds hidden memory, which the trial's prompt doesn't use, would then have stayed stale.
+
+That choice can be too small, so each rank also compares its derived storages at the trial's end with those after a full load. The worker's own checksums cover only the parameters and buffers.
