@@ -21,3 +21,14 @@ vLLM's loader tells which tensors feed a layer, and SGLang's doesn't. So with ea
 We first meant to ignore the tensors without a place if nothing was derived. But one that feeds hidden memory, which the trial's prompt doesn't use, would then have stayed stale.
 
 That choice can be too small, so each rank also compares its derived storages at the trial's end with those after a full load. The worker's own checksums cover only the parameters and buffers.
+
+## Requests across versions
+
+SGLang refused `across_versions`, so each swap drained its rollouts for up to 10 s. The code is `engines/sglang/across.py`.
+
+| Option | Verdict |
+|---|---|
+| SGLang's own `/pause_generation` with `retract`, and its spans of weight versions | Read, and not run. A paused server can't run the token by which each load is tried, so the paused requests would go on before the load had passed. An abort of the other requests reaches them too. Its OpenAI routes give only one choice's spans. |
+| **Abort the request at the load, and resume it from its tokens afterwards** | Chosen. Resuming already keeps grammars, penalties and stop strings, and each part has its own label to check. |
+
+Both read the prompt and the tokens again, since the cache is dropped. The chosen one also sends and tokenizes the request again, and is for one choice of one prompt, which is what `segments` asks for.

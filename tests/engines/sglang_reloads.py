@@ -24,7 +24,7 @@ from tests.engines import models
 from tests.engines.patch_kit import GrowingPatch, copy_of, step
 from tests.ports import reserved_port
 from weightrelay.integrations.patch_orders import Offer, Order
-from weightrelay.integrations.sglang.patching import Patching
+from weightrelay.integrations.sglang import patching
 from weightrelay.integrations.sglang.wire import Manifest
 
 Json = dict[str, Any]
@@ -182,7 +182,7 @@ class Started:
 
     def try_patches(self, folder: Path) -> Any:
         """Takes the rank through its part of the trial. Returns the rank, or why it has refused."""
-        rank = Patching(self._model, torch.bfloat16, math.inf)
+        rank = patching.Patching(self._model, torch.bfloat16, math.inf)
         rank.note_full_load(Order("layout"), "")
         for order in Order("layout", trial="begin"), Order("layout", trial="end"):
             if refusal := rank.carry_out(order, Manifest(), str(folder), ""):
@@ -284,7 +284,9 @@ def main(root: Path) -> Json:
         found[f"experts, {form}"] = outcome(experts, form)
     patches = {form: patched(quantized(dense, form, 3)) for form in PATCHED}
     patches["experts, fp8 rows"] = patched(quantized(experts, "fp8 rows", 3))
-    for kind, config in ("gemma3_text", {}), ("deepseek_v3", LATENT):
+    with patch.object(patching, "_MOST_RELOADED_SHARE", 1):
+        patches["requantized"] = patched(quantized(dense, "powers of two", 4))
+    for kind, config in ("gemma2", {"hidden_act": "gelu_pytorch_tanh"}), ("deepseek_v3", LATENT):
         patches[kind] = patched(models.save(models.tiny_model(1, kind, **config), root / kind))
     return found | {"patches": patches}
 

@@ -24,7 +24,7 @@ import transformers
 from safetensors.torch import load_file
 
 import weightrelay
-from tests.cluster.kit import openai_options
+from tests.cluster.kit import http, openai_options
 from tests.engines import sglang_server
 from tests.engines.contract import (
     MODEL,
@@ -41,11 +41,12 @@ from tests.engines.contract import (
 )
 from tests.engines.models import EOS, edited, greedy, save, tiny_model
 from tests.engines.rot import assert_one_flip_is_found, assert_rot_is_found
-from tests.engines.sglang_patches import TakesPatches, assert_patches_give_a_fresh_server
+from tests.engines.sglang_patches import TakesPatches, assert_patches_give_a_fresh_server, state_of
 from tests.engines.sglang_server import API_KEY, Server
 from tests.waiting import wait_until
 from weightrelay import segments
 from weightrelay.config import EngineSettings, Settings
+from weightrelay.engines.patches import PATCHED
 from weightrelay.engines.sglang.engine import SglangEngine
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import draws
@@ -84,21 +85,32 @@ def engine_for(server: Server, folder: Path, **more: object) -> SglangEngine:
 
 
 @contextlib.contextmanager
-def driving(
-    folder: Path, *arguments: str, patches: bool = False, **environment: str
-) -> Iterator[Driver]:
-    """With `patches`, the server is first tested on those, since a start is slow."""
-    with started(folder, *arguments, **environment) as server, asyncio.Runner() as runner:
-        makes_tokens = NO_TOKEN.keys().isdisjoint(environment)
+def _driving(server: Server, folder: Path, makes_tokens: bool = True) -> Iterator[Driver]:
+    with asyncio.Runner() as runner:
         make = partial(engine_for, server, folder, self_check=makes_tokens)
         subject = Subject(make, (folder, folder), greedy)
         driver = Driver(subject, runner, folder.parent)
         try:
-            if patches:
-                assert_patches_give_a_fresh_server(driver, server, folder)
             yield driver
         finally:
             driver.run(driver.engine.close())
+
+
+@contextlib.contextmanager
+def driving(folder: Path, *arguments: str, **environment: str) -> Iterator[Driver]:
+    with (
+        started(folder, *arguments, **environment) as server,
+        _driving(server, folder, NO_TOKEN.keys().isdisjoint(environment)) as driver,
+    ):
+        yield driver
+
+
+@contextlib.contextmanager
+def driving_after_patches(folder: Path, *arguments: str) -> Iterator[Driver]:
+    """The fresh server is first tested on patches, since a start is slow."""
+    with started(folder, *arguments) as server, _driving(server, folder) as driver:
+        assert_patches_give_a_fresh_server(driver, server, folder)
+        yield driver
 
 
 def check(driver: Driver, version: Path) -> None:
@@ -192,6 +204,21 @@ class TestSglang(Contract, TakesPatches):
         for version in driver.subject.versions:
             fresh = transformers.AutoModelForCausalLM.from_pretrained(version)
             assert_has_logprobs_of(fresh, driver, driver.load(version))
+
+    def test_each_span_of_a_request_across_versions_has_its_own_logprobs(
+        self, driver: Driver
+    ) -> None:
+        versions = [*driver.subject.versions]
+        models = [transformers.AutoModelForCausalLM.from_pretrained(it) for it in versions]
+        chat: Json = {"route": "chat/completions", "messages": HELLO, "logprobs": True}
+        asked: list[Json] = [{"logprobs": 2, "temperature": 1}, chat | {"frequency_penalty": 1}]
+        _, replies = driver.across(versions, *asked)
+        for reply in replies:
+            made, scores = ids(reply), logprobs_of(reply)
+            for span, model in zip(choices(reply)[0]["weights_spans"], models, strict=True):
+                own = slice(span["start"], span["end"])
+                right = logprobs_by(model, prompt_ids(reply) + made[: own.start], made[own])
+                assert scores[own] == pytest.approx(right, abs=1e-3)
 
     def test_its_own_generate_is_that_versions_and_is_checked(self, driver: Driver) -> None:
         load, engine = driver.load(version := driver.subject.versions[0]), driver.engine
@@ -585,6 +612,57 @@ class TestSglang(Contract, TakesPatches):
                 assert it.logprobs == pytest.approx(expected, abs=1e-3)
                 before = before + it.token_ids
 
+    def test_rollouts_go_on_across_a_workers_patches(
+        self, root: Path, server: Server, tmp_path: Path
+    ) -> None:
+        model = transformers.AutoModelForCausalLM.from_pretrained(root / "1")
+        policies: dict[int, Any] = {}
+        engine = EngineSettings("sglang", options=options_for(server, root / "0"))
+        asked: Json = {"model": MODEL, "messages": HELLO, "logprobs": True, "ignore_eos": True}
+
+        def publish() -> str:
+            with torch.no_grad():
+                for it in model.parameters():
+                    it += 0.02 * torch.randn_like(it) * (torch.rand_like(it) < 0.02)
+            number = publisher.publish(model, files=root / "1").number
+            policies[number] = copy.deepcopy(model)
+            local.wait_for_version(number, timeout_s=120)
+            body = {"prompt": "a", "max_tokens": 1, "min_weights_version": number}
+            assert (
+                http(local, "us-worker-1", "/v1/completions", json.dumps(body).encode()).status
+                == 200
+            )
+            return str(local.status("us-worker-1")["last_load"])
+
+        async def roll_out() -> list[segments.Rollout]:
+            options = openai_options(local, "us-worker-1", is_async=True)
+            loop = asyncio.get_running_loop()
+            publishing = loop.run_in_executor(None, lambda: {publish() for _ in range(4)})
+            async with openai.AsyncOpenAI(**options, max_retries=10) as client:
+                made = []
+                while not publishing.done():
+                    made.append(await segments.chat(client, max_tokens=300, **asked))
+            assert await publishing == {PATCHED}
+            return made
+
+        with (
+            LocalCluster(tmp_path / "cluster", 1, 1, relays=1, engine=engine) as local,
+            weightrelay.Publisher(local.config_path) as publisher,
+        ):
+            publish()
+            rollouts = asyncio.run(roll_out())
+            patched = state_of(server)
+        assert any(len(it.segments) > 1 for it in rollouts)
+        for rollout in rollouts:
+            before = rollout.prompt_token_ids
+            for it in rollout.segments:
+                expected = logprobs_by(policies[it.version], before, it.token_ids)
+                assert it.logprobs == pytest.approx(expected, abs=1e-3)
+                before = before + it.token_ids
+        last = {"model_path": str(save(model, tmp_path / "last")), "weight_version": "a"}
+        server.post("/update_weights_from_disk", last)
+        assert state_of(server) == patched
+
     def test_what_sglang_would_ignore_fails_the_load(self, driver: Driver, tmp_path: Path) -> None:
         version = driver.subject.versions[0]
         head = {"lm_head.weight": torch.zeros(300, 256)}
@@ -860,7 +938,7 @@ def test_a_penalty_counts_the_newest_token_though_steps_overlap(root: Path) -> N
         right.append(max(32, 33, key=lambda it: logits[it] + bias[str(it)] - 2 * right.count(it)))
     with (
         patch.object(sglang_server, "_ARGUMENTS", overlapping),
-        driving(root / "0", "--dtype=float32", patches=True) as driver,
+        driving_after_patches(root / "0", "--dtype=float32") as driver,
     ):
         asked: Json = {"prompt": [5, 33], "logit_bias": bias, "frequency_penalty": 2}
         assert ids(driver.ask(load := driver.load(root / "1"), **asked)) == right
@@ -868,15 +946,11 @@ def test_a_penalty_counts_the_newest_token_though_steps_overlap(root: Path) -> N
 
 
 def test_a_decoding_has_the_chats_reasoning_or_is_refused(tmp_path: Path) -> None:
-    experts: Json = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
-    folder = save(tiny_model(1, "qwen3_moe", **experts).float(), tmp_path / "model")
-    path = folder / "tokenizer.json"
+    path = (folder := save(tiny_model(1).float(), tmp_path / "model")) / "tokenizer.json"
     path.write_text(path.read_text().replace("<298>", "<think>").replace("<299>", "</think>"))
     with (folder / "chat_template.jinja").open("a") as template:
         template.write("{{ opening }}")
-    with driving(
-        folder, "--dtype=float32", "--reasoning-parser=deepseek-r1", patches=True
-    ) as driver:
+    with driving(folder, "--dtype=float32", "--reasoning-parser=deepseek-r1") as driver:
         load = driver.load(folder)
 
         def ask(opening: str) -> tuple[Json, Json]:
@@ -941,7 +1015,7 @@ def test_rotary_settings_that_sglang_would_mistake_are_the_trainers(
         "--context-length=2048",
         f"--detokenizer-worker-num={detokenizers}",
     )
-    with driving(folder, *arguments, patches=True) as driver:
+    with driving_after_patches(folder, *arguments) as driver:
         assert_has_logprobs_of(model, driver, driver.load(folder))
 
 
@@ -979,6 +1053,14 @@ def test_each_quantized_format_reloads_in_place_or_is_refused_as_rounded(tmp_pat
     environment = os.environ | {"PYTHONPATH": f"{sys.prefix}/sglang", "OMP_NUM_THREADS": "1"}
     command = [sys.executable, "-m", "tests.engines.sglang_reloads", str(tmp_path)]
     found = json.loads(subprocess.check_output(command, env=environment).splitlines()[-1])
+    patches = found.pop("patches")
+    assert "converts most weights" in patches.pop("powers of two")
+    assert "packs weights into integers" in patches.pop("gptq")
+    assert "q_proj" in (reloaded := patches.pop("requantized")) and reloaded.startswith("exact")
+    assert "norm" in (reloaded := patches.pop("gemma2")) and reloaded.startswith("exact")
+    assert patches == dict.fromkeys(
+        ["fp8 rows", "w8a8", "experts, fp8 rows", "deepseek_v3"], "exact"
+    )
     for form in "blocks", "experts, blocks":
         assert 'quantize="fp8_block_ue8m0"' in found.pop(form)
     for form in "one scale", "experts, one scale":

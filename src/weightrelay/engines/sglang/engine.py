@@ -20,28 +20,29 @@ import msgspec
 from weightrelay.config import Seconds
 from weightrelay.engines.patches import FULL, Observation, Patches
 from weightrelay.engines.sglang import decoding, logprobs
+from weightrelay.engines.sglang.across import Across
 from weightrelay.engines.sglang.adapter import Lora, unload_adapters
 from weightrelay.engines.sglang.departures import check_computes_as_configured
 from weightrelay.engines.sglang.endings import heed_endings
+from weightrelay.engines.sglang.examining import checksums, observe, score
 from weightrelay.engines.sglang.fitness import Fitness
 from weightrelay.engines.sglang.folder import Folder, check_unchanged
 from weightrelay.engines.sglang.native import OTHER_ROUTES, Generate, choice_of
-from weightrelay.engines.sglang.probe import Findings, Probe, checksums_of, kind_of
+from weightrelay.engines.sglang.probe import Findings, Probe
 from weightrelay.engines.sglang.ranks import Base, SglangRanks
 from weightrelay.engines.sglang.requests import check_gives_own_logprobs, check_request
-from weightrelay.engines.sglang.server import Server
+from weightrelay.engines.sglang.server import Server, check_label
 from weightrelay.engines.sglang.settings import PLAIN_CACHES, SANITIZE, Settings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.fit import Fit, fit_in, shapes_in
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.reference import (
-    LATER_TOKENS,
     Comparisons,
     Question,
     Reference,
     reference_in,
 )
-from weightrelay.integrations.scrub import OF_ONE_LOAD, Checksums, Scrub
+from weightrelay.integrations.scrub import Scrub
 from weightrelay.integrations.sglang.wire import (
     BEFORE_HASH,
     RESUMED,
@@ -56,11 +57,10 @@ from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import base_hash, base_hash_of_data, base_of
 from weightrelay.weights.layout import Layout
-from weightrelay.worker.engine import Json, Load, PatchFile, Request, Setup, progress_of
+from weightrelay.worker.engine import PROGRESS, Json, Load, PatchFile, Request, Setup, progress_of
 from weightrelay.worker.passing import Call, Event
 
 _IDLE_WAIT_S = 30
-_COMPARED_PROMPT = list(range(10, 42))
 _WHOLE: Json = {"stream": False, "stream_options": None, "return_token_ids": True}
 _TRIAL: Json = {"prompt": "Hello, and how are you?", "max_tokens": 1, "temperature": 0}
 
@@ -129,6 +129,7 @@ class SglangEngine:
         self._fits: dict[tuple[bytes, Layout], Fit] = {}
         self._findings = defaultdict[tuple[str, ...], Findings](Findings)
         self._patches, self._base = Patches(), Base()
+        self._across = Across()
         self._ranks: SglangRanks | None = None  # as of the last load
 
     @property
@@ -150,16 +151,23 @@ class SglangEngine:
             plan = await self._plan(load)
             await self._patches.finish_staging(self._ranks_for(plan), load)
 
+    async def pause(self) -> None:
+        """SGLang has its own copy of the weights, so requests go on until the load needs it."""
+
     async def load(self, load: Load) -> None:
+        self._across.begin_load(load)
         last, self._held = None if self._scrub.found_rot else self._held, None
         if self._scrub.found_rot:
             self._patches.forget("the engine's weights were damaged in memory")
         await self._scrub.end()
         # SGLang can't be told to stop an update, and two at once could finish in either order.
         # A late abort would end the next version's requests.
-        for task in filter(None, (self._update, self._abort)):
-            await asyncio.wait([task])
+        if self._update:
+            await asyncio.wait([self._update])
         plan = await self._plan(load)
+        await self._across.interrupt()
+        if self._abort:
+            await asyncio.wait([self._abort])
         self._update = asyncio.create_task(self._replace_weights(plan, last))
         try:
             held = await asyncio.shield(self._update)
@@ -169,7 +177,8 @@ class SglangEngine:
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
         await self._try(held, plan)
         self._held, self._silence_s = held, 0.0
-        self._scrub.begin(partial(self._checksums, held.label, plan.findings))
+        self._scrub.begin(partial(checksums, self._server, held.label, plan.findings))
+        self._across.end_load(partial(self._answer, held))
 
     async def holds(self, token: str) -> bool:
         self._scrub.check()
@@ -186,21 +195,13 @@ class SglangEngine:
         return self._silence_s >= stall_s(self._options.step_timeout_s)
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        held = self._holding(request.token)
-        wanted = request.body.get("logprobs")
-        if wants_logprobs := bool(wanted) if request.is_chat else wanted is not None:
-            check_gives_own_logprobs(request.body, held.settings)
-        await self._check_request(held, request)
-        async with (
-            aborting(request, self._abort_all),
-            contextlib.aclosing(self._ask(held, request)) as answers,
-        ):
-            async for reply in answers:
-                if "choices" not in reply:
-                    scores = reply["logprobs"] if wants_logprobs else []
-                    yield progress_of(held.token, reply["prompt_ids"], reply["ids"], scores)
-        self._scrub.check()
-        yield _with_ids_as_asked(reply, request)
+        if request.across_versions:
+            answers = self._across.generate(request)
+        else:
+            answers = self._answer(self._holding(request.token), request)
+        async with contextlib.aclosing(answers):
+            async for answer in answers:
+                yield answer if PROGRESS in answer else _with_ids_as_asked(answer, request)
 
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
         held = self._holding(request.token)
@@ -209,7 +210,7 @@ class SglangEngine:
         if request.route == "chat/completions":
             decoding.check_goes_on_by_ids(request.body, held.settings, held.has_template_stops)
         said = await decoding.decoded(self._server, held.settings, request, prompt_ids, ids)
-        _check_label(await self._server.label(), held.label)
+        check_label(await self._server.label(), held.label)
         return said
 
     async def state(self, path: str) -> tuple[str, bytes]:
@@ -219,7 +220,7 @@ class SglangEngine:
         held = self._holding(call.token)
         if OTHER_ROUTES[call.path] == "reading":
             said = await self._server.post(call.path, call.body)
-            _check_label(await self._server.label(), held.label)
+            check_label(await self._server.label(), held.label)
             yield said
             return
         asked = Generate.of(call.body)
@@ -231,7 +232,7 @@ class SglangEngine:
             said = await self._post(held, call.path, asked.for_server())
         self._scrub.check()
         for reply in (replies := said if isinstance(said, list) else [said]):
-            _check_label(reply["meta_info"].pop("weight_version"), held.label)
+            check_label(reply["meta_info"].pop("weight_version"), held.label)
             reply["meta_info"].pop("weight_versions", None)
             choice = choice_of(reply)
             logprobs.check_draws(choice, len(choice["token_ids"]), held.vocabulary_size)
@@ -280,10 +281,10 @@ class SglangEngine:
         return _Plan(settings, fitness, findings, lora, folder_hash, scratch_dir, manifest)
 
     def _ranks_for(self, plan: _Plan) -> SglangRanks:
-        observe = partial(self._observe, plan.settings, plan.findings)
+        observing = partial(observe, self._server, plan.settings, plan.findings)
         labelled = partial(_label_of, plan.folder_hash)
         start = plan.settings.start
-        return SglangRanks(self._server, start, self._base, labelled, observe, plan.manifest)
+        return SglangRanks(self._server, start, self._base, labelled, observing, plan.manifest)
 
     async def _fit(self, folder: Folder, layout: Layout) -> Fit:
         key = folder.files["config.json"], layout
@@ -370,7 +371,7 @@ class SglangEngine:
         setup, load = (*plan.settings.launch, plan.folder_hash), plan.fitness.load
         if not self._comparisons.is_due(setup, load):
             return
-        tokens, scores = await self._score(held.label, held.settings)
+        tokens, scores = await score(self._server, held.label, held.settings)
         if plan.settings.get("kv_cache_dtype") in PLAIN_CACHES:
             asked = Question(plan.fitness.folder.config, str(load.path), tokens)
             reference = await reference_in(self._options.python, {}, asked)
@@ -378,27 +379,29 @@ class SglangEngine:
             reference = Reference(unknown="its cache is quantized")
         self._comparisons.judge(setup, load, scores, reference)
 
-    async def _observe(self, settings: Settings, findings: Findings, label: str) -> Observation:
-        _, scores = await self._score(label, settings, forced=_COMPARED_PROMPT[0])
-        return Observation(scores, await self._checksums(label, findings))
-
-    async def _checksums(self, label: str, findings: Findings) -> Checksums:
-        """Returns the checksums of the parameters that a load writes, and of the adapter."""
-        written = set[str]().union(*findings.writes.values())
-        found = (await checksums_of(self._server)).items()
-        _check_label(await self._server.label(), label)  # Another load is no rot.
-        return {
-            f"{name} on rank {rank}": it
-            for (rank, name), it in found
-            if kind_of(name) in written or OF_ONE_LOAD in name
-        }
-
     # Answering.
 
     def _holding(self, token: str) -> _Held:
         if self._held is None or self._held.token != token:
             raise Unavailable("SGLang does not hold that version")
         return self._held
+
+    async def _answer(self, held: _Held, request: Request) -> AsyncGenerator[Json, None]:
+        """Gives any progress, and then the reply with all of its token ids."""
+        wanted = request.body.get("logprobs")
+        if wants_logprobs := bool(wanted) if request.is_chat else wanted is not None:
+            check_gives_own_logprobs(request.body, held.settings)
+        await self._check_request(held, request)
+        async with (
+            aborting(request, self._abort_all),
+            contextlib.aclosing(self._ask(held, request)) as answers,
+        ):
+            async for reply in answers:
+                if "choices" not in reply:
+                    scores = reply["logprobs"] if wants_logprobs else []
+                    yield progress_of(held.token, reply["prompt_ids"], reply["ids"], scores)
+        self._scrub.check()
+        yield reply
 
     async def _check_request(self, held: _Held, request: Request) -> None:
         check_request(request.body, held.settings, held.vocabulary_size, held.sees)
@@ -421,40 +424,16 @@ class SglangEngine:
             async with contextlib.aclosing(answers):
                 async for reply in answers:
                     if "choices" not in reply:
-                        _check_label(reply["label"], held.label)
+                        check_label(reply["label"], held.label)
                         logprobs.check_step(reply, held.vocabulary_size)
                         yield reply
-        _check_label(reply.pop("metadata")["weight_version"], held.label)
+        check_label(reply.pop("metadata")["weight_version"], held.label)
         for choice in reply["choices"]:
             ids = choice.setdefault("token_ids", choice.get("response_token_ids"))
             logprobs.check_draws(choice, len(ids), held.vocabulary_size)
             logprobs.drop_unasked(choice, len(ids), route, body)
         await heed_endings(self._server, reply["choices"], body, held.ends)
         yield reply | {"model": body.get("model")}
-
-    async def _score(
-        self, label: str, settings: Settings, forced: int | None = None
-    ) -> tuple[list[int], list[float]]:
-        """Returns a prompt's tokens and its reply's, and the base's logprob of each after the
-        first. The reply is greedy, or repeats the `forced` token."""
-        longest_prompt = int(settings.get("max_req_input_len")) - 1
-        later = min(LATER_TOKENS, longest_prompt // 3)
-        tokens = _COMPARED_PROMPT[: longest_prompt - later]
-        body: Json = {"input_ids": tokens, "return_logprob": True, "logprob_start_len": 0}
-        body["sampling_params"] = {"max_new_tokens": later, "temperature": 0, "ignore_eos": True}
-        if forced is not None:
-            body["sampling_params"]["logit_bias"] = {str(forced): 100}
-        told = (await self._server.post("/generate", body))["meta_info"]
-        _check_label(told["weight_version"], label)
-        found = [it[0] for it in told.get("input_token_logprobs") or ()][1:]
-        if len(found) != len(tokens) - 1:
-            raise Unavailable("SGLang did not score a prompt")
-        for logprob, token, _ in told.get("output_token_logprobs") or ():
-            tokens.append(token)
-            found.append(logprob)
-        if None in found:  # as JSON spells NaN
-            raise logprobs.NoTokenToPick
-        return tokens, found
 
     async def _post(self, held: _Held, path: str, body: Json) -> Any:
         with _blaming(held):
@@ -477,11 +456,6 @@ def _blaming(held: _Held) -> Iterator[None]:
         if held.adapter and held.adapter in str(error):
             raise Unavailable("SGLang has lost that version's adapter") from None
         raise
-
-
-def _check_label(label: str, expected: str) -> None:
-    if label != expected:
-        raise Unavailable("SGLang has been restarted, and has lost that version")
 
 
 def _with_ids_as_asked(reply: Json, request: Request) -> Json:

@@ -10,7 +10,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from weightrelay.errors import BadConfig, WeightRelayError
+from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
 from weightrelay.integrations.progress_lines import PROGRESS_HEADER, read_steps
 from weightrelay.integrations.sglang.wire import (
     ANSWER,
@@ -132,3 +132,8 @@ class Server:
     async def close(self) -> None:
         await cancel([self._ping] if self._ping else [])
         await self._session.close()
+
+
+def check_label(label: str, expected: str) -> None:
+    if label != expected:
+        raise Unavailable("SGLang has been restarted, and has lost that version")

@@ -7,7 +7,7 @@ tokens so far are read in one go. Either kind gives its tokens out if a swap cut
 from collections.abc import Callable
 from typing import Any
 
-from weightrelay.integrations.sglang.wire import RESUMED
+from weightrelay.integrations.sglang.wire import CANNOT_RESUME, RESUMED
 
 
 def _queue(
@@ -19,7 +19,7 @@ def _queue(
         try:
             _resume(request, ids)
         except ValueError as error:
-            request.set_finish_with_abort(f"it can't go on from these token_ids: {error}"[:200])
+            request.set_finish_with_abort(f"{CANNOT_RESUME}: {error}"[:200])
     queue(scheduler, request, *more, **named)
 
 

@@ -12,6 +12,7 @@ PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 10
 CHANGED_KEY = "weightrelay_changed"  # It also names the settings that aren't at their defaults.
 START_KEY = "weightrelay_start"  # And it tells a random name of its own start.
 WOULD_ROUND = "SGLang would round the weights"  # in its refusal of a load
+CANNOT_RESUME = "it can't go on from these token_ids"  # in its refusal of a request
 
 NAME_PREFIX = "weightrelay-"
 BEFORE_HASH = "+folder-"  # in a label, between the secret and the hash of the server's folder
