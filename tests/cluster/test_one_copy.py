@@ -2,11 +2,13 @@
 
 import shutil
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
 
 import weightrelay
+from tests.cluster.kit import metric
 from tests.cluster.test_gateway import WORKER, Lab, running
 from tests.faults.engine import FRAIL
 from tests.waiting import wait_until
@@ -49,3 +51,40 @@ def test_an_engine_is_patched_from_one_buffer(tmp_path_factory: pytest.TempPathF
         lab.advance()
         assert_serves(lab, lab.publish(), "patch")
         assert lab.status()["last_load"] == "patch"
+
+
+def test_one_buffer_keeps_its_chunks_through_new_files_layouts_and_a_restart(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    def publish(how: str, more: dict[str, Any], **files: bytes) -> None:
+        synth.step()
+        tensors = {**synth.tensors, **more}
+        version = lab.trainer.publisher.publish(tensors, files=files, new_layout=True)
+        lab.local.wait_for_version(version.number)
+        assert lab.status()["last_load"].startswith(how)
+        wait_until(lambda: holds(tensors), "the buffer to be written")
+        folder = buffer_of(lab).with_suffix("")
+        assert {name: (folder / name).read_bytes() for name in files} == files
+
+    def relays_sent_bytes() -> float:
+        relays = lab.local.cluster.relays
+        return sum(metric(lab.local, it.name, "weightrelay_sent_bytes_total") for it in relays)
+
+    def holds(tensors: dict[str, Any]) -> bool:
+        data = buffer_of(lab).read_bytes()
+        return all(it.tobytes() in data for it in tensors.values())
+
+    with running(tmp_path_factory, EngineSettings(FRAIL)) as lab:
+        synth, extra = lab.trainer.synth, {"a": np.arange(50_000, dtype=np.float32)}
+        publish("full: the version has another layout", {}, one=b"1", two=b"2")
+        publish("patch", {}, one=b"1", two=b"3")
+        publish("full: the version has another layout", extra, one=b"1", two=b"longer")
+        publish("patch", extra, one=b"1", two=b"longer")
+        publish("full: the version has another layout", {}, one=b"1")
+        assert metric(lab.local, WORKER, "weightrelay_bad_chunks_total") == 0
+        sent_bytes = relays_sent_bytes()
+        lab.local.kill(WORKER)
+        lab.local.start(WORKER)
+        lab.local.wait_for_version(6)
+        assert relays_sent_bytes() - sent_bytes < len(synth.data) / 10 < sent_bytes
+        publish("patch", {}, one=b"1")

@@ -40,6 +40,7 @@ class Host:
 
     async def give_new(self) -> PatchFile | None:
         self.buffer.patches.proof = Mock(file=PATCH, base=Mock(hash="old"), gives="new")
+        self.buffer.patches.note_swap()
         await self.give("new")
         return self.loads[-1].patch
 

@@ -102,10 +102,14 @@ class Patches:
         self._layout: Layout | None = None  # that the file was made for
         self.proof: Proof | None = None
         self.why_none = "the version was not built from the engine's by deltas"
+        self.why_full = self.why_none  # as of the last swap, since the next proof may have begun
 
     @property
     def size_bytes(self) -> int:
         return len(self._file.view) if self._file else 0
+
+    def note_swap(self) -> None:
+        self.why_full = "the engine did not have the patch's base" if self.proof else self.why_none
 
     def drop(self, why: str) -> None:
         """Withdraws the patch from the engine, which then needs a full load for this reason."""

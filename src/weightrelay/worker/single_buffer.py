@@ -106,6 +106,7 @@ class SingleBuffer(Buffers):
 
     def swap(self) -> None:
         self._overwritten = None
+        self.patches.note_swap()
         super().swap()
 
     def _served(self) -> list[tuple[Buffer, Manifest | None]]:

@@ -109,6 +109,4 @@ class Patching:
             return self._why_no_base
         if self._rot_count != self._buffers.rot_count:
             return "a chunk was found damaged in memory"
-        if self._patches.proof is None:
-            return self._patches.why_none
-        return "the engine did not have the patch's base"
+        return self._patches.why_full
