@@ -1,19 +1,36 @@
-"""One host's part of a 1 TB mixture of experts in FP8, behind real stores and a real relay.
+"""A delta of a 1 TB mixture of experts in FP8 goes from a stand-in trainer to one host.
 
-    python -m benchmarks.terabyte --experts 2
+    python -m benchmarks.terabyte
 
-Each version has all of the model's tensors, chunks and pieces, and changes every chunk. So every
-node does the bookkeeping of 1 TB. But only the host's own experts have real values, of which 1%
-change. The rest are zeros but for one byte, so that the stores fit on one machine. The trainer is a
-stand-in that codes each kind of chunk once. The host lacks the rest of its replica, so it swaps to
-each version and admits no rollout. Every byte of its buffer is compared.
+The delta has the model's 24,612 pieces at their real size, since 1% of every chunk's values change.
+It passes three real stores, a link of 10 Gbit/s and 150 ms, and two real relays, all with TLS. The
+clock runs from the trainer's first piece until the host has swapped. Every byte of the host's
+buffer is then compared with the trainer's, and each relay's pieces with the manifest's checksums.
+
+These things are not real, so that it fits one machine:
+
+- The trainer's ranks have coded each kind of chunk beforehand. They cut, sign and upload the pieces
+  while the clock runs, over a network with no limit.
+- Outside the host's own experts the first version is zeros. One delta outweighs such a keyframe,
+  so the trainer calls off the compaction that a real keyframe would not yet be due for.
+- The nodes' disks are in memory, and each fresh cluster carries one delta.
+- The host lacks the rest of its replica, so it swaps and admits no rollout. With only this host
+  behind them, the relays send workers few of the pieces.
+
+It needs root, and about 80 GB of memory at full size. It writes results/terabyte.json.
 """
 
 import argparse
 import asyncio
+import json
+import multiprocessing
+import statistics
 import tempfile
 import time
-from collections.abc import Awaitable
+from concurrent.futures import Executor, ProcessPoolExecutor
+from itertools import chain
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import ml_dtypes
 import numpy as np
@@ -21,32 +38,44 @@ import numpy.typing as npt
 import uvloop
 from msgspec.structs import replace
 
+from benchmarks.fleet.profiles import NIC_LINKS
 from benchmarks.planning import expert_tensors, experts_part
 from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
 from weightrelay.codec.chunk import encode_chunk
+from weightrelay.codec.piece import Attempt
 from weightrelay.codec.placement import all_spans, plan_delta_pieces
-from weightrelay.config import Settings
+from weightrelay.config import Cluster, Settings
 from weightrelay.local.folder import write_config
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.local.namespaces import Namespaces
+from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.announcements import PendingVersion
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.log import changed
+from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.outline import make_outline
 from weightrelay.publisher.codings import Codings
 from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.session import Session
 from weightrelay.runtime.tasks import map_bounded
+from weightrelay.storage.checks import open_piece
+from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.storage.stores import Stores
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Layout
 from weightrelay.weights.parts import Part
 
-_HOST = "us-worker-1"
-_NODES = "store-1", "store-2", "store-3", "us-relay-1", _HOST
+_HOST, _RELAYS = "us-worker-1", ("us-relay-1", "us-relay-2")
+_NODES = "store-1", "store-2", "store-3", *_RELAYS, _HOST
 _CHANGED = 0.01
+_ROUND_TRIP_S = 0.15
+_PATIENCE_S = 600.0
 
 Bits = npt.NDArray[np.uint8]
+Figures = dict[str, Any]
 
 
 class _Cluster(LocalCluster):
@@ -61,10 +90,17 @@ class _Cluster(LocalCluster):
         return [*super().node_command(name), f"--config={path}"]
 
 
-class _Model:
-    """Chunks of one kind have the same dtype, size and bits."""
+class _Coded(NamedTuple):
+    """One version's coding and hash of each kind of chunk."""
 
-    def __init__(self, layout: Layout, part: Part, from_zeros: bool) -> None:
+    chunks: list[bytes]
+    hashes: list[bytes]
+
+
+class _Model:
+    """A keyframe and one delta. Chunks of one kind have the same dtype, size and bits."""
+
+    def __init__(self, layout: Layout, part: Part, others_changed: float) -> None:
         self.layout, self._rng = layout, np.random.default_rng()
         self._is_hosts = np.zeros(layout.chunk_count, np.bool_)
         for tensor in part.tensors(layout):
@@ -74,22 +110,22 @@ class _Model:
         columns = np.stack([layout.chunk_dtypes, layout.chunk_sizes_bytes, variants], axis=1)
         kinds, self._kinds = np.unique(columns, axis=0, return_inverse=True)
         self._dtypes = [list(DTYPES.values())[number] for number in kinds[:, 0]]
-        self._are_real = kinds[:, 2] > 0
-        self._bits = [
-            self._weights(size) if is_real and not from_zeros else np.zeros(size, np.uint8)
-            for _, size, is_real in kinds
-        ]
-        self._code([None] * len(kinds))
+        bases = [self._weights(size) if own else np.zeros(size, np.uint8) for _, size, own in kinds]
+        self._bits = [it.copy() for it in bases]
+        for bits, is_own in zip(self._bits, kinds[:, 2], strict=True):
+            bits[1:][
+                self._rng.random(len(bits) - 1) < (_CHANGED if is_own else others_changed)
+            ] ^= 1
+            bits[0] ^= 1
+        self._coded = {
+            False: self._code(bases, [None] * len(bases)),
+            True: self._code(self._bits, [it.data for it in bases]),
+        }
+        self.runs = {False: all_spans(layout), True: plan_delta_pieces(layout)}
 
-    def step(self) -> None:
-        bases, self._bits = self._bits, [it.copy() for it in self._bits]
-        for bits, is_real in zip(self._bits, self._are_real, strict=True):
-            bits[self._rng.random(len(bits)) < _CHANGED if is_real else 0] ^= 1
-        self._code([it.data for it in bases])
-
-    def codings(self, run: range) -> Codings:
+    def codings(self, run: range, is_delta: bool) -> Codings:
         kinds = self._kinds[run.start : run.stop].tolist()
-        coded, hashes = ([each[it] for it in kinds] for each in (self._coded, self._hashes))
+        coded, hashes = ([each[it] for it in kinds] for each in self._coded[is_delta])
         return Codings.of(
             run.start, b"".join(coded), np.array([*map(len, coded)]), b"".join(hashes)
         )
@@ -106,83 +142,197 @@ class _Model:
         values = (110 * self._rng.standard_normal(count, np.float32)).clip(-448, 448)
         return values.astype(ml_dtypes.float8_e4m3fn).view(np.uint8)
 
-    def _code(self, bases: list[memoryview | None]) -> None:
-        views = [it.data for it in self._bits]
-        self._coded = list(map(encode_chunk, views, bases, self._dtypes))
-        self._hashes = list(map(hash_chunk, views))
+    def _code(self, bits: list[Bits], bases: list[memoryview | None]) -> _Coded:
+        views = [it.data for it in bits]
+        return _Coded([*map(encode_chunk, views, bases, self._dtypes)], [*map(hash_chunk, views)])
 
 
-async def _publish(session: Session, client: Client, model: _Model) -> tuple[Manifest, float]:
-    """The steps of `publisher/leader.py`. It also tells when the last piece was stored."""
-    layout, stores, sign = model.layout, session.stores, client.keys.sign
-    base = (state := await session.begin()).head
-    runs = plan_delta_pieces(layout) if base else all_spans(layout)
-    async with session.attempting(state) as attempt:
-        if base:
-            stores.announce(PendingVersion(attempt, base.attempt, len(runs)))
-        else:
-            stores.announce(PendingVersion(attempt, None, 0, make_outline(attempt, layout, sign)))
-        packer = Packer(stores, sign, attempt, layout, delta=bool(base))
-
-        def put(number: int) -> Awaitable[None]:
-            return packer.put(number, [model.codings(runs[number])])
-
-        await map_bounded(range(len(runs)), put, width=packer.width)
-        stored_s = time.monotonic()
-        hashes = b"".join(it for _, it in sorted(packer.hashes.items()))
-        pieces = [packer.sealed[index] for index in sorted(packer.sealed)]
-        manifest = Manifest.make(attempt, base, layout, hashes, pieces, {}, sign)
-        if base:
-            stores.announce(PendingVersion(attempt, base.attempt, len(runs), seal=manifest.seal))
-        await stores.put(attempt, manifest.encoded)
-    await session.finish(state, manifest)
-    return manifest, stored_s
+_model: _Model  # The ranks are forked, and so inherit it.
 
 
-async def _measure(local: _Cluster, model: _Model, versions: int) -> None:
+def _upload_shard(
+    cluster: Cluster, attempt: Attempt, is_delta: bool, numbers: range
+) -> tuple[bytes, list[PieceInfo]]:
+    """Does one rank's work, and returns the hashes of its chunks and the list of its pieces."""
+
+    async def upload() -> Packer:
+        async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
+            stores, runs = Stores(cluster, client), _model.runs[is_delta]
+            packer = Packer(stores, client.keys.sign, attempt, _model.layout, delta=is_delta)
+
+            async def put(number: int) -> None:
+                await packer.put(number, [_model.codings(runs[number], is_delta)])
+
+            await map_bounded(numbers, put, width=packer.width)
+            await stores.close()
+            return packer
+
+    packer = uvloop.run(upload())
+    hashes = b"".join(it for _, it in sorted(packer.hashes.items()))
+    return hashes, [packer.sealed[index] for index in sorted(packer.sealed)]
+
+
+class _Trainer:
+    """Takes the steps of `publisher/leader.py`."""
+
+    def __init__(self, client: Client, ranks: Executor, rank_count: int) -> None:
+        self._client, self._ranks, self._rank_count = client, ranks, rank_count
+        self.session = Session(client.cluster, client)
+        self.began_s = self.stored_s = 0.0  # the last version's first piece, and its last
+
+    async def publish(self) -> Manifest:
+        layout, stores, sign = _model.layout, self.session.stores, self._client.keys.sign
+        base = (state := await self.session.begin()).head
+        count = len(_model.runs[bool(base)])
+        async with self.session.attempting(state) as attempt:
+            if base:
+                pending = PendingVersion(attempt, base.attempt, count)
+            else:
+                pending = PendingVersion(attempt, None, 0, make_outline(attempt, layout, sign))
+            self.began_s = time.monotonic()
+            stores.announce(pending)
+            hashes, pieces = zip(*await self._upload(attempt, bool(base), count), strict=True)
+            self.stored_s = time.monotonic()
+            manifest = Manifest.make(
+                attempt, base, layout, b"".join(hashes), [*chain(*pieces)], {}, sign
+            )
+            if base:
+                stores.announce(replace(pending, seal=manifest.seal))
+            await stores.put(attempt, manifest.encoded)
+        await self.session.finish(state, manifest)
+        return manifest
+
+    async def _upload(
+        self, attempt: Attempt, is_delta: bool, count: int
+    ) -> list[tuple[bytes, list[PieceInfo]]]:
+        size, cluster = -(-count // self._rank_count), self._client.cluster
+        shards = (range(count)[start : start + size] for start in range(0, count, size))
+        jobs = [self._ranks.submit(_upload_shard, cluster, attempt, is_delta, it) for it in shards]
+        return await asyncio.gather(*map(asyncio.wrap_future, jobs))
+
+
+async def _until_swapped(local: _Cluster, manifest: Manifest) -> float:
+    async with asyncio.timeout(_PATIENCE_S):
+        while (await asyncio.to_thread(local.status, _HOST, 60))["version"] < manifest.version:
+            await asyncio.sleep(0.02)
+    return time.monotonic()
+
+
+async def _until_written(local: _Cluster, chain: list[Manifest]) -> None:
+    """Waits until every store and relay has as many bytes on its disk as these versions have."""
+    size_bytes = sum(it.size_bytes + len(it.encoded) for it in chain)
+    async with asyncio.timeout(_PATIENCE_S):
+        for name in _NODES[:-1]:
+            while (await asyncio.to_thread(local.status, name, 60))["disk_bytes"] < size_bytes:
+                await asyncio.sleep(0.25)
+
+
+async def _time_delta(local: _Cluster, ranks: Executor, count: int) -> tuple[Manifest, Figures]:
     def used_s() -> npt.NDArray[np.float64]:
         return np.array([(loop_cpu_s(it), process_cpu_s(it)) for it in map(local.pid, _NODES)])
 
     async with Client(local.cluster, Keyring(local.cluster, Role.TRAINER)) as client:
-        await (session := Session(local.cluster, client)).open()
-        for _ in range(versions):
-            before_s, began_s = used_s(), time.monotonic()
-            manifest, stored_s = await _publish(session, client, model)
-            published_s = time.monotonic()
-            while local.status(_HOST, 60)["version"] < manifest.version:
-                await asyncio.sleep(0.05)
-            print(
-                f"Version {manifest.version}: {len(manifest.pieces):,} pieces of"
-                f" {manifest.size_bytes / 1e6:,.0f} MB were stored in {stored_s - began_s:.1f} s."
-                f" It was published {published_s - stored_s:.2f} s after the last, and the host"
-                f" swapped {time.monotonic() - stored_s:.2f} s after the last."
-            )
-            for name, (loop_s, all_s) in zip(_NODES, used_s() - before_s, strict=True):
-                own_mb = memory_status(local.pid(name))["RssAnon"] / 1e6
-                print(f"  {name:12} loop {loop_s:5.2f} s, in all {all_s:5.1f} s, {own_mb:.0f} MB")
-            buffers = local.cluster.shm_dir(_HOST).glob("*.safetensors")
-            if not any(model.is_at_the_end_of(np.memmap(it, np.uint8, "r")) for it in buffers):
-                raise SystemExit("the host has other bits than the trainer")
-            model.step()
-        await session.close()
+        await (trainer := _Trainer(client, ranks, count)).session.open()
+        await Log(local.cluster, client).change(lambda state: changed(state, given_up=2))
+        await _until_swapped(local, keyframe := await trainer.publish())
+        await _until_written(local, [keyframe])
+        print(f"The keyframe took {time.monotonic() - trainer.began_s:.0f} s.", flush=True)
+        await asyncio.sleep(local.cluster.settings.min_publish_interval_s)
+        before_s, before_bytes = used_s(), local.network.link_bytes("us")
+        manifest, published_s = await trainer.publish(), time.monotonic()
+        swapped_s = await _until_swapped(local, manifest)
+        await _until_written(local, [keyframe, manifest])
+        nodes = {
+            name: {"loop_s": loop_s, "cpu_s": cpu_s, "peak_bytes": _peak_bytes(local, name)}
+            for name, (loop_s, cpu_s) in zip(_NODES, used_s() - before_s, strict=True)
+        }
+        link_bytes = sum(local.network.link_bytes("us")) - sum(before_bytes)
+        await trainer.session.close()
+    return manifest, {
+        "pieces": len(manifest.pieces),
+        "size_bytes": manifest.size_bytes,
+        "stored_s": trainer.stored_s - trainer.began_s,
+        "published_s": published_s - trainer.began_s,
+        "time_to_fleet_s": swapped_s - trainer.began_s,
+        "copies": link_bytes / manifest.size_bytes,
+        "nodes": nodes,
+    }
+
+
+def _peak_bytes(local: _Cluster, name: str) -> int:
+    return memory_status(local.pid(name))["VmHWM"]
+
+
+def _check(local: _Cluster, manifest: Manifest) -> bool:
+    """Returns whether the host has the trainer's bits. A relay's wrong piece raises an error."""
+    for name in _RELAYS:
+        local.stop(name)
+        blobs, step = DiskBlobStore(local.data_dir(name), 1 << 40, durable=False), Step(manifest)
+        for piece in step.pieces():
+            open_piece(step, piece.index, blobs.read(piece))
+    buffers = local.cluster.shm_dir(_HOST).glob("*.safetensors")
+    return any(_model.is_at_the_end_of(np.memmap(it, np.uint8, "r")) for it in buffers)
+
+
+def _run(part: Part, options: argparse.Namespace) -> Figures:
+    bits_per_s = options.gbit_per_s * 1e9
+    nics = {role: links * bits_per_s for role, links in NIC_LINKS.items()}
+    with tempfile.TemporaryDirectory(dir=options.folder) as folder:
+        network = Namespaces(bits_per_s, [_ROUND_TRIP_S], nics)
+        local = _Cluster(folder, 1, 1, Settings(scrub_pause_s=3600.0), network)
+        local.part = part
+        with (
+            local,
+            ProcessPoolExecutor(options.ranks, multiprocessing.get_context("fork")) as ranks,
+        ):
+            ranks.submit(int).result()  # This forks them all, before there is an event loop.
+            manifest, figures = uvloop.run(_time_delta(local, ranks, options.ranks))
+            return {**figures, "is_exact": _check(local, manifest)}
+
+
+def _describe(run: Figures) -> str:
+    first = (
+        "{pieces:,} pieces of {size_bytes:,} bytes: stored after {stored_s:.1f} s, published after"
+        " {published_s:.1f} s, swapped after {time_to_fleet_s:.1f} s, {copies:.2f} copies"
+    )
+    each = "  {:12} loop {loop_s:5.2f} s, in all {cpu_s:5.1f} s, peak {peak_bytes:,} bytes"
+    nodes = (each.format(name, **used) for name, used in run["nodes"].items())
+    return "\n".join([first.format(**run), *nodes])
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--layers", type=int, default=61)
-    parser.add_argument("--experts", type=int, default=2, help="the host's, of 384: 2.5 GB each")
-    parser.add_argument("--versions", type=int, default=4)
-    parser.add_argument("--from-zeros", action="store_true", help="a tiny keyframe, soon compacted")
+    global _model
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    add = parser.add_argument
+    add("--layers", type=int, default=61)
+    add("--experts", type=int, default=2, help="the host's, of 384: 2.5 GB each")
+    add("--others-changed", type=float, default=_CHANGED, help="0 makes the others' pieces tiny")
+    add("--ranks", type=int, default=8, help="the trainer's processes")
+    add("--gbit-per-s", type=float, default=10.0)
+    add("--runs", type=int, default=3, help="each on a fresh cluster")
+    add("--folder", default="/dev/shm", help="for the nodes' disks")
+    add("--output", type=Path, default=Path("results/terabyte.json"))
     options = parser.parse_args()
     layout = Layout(expert_tensors(options.layers, 384, 7168, 1920))
-    with tempfile.TemporaryDirectory() as folder:
-        local = _Cluster(folder, 1, 1, Settings(), relays=1)
-        local.part = experts_part(range(options.experts))
-        model = _Model(layout, local.part, options.from_zeros)
-        own_bytes = sum(it.size_bytes for it in local.part.tensors(layout))
-        print(f"The host has {own_bytes / 1e9:.1f} GB of {layout.size_bytes / 1e9:.0f}.")
-        with local:
-            uvloop.run(_measure(local, model, options.versions))
+    part = experts_part(range(options.experts))
+    _model = _Model(layout, part, options.others_changed)
+    own_bytes = sum(it.size_bytes for it in part.tensors(layout))
+    print(f"The host has {own_bytes / 1e9:.1f} GB of {layout.size_bytes / 1e9:.0f}.")
+    runs = []
+    for _ in range(options.runs):
+        runs.append(_run(part, options))
+        print(_describe(runs[-1]), flush=True)
+    times_s = [run["time_to_fleet_s"] for run in runs]
+    summary = {
+        "time_to_fleet_s": {"median": statistics.median(times_s), "worst": max(times_s)},
+        "all_exact": all(run["is_exact"] for run in runs),
+    }
+    options.output.parent.mkdir(parents=True, exist_ok=True)
+    results = {**summary, "model_bytes": layout.size_bytes, "runs": runs}
+    options.output.write_text(json.dumps(results, indent=2) + "\n")
+    print(json.dumps(summary))
+    if not summary["all_exact"]:
+        raise SystemExit("the host has other bits than the trainer")
 
 
 if __name__ == "__main__":
