@@ -99,12 +99,6 @@ static Message *receive(End *end) {
     }
 }
 
-static void discard(Message *message) {
-    pool_give(&pump, message->body);
-    free(message->head.bytes);
-    free(message);
-}
-
 /* Most frames are in their place, or the first would nearly always end the connection. */
 static void *say_frames(void *fd_pointer) {
     int fd = *(int *)fd_pointer;
@@ -136,8 +130,8 @@ static void hear_a_hostile_peer(void) {
     if (socketpair(AF_UNIX, SOCK_STREAM, 0, fds)) abort();
     End *end = open_end(fds[0]);
     if (pthread_create(&peer, NULL, say_frames, &fds[1])) abort();
-    for (Message *it; (it = receive(end)); discard(it))
-        assert(it->head.size && it->head.size <= HEAD_BYTES && it->body.size <= BODY_BYTES);
+    for (Message *it; (it = receive(end)); pump_discard(&pump, it))
+        assert(it->head.size && it->head.size <= HEAD_BYTES && pump_body_bytes(it) <= BODY_BYTES);
     close_end(end);
     pthread_join(peer, NULL);
 }
@@ -146,7 +140,20 @@ static bool is_same(Buffer one, Buffer other) {
     return one.size == other.size && (!one.size || !memcmp(one.bytes, other.bytes, one.size));
 }
 
-/* A head's first byte is its step, and those of odd steps go ahead. */
+static Buffer take_half(Buffer *body) {
+    Buffer half = {body->bytes, body->size / 2, 0};
+    *body = (Buffer){body->bytes + half.size, body->size - half.size, 0};
+    return half;
+}
+
+static Message *split(Message *message) {
+    Message *first = malloc(sizeof *first);
+    *first = (Message){.next = message, .body = take_half(&message->body)};
+    return first;
+}
+
+/* A head's first byte is its step, and those of odd steps go ahead. Every other long body
+ * is sent as two. */
 static void talk_and_hang_up_at_any_moment(void) {
     int fds[2];
     if (socketpair(AF_UNIX, SOCK_STREAM, 0, fds)) abort();
@@ -159,6 +166,7 @@ static void talk_and_hang_up_at_any_moment(void) {
         for (int side = 0; side < 2; side++) {
             Message *message = malloc(sizeof *message);
             *message = said[step];
+            if (step % 4 == 0 && message->body.size > 1) message = split(message);
             pump_send(&ends[side]->connection, message, step % 2);
             if (pump_room(&ends[side]->connection, step % 2, &(bool){0})) abort();
             Connection *sender = &ends[side]->connection;
@@ -175,9 +183,11 @@ static void talk_and_hang_up_at_any_moment(void) {
         Message *it = receive(ends[n % 2]);
         size_t step = it->head.bytes[0];
         assert(step == due[n % 2][step % 2]);
-        assert(is_same(it->head, said[step].head) && is_same(it->body, said[step].body));
+        Buffer rest = said[step].body;
+        if (it->earlier) assert(is_same(it->earlier->body, take_half(&rest)));
+        assert(is_same(it->head, said[step].head) && is_same(it->body, rest));
         due[n % 2][step % 2] += 2;
-        discard(it);
+        pump_discard(&pump, it);
     }
     close_end(ends[0]);
     close_end(ends[1]);

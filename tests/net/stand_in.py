@@ -47,4 +47,4 @@ async def say_ok(_: object) -> web.Response:
 
 async def send_raw(channel: Channel, frame: bytes) -> None:
     """Bytes that need be no batch."""
-    await channel._send(frame or b"\xc1", b"", is_ahead=False)  # The pump has no empty message.
+    await channel._send(frame or b"\xc1", is_ahead=False)  # The pump has no empty message.

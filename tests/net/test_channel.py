@@ -130,6 +130,32 @@ def test_batches_arrive_whole_and_in_order_both_ways_and_nothing_overtakes_one_s
         await asyncio.gather(*map(send, both), *map(receive, both))
 
 
+def test_a_pack_s_pieces_arrive_in_buffers_of_their_own_while_heartbeats_overtake_them(
+    tmp_path: Path,
+) -> None:
+    sizes = [1, 16381, 16382, 16383, 2 * 16382, 1 << 17]
+    rng = random.Random(0)
+    packs = [[block(n, rng.choice(sizes)) for n in range(count)] for count in (2, 32, 7, 32, 3)]
+
+    async def talk(ends: Ends) -> None:
+        sending = asyncio.gather(*map(ends.server.send, packs))
+        received: list[list[Any]] = []
+        while len(received) < len(packs):
+            await ends.server.send_ahead([Ping()])
+            if (batch := await ends.client.receive(Batch)) != [Ping()]:
+                received.append(batch)
+        await sending
+        assert received == packs
+        assert all(len(memoryview(it.data.obj)) == len(it.data) for it in received[1])
+        assert ends.client.pending_bytes() == 0
+
+    async def scenario() -> None:
+        async with real(tmp_path) as ends:
+            await talk(ends)
+
+    uvloop.run(scenario())
+
+
 def test_the_counts_agree_and_add_under_two_thousandths_to_a_piece(run: Run) -> None:
     @run
     async def _(ends: Ends) -> None:

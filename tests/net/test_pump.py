@@ -47,6 +47,8 @@ BAD = {
     "a long frame": frame(bytes(FRAME_BYTES + 1)),
     "a long head": frame(bytes(FRAME_BYTES), HEAD_PART) * 3,
     "a long body": body_size(BODY_BYTES + 1),
+    "bodies that are too long together": body_size(1) + frame(b"a", BODY) + body_size(BODY_BYTES),
+    "too many bodies": (body_size(1) + frame(b"a", BODY)) * 33,
 }
 
 

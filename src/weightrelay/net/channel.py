@@ -1,14 +1,15 @@
 """Carries batches of messages both ways, for as long as its connection lasts.
 
-A batch is one message of the pump. Its head is the batch in MessagePack. If the batch's last
-message has a field `data` that is a memoryview, as a `Block` has, then that travels as the body,
-which neither end copies.
+A batch is one message of the pump. Its head is the batch in MessagePack. If the batch ends with
+messages whose field `data` is a memoryview, as a `Block`'s is, then each of those travels as a
+body, which neither end copies. A batch can have 32 of them.
 """
 
 import contextlib
 import socket
 import struct
 from collections.abc import Awaitable, Callable, Sequence
+from itertools import takewhile
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -55,17 +56,14 @@ class Channel:
 
     async def send(self, batch: Sequence[object]) -> None:
         """Queues it whole, and then waits while the other end is slow to read."""
-        last: Any = batch[-1] if batch else None
-        data = getattr(last, "data", None)
-        if isinstance(data, memoryview):
-            head = messages.encode([*batch[:-1], replace(last, data=b"")])
-        else:
-            head, data = messages.encode(batch), b""
-        await self._send(head, data, is_ahead=False)
+        tail: list[Any] = [*takewhile(_fills_a_body, reversed(batch))][::-1]
+        emptied = (replace(message, data=b"") for message in tail)
+        head = messages.encode([*batch[: len(batch) - len(tail)], *emptied])
+        await self._send(head, *(message.data for message in tail), is_ahead=False)
 
     async def send_ahead(self, batch: Sequence[object]) -> None:
         """For a small batch. It overtakes what `send` has queued, and nothing overtakes it."""
-        await self._send(messages.encode(batch), b"", is_ahead=True)
+        await self._send(messages.encode(batch), is_ahead=True)
 
     async def receive(self, kind: type[T]) -> T:
         try:
@@ -76,16 +74,16 @@ class Channel:
             raise Unavailable(str(error)) from None
         if not self._is_trusted() or (not self._is_current() and self._is_idle()):
             raise Unavailable("the keys have changed since the connection was made")
-        head, data = message
+        head, bodies = message
         batch = messages.decode(head, kind)
-        if data is not None:
-            if not (isinstance(batch, list) and batch and _has_data(batch[-1])):
+        for index, body in enumerate(bodies, -len(bodies)):
+            if not (isinstance(batch, list) and len(batch) >= -index and _has_data(batch[index])):
                 raise Corrupt("it has sent data with a message that takes none")
-            batch[-1] = replace(batch[-1], data=data)
+            batch[index] = replace(batch[index], data=body)
         return batch
 
     def allow_data(self, size_bytes: int) -> None:
-        """From now on, longer `data` ends the connection before any of it is read."""
+        """From now on, a batch with more `data` ends the connection before the excess is read."""
         self._connection.allow_bodies(max(size_bytes, 1))
 
     def close(self) -> None:
@@ -118,9 +116,9 @@ class Channel:
         """Of `data` that has arrived, whole or in part, and that `receive` has yet to give."""
         return self._connection.pending_bytes()
 
-    async def _send(self, head: bytes, data: bytes | memoryview, *, is_ahead: bool) -> None:
+    async def _send(self, head: bytes, *bodies: memoryview, is_ahead: bool) -> None:
         try:
-            self._connection.send(head, data, is_ahead=is_ahead)
+            self._connection.send(head, *bodies, is_ahead=is_ahead)
             while not self._connection.has_room(is_ahead):
                 await self._news.next()
         except ConnectionError as error:
@@ -145,6 +143,10 @@ class Channel:
 
 def _has_data(message: object) -> bool:
     return isinstance(getattr(message, "data", None), memoryview)
+
+
+def _fills_a_body(message: Any) -> bool:
+    return _has_data(message) and len(message.data) > 0
 
 
 class ChannelRoute(NamedTuple):

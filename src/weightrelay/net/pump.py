@@ -1,6 +1,6 @@
 """Connects the event loop to the pump: native threads that move whole messages (`native/pump.h`).
 
-The loop hears of a message once, however long it is, and never touches its body.
+The loop hears of a message once, however long it is, and never touches its bodies.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from collections.abc import Callable
 from weightrelay.net import _pump, tls
 from weightrelay.runtime.threads import core_count
 
-Message = tuple[bytes, memoryview | None]  # its head and its body
+Message = tuple[bytes, list[memoryview]]  # its head and its bodies
 
 _MOST_THREADS = 4
 # Most processes never move much, and hundreds may share a machine. So each further thread is
@@ -102,15 +102,15 @@ class Connection:
         if body_bytes:
             self._native.allow_bodies(body_bytes, _WINDOW_BYTES)
 
-    def send(self, head: bytes, body: bytes | memoryview = b"", *, is_ahead: bool = False) -> None:
-        """The queue has no limit of its own: see `has_room`."""
-        self._native.send(head, body, is_ahead)
-        if body:
-            self._pump.count(len(body))
+    def send(self, head: bytes, *bodies: bytes | memoryview, is_ahead: bool = False) -> None:
+        """The queue has no limit of its own: see `has_room`. No body may be empty."""
+        self._native.send(head, bodies, is_ahead)
+        if bodies:
+            self._pump.count(sum(map(len, bodies)))
 
     def take(self) -> Message | None:
         if (message := self._native.receive()) and message[1]:
-            self._pump.count(len(message[1]))
+            self._pump.count(sum(map(len, message[1])))
         return message
 
     async def first_head(self) -> tuple[bytes, tls.Peer | None]:

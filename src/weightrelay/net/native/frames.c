@@ -59,7 +59,7 @@ static Ending begin_frame(Connection *it) {
     size_t size = frame_size(it);
     if (size == 0 || size > FRAME_BYTES) return BAD_FRAME;
     if (frame_kind(it) == BODY_SIZE)
-        return size == sizeof it->body_size && !it->body.size ? OPEN : BAD_FRAME;
+        return size == sizeof it->body_size && it->body_bytes == it->body.size ? OPEN : BAD_FRAME;
     if (frame_kind(it) == BODY)
         return size == least(FRAME_BYTES, it->body.size - it->body_bytes) ? OPEN : BAD_FRAME;
     if (frame_kind(it) == HEAD_PART && size != FRAME_BYTES) return BAD_FRAME;
@@ -79,29 +79,44 @@ static char *frame_place(Connection *it) {
     return it->head.bytes + it->head.size;
 }
 
+static void take_bodies(Connection *it, Message *message) {
+    message->body = it->body;
+    message->earlier = it->earlier;
+    it->body = (Buffer){0};
+    it->earlier = NULL;
+    it->body_bytes = 0;
+}
+
+static Ending begin_body(Connection *it, size_t size) {
+    if (size == 0) return BAD_FRAME;
+    if (it->body.size) {
+        Message *whole = calloc(1, sizeof *whole);
+        if (!whole) return NO_MEMORY;
+        take_bodies(it, whole);
+        it->earlier = whole;
+    }
+    size_t count = 1;
+    for (const Message *each = it->earlier; each; each = each->earlier) count++;
+    if (count > MOST_BODIES || size + pump_body_bytes(it->earlier) > it->most_body_bytes)
+        return TOO_LONG;
+    it->body = pool_take(it->pump, size);
+    return it->body.bytes ? OPEN : NO_MEMORY;
+}
+
 static Ending end_message(Connection *it, bool *has_window) {
     Message *message = calloc(1, sizeof *message);
     if (!message) return NO_MEMORY;
     message->head = it->head;
     it->head = (Buffer){0};
-    if (it->body_bytes == it->body.size) {
-        message->body = it->body;
-        it->body = (Buffer){0};
-        it->body_bytes = 0;
-    }
+    if (it->body_bytes == it->body.size) take_bodies(it, message);
     *has_window = pump_deliver(it, message);
     return OPEN;
 }
 
 static Ending end_frame(Connection *it, bool *has_window) {
     it->header_bytes = it->frame_bytes = 0;
-    if (frame_kind(it) == BODY_SIZE) {
-        size_t size = little_endian(it->body_size, sizeof it->body_size);
-        if (size == 0) return BAD_FRAME;
-        if (size > it->most_body_bytes) return TOO_LONG;
-        it->body = pool_take(it->pump, size);
-        return it->body.bytes ? OPEN : NO_MEMORY;
-    }
+    if (frame_kind(it) == BODY_SIZE)
+        return begin_body(it, little_endian(it->body_size, sizeof it->body_size));
     if (frame_kind(it) == BODY) {
         it->body_bytes += frame_size(it);
         it->pending_bytes += frame_size(it);

@@ -52,18 +52,26 @@ static void body_free(BodyObject *self) {
     free_object(self);
 }
 
-static PyObject *view_of(PumpObject *pump, Buffer buffer) {
-    if (!buffer.size) return Py_NewRef(Py_None);
+/* The view takes the buffer over, unless this fails. */
+static PyObject *view_of(PumpObject *pump, Buffer *buffer) {
     BodyObject *body = (BodyObject *)PyType_GenericAlloc(body_type, 0);
-    if (!body) {
-        free(buffer.bytes);
-        return NULL;
-    }
+    if (!body) return NULL;
     body->pump = (PumpObject *)Py_NewRef((PyObject *)pump);
-    body->buffer = buffer;
+    body->buffer = *buffer;
+    *buffer = (Buffer){0};
     PyObject *view = PyMemoryView_FromObject((PyObject *)body);
     Py_DECREF((PyObject *)body);
     return view;
+}
+
+static PyObject *views_of(PumpObject *pump, Message *message) {
+    PyObject *views = PyList_New(0);
+    for (; views && message && message->body.size; message = message->earlier) {
+        PyObject *view = view_of(pump, &message->body);
+        if (!view || PyList_Insert(views, 0, view)) Py_CLEAR(views);
+        Py_XDECREF(view);
+    }
+    return views;
 }
 
 /* A connection. */
@@ -85,39 +93,54 @@ static bool is_attached(ConnectionObject *self) {
     return self->owner && !pump_is_inherited(&self->pump->pump);
 }
 
-static void release_sent(ConnectionObject *self) {
-    Message *next = pump_take_sent(&self->connection);
+static void release(Message *next) {
     while (next) {
-        Outgoing *sent = (Outgoing *)next;
+        Outgoing *out = (Outgoing *)next;
         next = next->next;
-        PyBuffer_Release(&sent->body);
-        free(sent);
+        PyBuffer_Release(&out->body);
+        free(out);
     }
+}
+
+static void release_sent(ConnectionObject *self) { release(pump_take_sent(&self->connection)); }
+
+static PyObject *raise_unsendable(void) {
+    PyErr_SetString(PyExc_ValueError, "no frames can carry this message");
+    return NULL;
+}
+
+/* Puts one more part in front of the list. `body` may be NULL. */
+static bool prepend(Message **parts, const char *head, size_t head_size, PyObject *body) {
+    Outgoing *out = calloc(1, sizeof *out + head_size);
+    if (!out) return PyErr_NoMemory();
+    out->message = (Message){.next = *parts, .head = {out->head, head_size, 0}};
+    *parts = &out->message;
+    memcpy(out->head, head, head_size);
+    if (!body) return true;
+    if (PyObject_GetBuffer(body, &out->body, PyBUF_SIMPLE)) return false;
+    if (!out->body.len || (uint64_t)out->body.len > UINT32_MAX) return raise_unsendable();
+    out->message.body = (Buffer){out->body.buf, out->body.len, 0};
+    return true;
 }
 
 static PyObject *connection_send(ConnectionObject *self, PyObject *args) {
     const char *head;
     Py_ssize_t head_size;
-    Py_buffer body;
+    PyObject *bodies;
     int is_ahead;
-    if (!PyArg_ParseTuple(args, "y#y*p", &head, &head_size, &body, &is_ahead)) return NULL;
-    Ending ending = LOST;
-    if (is_attached(self)) ending = pump_room(&self->connection, 0, &(bool){0});
-    Outgoing *out = NULL;
-    if (!head_size || (uint64_t)body.len > UINT32_MAX || (is_ahead && body.len))
-        PyErr_SetString(PyExc_ValueError, "no frames can carry this message");
-    else if (ending)
-        raise_ending(ending);
-    else if (!(out = malloc(sizeof *out + head_size)))
-        PyErr_NoMemory();
-    if (!out) {
-        PyBuffer_Release(&body);
+    if (!PyArg_ParseTuple(args, "y#O!p", &head, &head_size, &PyTuple_Type, &bodies, &is_ahead))
         return NULL;
+    Py_ssize_t count = PyTuple_Size(bodies);
+    if (!head_size || count > (is_ahead ? 0 : MOST_BODIES)) return raise_unsendable();
+    Message *parts = NULL;
+    bool is_ok = prepend(&parts, head, head_size, count ? PyTuple_GetItem(bodies, --count) : NULL);
+    while (is_ok && count) is_ok = prepend(&parts, "", 0, PyTuple_GetItem(bodies, --count));
+    Ending ending = is_attached(self) ? pump_room(&self->connection, 0, &(bool){0}) : LOST;
+    if (!is_ok || ending) {
+        release(parts);
+        return is_ok ? raise_ending(ending) : NULL;
     }
-    out->message = (Message){.head = {out->head, head_size, 0}, .body = {body.buf, body.len, 0}};
-    out->body = body;
-    memcpy(out->head, head, head_size);
-    pump_send(&self->connection, &out->message, is_ahead);
+    pump_send(&self->connection, parts, is_ahead);
     return Py_NewRef(Py_None);
 }
 
@@ -141,11 +164,10 @@ static PyObject *connection_receive(ConnectionObject *self, PyObject *Py_UNUSED(
     Ending ending = LOST;
     Message *message = is_attached(self) ? pump_receive(&self->connection, &ending) : NULL;
     if (!message) return ending ? raise_ending(ending) : Py_NewRef(Py_None);
-    PyObject *body = view_of(self->pump, message->body), *both = NULL;
-    if (body)
-        both = Py_BuildValue("y#N", message->head.bytes, (Py_ssize_t)message->head.size, body);
-    free(message->head.bytes);
-    free(message);
+    PyObject *bodies = views_of(self->pump, message), *both = NULL;
+    if (bodies)
+        both = Py_BuildValue("y#N", message->head.bytes, (Py_ssize_t)message->head.size, bodies);
+    pump_discard(&self->pump->pump, message);
     return both;
 }
 

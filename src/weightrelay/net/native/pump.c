@@ -23,8 +23,21 @@ static Message *pop(Queue *queue) {
     return message;
 }
 
+size_t pump_body_bytes(const Message *message) {
+    return message ? message->body.size + pump_body_bytes(message->earlier) : 0;
+}
+
 static size_t cost_of(const Message *message) {
-    return MESSAGE_BYTES + message->head.size + message->body.size;
+    if (!message) return 0;
+    return MESSAGE_BYTES + message->head.size + message->body.size + cost_of(message->earlier);
+}
+
+void pump_discard(Pump *pump, Message *received) {
+    if (!received) return;
+    pump_discard(pump, received->earlier);
+    pool_give(pump, received->body);
+    free(received->head.bytes);
+    free(received);
 }
 
 /* These six are called with the lock. */
@@ -116,10 +129,11 @@ void pump_run(Pump *pump, char *scratch) {
 Message *pump_next_to_send(Connection *it) {
     pthread_mutex_lock(&it->pump->lock);
     Message *next = it->in_order.first;
-    /* Nothing may come between a body and its head, or within a head. */
+    /* Nothing may come between a body and its head or the next body, or within a head. */
     bool is_at_head = next && (next->body.size ? next->framed_body_bytes == next->body.size
                                                : next->framed_head_bytes > 0);
-    if (it->ahead.first && !is_at_head) next = it->ahead.first;
+    bool is_between_bodies = next && next->follows_a_body && !next->framed_body_bytes;
+    if (it->ahead.first && !is_at_head && !is_between_bodies) next = it->ahead.first;
     pthread_mutex_unlock(&it->pump->lock);
     return next;
 }
@@ -127,13 +141,14 @@ Message *pump_next_to_send(Connection *it) {
 void pump_framed(Connection *it, Message *message, size_t size) {
     pthread_mutex_lock(&it->pump->lock);
     bool is_ahead = message == it->ahead.first;
-    bool is_whole = message->framed_head_bytes == message->head.size;
+    bool is_whole = message->framed_body_bytes == message->body.size &&
+                    message->framed_head_bytes == message->head.size;
     bool had_room[] = {has_room(it, false), has_room(it, true)};
     it->unsent_bytes[is_ahead] -= size + (is_whole ? MESSAGE_BYTES : 0);
     it->room_bytes = STRIDES_OF_ROOM * it->stride_bytes;
     if (is_whole) push(&it->sent, pop(is_ahead ? &it->ahead : &it->in_order));
     bool has_more_room = has_room(it, false) > had_room[0] || has_room(it, true) > had_room[1];
-    if (has_more_room || (is_whole && message->body.size)) tell_owner(it);
+    if (has_more_room || (is_whole && message->body.size && message->head.size)) tell_owner(it);
     unlock_and_wake_owner(it->pump);
 }
 
@@ -259,20 +274,22 @@ void pump_detach(Connection *it) {
 
     Message *message;
     while ((message = pop(&it->ahead)) || (message = pop(&it->in_order))) push(&it->sent, message);
-    while ((message = pop(&it->received))) {
-        pool_give(pump, message->body);
-        free(message->head.bytes);
-        free(message);
-    }
+    while ((message = pop(&it->received))) pump_discard(pump, message);
+    pump_discard(pump, it->earlier);
     free(it->body.bytes);
     free(it->head.bytes);
 }
 
-void pump_send(Connection *it, Message *message, bool is_ahead) {
+void pump_send(Connection *it, Message *parts, bool is_ahead) {
     pthread_mutex_lock(&it->pump->lock);
     bool was_idle = !it->ahead.first && !it->in_order.first;
-    it->unsent_bytes[is_ahead] += cost_of(message);
-    push(is_ahead ? &it->ahead : &it->in_order, message);
+    while (parts) {
+        Message *part = parts;
+        parts = part->next;
+        if (parts) parts->follows_a_body = true;
+        it->unsent_bytes[is_ahead] += cost_of(part);
+        push(is_ahead ? &it->ahead : &it->in_order, part);
+    }
     if (was_idle) arm(it);
     pthread_mutex_unlock(&it->pump->lock);
 }
@@ -299,7 +316,7 @@ Message *pump_receive(Connection *it, Ending *ending) {
     if (message) {
         bool was_full = !may_read(it);
         it->received_bytes -= cost_of(message);
-        it->pending_bytes -= message->body.size;
+        it->pending_bytes -= pump_body_bytes(message);
         if (was_full) arm(it);
     }
     *ending = it->ending;

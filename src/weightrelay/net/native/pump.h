@@ -1,13 +1,14 @@
 /* Moves whole messages over TLS or plain TCP, on threads that never take the GIL.
  *
- * A message is a short head and a body, which may be large or absent. On the wire it is a run of
- * frames, each of which fits one TLS record: two bytes, little-endian, with the kind in the top two
- * bits and the length in the rest, and then that many bytes.
+ * A message is a short head and up to MOST_BODIES bodies, which may be large. On the wire it is a
+ * run of frames, each of which fits one TLS record: two bytes, little-endian, with the kind in the
+ * top two bits and the length in the rest, and then that many bytes.
  *
- *     message = [BODY_SIZE BODY...] HEAD_PART... HEAD_END
+ *     message = [BODY_SIZE BODY...]... HEAD_PART... HEAD_END
  *
  * No frame is empty, and only the last of a body or of a head may be short. A message without a
- * body may come before any BODY frame, which is how a heartbeat overtakes a piece.
+ * body may come before any BODY frame, which is how a heartbeat overtakes a piece. Each body is sent
+ * from its own buffer and arrives in its own, so a piece of a pack keeps no other piece in memory.
  *
  * One thread, the owner, makes every call but `pump_run`. A connection is served by one thread at a
  * time, for a bounded turn. Sockets, TLS objects and outgoing bodies stay the owner's to free. */
@@ -26,7 +27,8 @@ enum {
     LENGTH_BITS = 14,
     FRAME_BYTES = (1 << LENGTH_BITS) - HEADER_BYTES,
     BATCH_BYTES = 128 << 10, /* for one system call: it stays in the core's own cache */
-    POOL_BUFFERS = 64,
+    POOL_BUFFERS = 256,
+    MOST_BODIES = 32,
 };
 typedef enum { OPEN, LOST, BAD_TLS, BAD_FRAME, TOO_LONG, NO_MEMORY } Ending;
 
@@ -47,8 +49,11 @@ typedef struct {
     size_t size, capacity;
 } Buffer;
 
+/* Each body but the last of a message has one of these to itself, with an empty head. Those are
+ * queued in front of a message that is being sent, and hang from one that has been received. */
 typedef struct Message {
-    struct Message *next;
+    struct Message *next, *earlier;
+    bool follows_a_body; /* of the same message */
     Buffer head, body;
     size_t framed_head_bytes, framed_body_bytes; /* of one that is being sent */
 } Message;
@@ -73,7 +78,7 @@ typedef struct Connection {
     bool is_served, is_paused, has_news, wants_to_write;
     struct Connection *next_with_news;
 
-    atomic_size_t most_body_bytes;
+    atomic_size_t most_body_bytes; /* of a message's bodies together */
     atomic_size_t pending_bytes; /* of bodies, whole or not, that the owner has not taken */
     atomic_ullong written_bytes, read_bytes; /* in all, to the socket and from it */
 
@@ -82,6 +87,7 @@ typedef struct Connection {
     uint8_t header[HEADER_BYTES], body_size[4];
     size_t header_bytes, frame_bytes, body_bytes; /* how much of each has been read */
     Buffer head, body;
+    Message *earlier; /* the whole bodies before `body`, the last one first */
     size_t stride_bytes, recent_bytes;
     int64_t epoch;
 } Connection;
@@ -119,12 +125,14 @@ void pump_pause(Connection *it);
 void pump_resume(Connection *it);
 /* Afterwards no thread uses it, and every outgoing message is in `sent`. */
 void pump_detach(Connection *it);
-void pump_send(Connection *it, Message *message, bool is_ahead);
+void pump_send(Connection *it, Message *parts, bool is_ahead); /* a list, for one message */
 Message *pump_take_sent(Connection *it); /* all of them, as a list */
 Ending pump_room(Connection *it, bool is_ahead, bool *has_room);
 Message *pump_receive(Connection *it, Ending *ending);
+void pump_discard(Pump *pump, Message *received); /* with its earlier bodies */
 
 /* pump.c, for frames.c. */
+size_t pump_body_bytes(const Message *message); /* with those of its earlier bodies */
 Message *pump_next_to_send(Connection *it);
 void pump_framed(Connection *it, Message *message, size_t size);
 bool pump_deliver(Connection *it, Message *message); /* whether there is room for more */
