@@ -67,6 +67,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [piece-cost](piece-cost.md): how much of a version's time is our plumbing, and how much the machine
 - [last-piece](last-piece.md): what follows the last piece, and why threads stand idle
 - [last-figures](last-figures.md): the last measurements, and why 900 workers got no tuning
+- [packs-on-the-wire](packs-on-the-wire.md): many pieces in one reply, and a delta of 1 TB at its real size
 - [packs](packs.md): the design for paying for each pack of pieces, and what its first two steps would gain
 - [store-intake](store-intake.md): uploads and single reads, off the stores' event loops
 - [pieces](pieces.md): cutting a delta by its coded size

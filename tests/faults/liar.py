@@ -7,6 +7,7 @@ announces each item as soon as it hears of it, without waiting to have it.
 import asyncio
 import contextlib
 import select
+from collections import deque
 from collections.abc import AsyncGenerator
 from typing import Any
 from unittest.mock import patch
@@ -36,12 +37,16 @@ _EVERY_ITEM = (1 << 4096) - 1  # far more than a test's model has
 
 
 class LyingPeers(Peers):
-    async def _reply(self, connection: Channel, subscriber: Subscriber, item: Item) -> None:
+    async def _reply(self, connection: Channel, subscriber: Subscriber, queue: deque[Item]) -> None:
         """One that never replies still announces, and answers heartbeats, so that it looks well."""
         print(LIED, flush=True)
-        has_no_forgery = Liar.lie == "sends_a_failed_attempt" and not isinstance(item, PieceName)
-        if not (Liar.lie in ("withholds", "boasts") or has_no_forgery):
-            await super()._reply(connection, subscriber, item)
+        has_no_forgery = Liar.lie == "sends_a_failed_attempt" and not isinstance(
+            queue[0], PieceName
+        )
+        if Liar.lie in ("withholds", "boasts") or has_no_forgery:
+            queue.popleft()
+        else:
+            await super()._reply(connection, subscriber, queue)
 
 
 class LyingDonations(Donations):

@@ -109,13 +109,13 @@ def test_a_relay_that_drains_takes_the_report_of_a_worker_that_it_sends_away(rel
 def test_an_old_piece_is_seeded_only_if_a_worker_has_asked_for_its_version(relay: Relay) -> None:
     """A compaction fetches old deltas slowly. Workers that lacked them would take that for
     progress, never report a stall, and so catch up at the compaction's pace."""
-    relay._cache = AsyncMock()
+    relay._cache = AsyncMock(accept_pack=AsyncMock(return_value=[]))
     relay._watcher.first_version = 5
     old, new = (PieceName(Attempt(version, 1, 1), 0) for version in (5, 6))
 
     async def is_seeded(name: PieceName) -> bool:
         seeder = relay._seeder = Mock()
-        await relay._keep(name, b"", True)
+        await relay._keep({name: b""}, True)
         return bool(seeder.seed.called)
 
     async def scenario() -> None:

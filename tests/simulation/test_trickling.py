@@ -125,10 +125,11 @@ def test_a_woken_worker_has_deltas_fetched_if_its_nic_is_too_slow_for_snapshots(
 def _only_seed(name: str) -> contextlib.AbstractContextManager[object]:
     """As if it had joined many times."""
 
-    def seed(tracker: Tracker[Any], item: Item, **_: bool) -> None:
+    def seed(tracker: Tracker[Any], *pack: Item, **_: bool) -> None:
         for worker in tracker._workers.values():
             if worker.address == f"{name}:1":
-                worker.seeded.add(item)
+                for item in pack:
+                    worker.seeded.add(item)
 
     return patch.object(Tracker, "seed", seed)
 

@@ -66,7 +66,7 @@ class Node:
 
     async def accept(self, names: list[PieceName], readers: int = 0) -> None:
         for name in names:
-            await self.cache.accept(name, PIECES[name], readers, write_behind=True)
+            await self.cache.accept_pack({name: PIECES[name]}, readers, write_behind=True)
 
     async def serve(self, item: Item) -> bytes:
         return b"".join([bytes(block) async for block, _ in self.cache.blocks(item)])
@@ -122,7 +122,7 @@ def test_a_damaged_piece_is_neither_announced_nor_written(tmp_path: Path) -> Non
     async def scenario() -> None:
         async with running(tmp_path) as node:
             with pytest.raises(Corrupt):
-                await node.cache.accept(FIRST, b"x" + PIECES[FIRST][1:], write_behind=True)
+                await node.cache.accept_pack({FIRST: b"x" + PIECES[FIRST][1:]}, write_behind=True)
             await node.finish_writes()
             assert await node.announced() == node.on_disk() == []
 

@@ -14,8 +14,10 @@ operand take ten, so what is done for each piece avoids those.
 """
 
 import re
-from collections.abc import Callable, Collection, Iterable, Iterator
-from functools import lru_cache
+from bisect import bisect_left
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from functools import lru_cache, reduce
+from operator import or_
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -69,16 +71,30 @@ def lowest(bits: int) -> int:
     return (bits ^ bits - 1).bit_length() - 1
 
 
+def lowest_bits(bits: int, count: int) -> int:
+    """Returns the lowest `count` set bits of a bitmap that is not negative, or all that it has."""
+    if count == 1 or not bits:
+        return bits and 1 << lowest(bits)
+    first, width = lowest(bits), PIECES_PER_RANGE * count
+    bits >>= first
+    while (run := bits & (1 << width) - 1).bit_count() < count and run != bits:
+        width *= 4
+    ends = range(run.bit_length())
+    end = bisect_left(ends, count, key=lambda end: (run & (1 << end) - 1).bit_count())
+    return (run & (1 << end) - 1) << first
+
+
 def without(bits: int, others: int) -> int:
     return bits ^ bits & others if others else bits
 
 
 def positions(bits: int) -> Iterator[int]:
     """A byte at a time, since each operation on the whole integer would copy it."""
-    for match in _SET_BYTE.finditer(pack(bits)):
+    first = lowest(bits) if bits else 0
+    for match in _SET_BYTE.finditer(pack(bits >> first)):
         [byte] = match[0]
         while byte:
-            yield 8 * match.start() + lowest(byte)
+            yield first + 8 * match.start() + lowest(byte)
             byte &= byte - 1
 
 
@@ -88,6 +104,13 @@ def bitmap_of(indexes: Collection[int]) -> int:
     for index in indexes:
         bitmap[index // 8] |= 1 << index % 8
     return unpack(bytes(bitmap)) << 1
+
+
+def locate_all(items: Sequence[Item]) -> tuple[Series, int]:
+    """Returns the series of these items, which must all have the same, and their bitmap."""
+    places = [item.index + 1 if isinstance(item, PieceName) else 0 for item in items]
+    first = min(places)  # Only the last shift then makes a long integer.
+    return locate(items[0])[0], reduce(or_, (1 << place - first for place in places)) << first
 
 
 def pack(bits: int) -> bytes:
@@ -129,6 +152,10 @@ class ItemSet:
     @property
     def series(self) -> list[Series]:
         return list(self._bits)
+
+    def discard_bits(self, series: Series, bits: int) -> None:
+        if held := self[series]:
+            self[series] = without(held, bits)
 
     def add(self, item: Item) -> None:
         series, position = locate(item)
@@ -260,7 +287,11 @@ class Announcement(_Message, frozen=True, tag=4):
 
 
 class Block(_Message, frozen=True, tag=5):
-    """Part of the reply to a request. The blocks of two replies are never interleaved."""
+    """Part of the reply to a request. The blocks of two replies are never interleaved.
+
+    A piece is usually one block. Several such blocks of one series in one frame are a *pack*, which
+    the subscriber checks and accounts for together.
+    """
 
     series: Series
     position: Position

@@ -27,12 +27,12 @@ from functools import reduce
 from itertools import filterfalse, islice, product
 from operator import and_
 
-from weightrelay.codec.piece import Item
 from weightrelay.codec.placement import PIECES_PER_RANGE
 from weightrelay.protocol.announcements import (
     ItemSet,
     Series,
     bitmap_of,
+    lowest_bits,
     positions,
     without,
 )
@@ -153,29 +153,29 @@ class Crossing:
             self._announced[series] = union([store.announced[series] for store in self.stores])
             self._may_be_due = True
 
-    def requested(self, store: Store, item: Item) -> None:
-        store.standing.discard(item)
-        self.claimed.add(item)
+    def requested(self, store: Store, series: Series, bits: int) -> None:
+        store.standing.discard_bits(series, bits)
+        self.claimed[series] |= bits
 
-    def replied(self, store: Store, item: Item) -> None:
-        self.claimed.discard(item)
-        store.late.discard(item)
+    def replied(self, store: Store, series: Series, bits: int) -> None:
+        self.claimed.discard_bits(series, bits)
+        store.late.discard_bits(series, bits)
         if not store.owed:
             store.lacking = ItemSet()
 
-    def time_piece(self, store: Store, size_bytes: int, took_s: float) -> None:
+    def time_reply(self, store: Store, count: int, size_bytes: int, took_s: float) -> None:
         """A short reply with none behind it, like a manifest, times little but the round trip."""
         is_long = took_s >= self._timing.deadline_s
-        if is_long or store.owed > 1 or self.pace.usual_reply_s == math.inf:
+        if is_long or store.owed > count or self.pace.usual_reply_s == math.inf:
             # Under a limit a piece waits for the one before it, so it says little by itself.
             if is_long and store.kind == ACROSS_LINK:
                 self.pace.forget_if_slower(size_bytes, took_s)
             self.pace.add(size_bytes, took_s)
 
-    def delivered(self, item: Item) -> None:
+    def delivered(self, series: Series, bits: int) -> None:
         """By any source, since one in the region may overtake a store too."""
         for store in self.stores:
-            if item in store.late:
+            if store.late[series] & bits:
                 store.is_overtaken, self._overtaken_store = True, store.name
 
     def update_claims(self, series: Series) -> None:
@@ -223,8 +223,7 @@ class Crossing:
         if not (owned and others):  # One that owns nothing isn't sure that the others hear it.
             return owned & untaken
         count = sum(map(self.siblings.next_requests_of, self.siblings.believed()))
-        first = next(islice(positions(others), count, None), others.bit_length())
-        return owned & untaken | others >> first << first
+        return owned & untaken | others ^ lowest_bits(others, count)
 
     def _news_delay_s(self, now_s: float) -> float:
         """Another relay's announcements queue behind the pieces that it owes this one."""
@@ -357,9 +356,7 @@ class Crossing:
             if store.owed < _MOST_DUE and (
                 bits := store.standing[series] & self._at_stores(series)
             ):
-                if bits.bit_count() > _MOST_DUE:
-                    bits &= (1 << next(islice(positions(bits), _MOST_DUE, None))) - 1
-                yield store, series, bits
+                yield store, series, lowest_bits(bits, _MOST_DUE)
 
     # The link's pace.
 

@@ -19,12 +19,21 @@ clock: events and the time go in, and requests come out. journal/mesh.md says wh
 
 import math
 from collections import deque
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable, Sequence
 from itertools import starmap
 from typing import NamedTuple
 
 from weightrelay.codec.piece import Item, attempt_of, is_compacted
-from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest, without
+from weightrelay.protocol.announcements import (
+    ALL,
+    ItemSet,
+    Series,
+    locate,
+    locate_all,
+    lowest,
+    lowest_bits,
+    without,
+)
 from weightrelay.protocol.crossing import Crossing, Store
 from weightrelay.protocol.sources import (
     PEER,
@@ -142,11 +151,15 @@ class Scheduler:
         now_s: float,
         since_s: float = math.inf,
         arrived_s: float = math.inf,
+        more: Sequence[Item] = (),
     ) -> None:
         """The source has sent the item, and it was not found to be wrong. It had been arriving
         `since_s`, which under a standing request may be long before it was known to be owed.
-        Its check began at `arrived_s`, which may be before that of the last reply ended."""
-        source, (series, position) = self._sources[name], locate(item)
+        Its check began at `arrived_s`, which may be before that of the last reply ended.
+
+        `more` are the other pieces of its pack, which is timed as one reply of `size_bytes`."""
+        source, items = self._sources[name], [item, *more]
+        series, bits = locate_all(items)
         took_s = now_s - min(source.reply_began_s, max(since_s, source.replied_at_s), arrived_s)
         if not isinstance(source, Store):
             self._region_pace.add(size_bytes, took_s)
@@ -154,19 +167,19 @@ class Scheduler:
             self._excuse_those_behind(source.requested_at_s[item], now_s)
             is_telling = size_bytes >= TELLING_BYTES and took_s > self._timing.tick_s
             source.last_bytes_per_s = size_bytes / took_s if is_telling else math.inf
-        elif position:
-            self.link.time_piece(source, size_bytes, took_s)
+        elif bits > 1:
+            self.link.time_reply(source, len(items), size_bytes, took_s)
         earned_until_s = source.deadline_s + self._pace_of(source).allowance_s(size_bytes)
-        self._replied(source, item, now_s)
+        self._replied(source, items, now_s)
         # A peer earns time only for its bytes, so small replies can't keep renewing its deadline.
         if source.kind is PEER:
             source.deadline_s = min(source.deadline_s, earned_until_s)
             self._from_peers.append((now_s, size_bytes))
         source.refusals = source.silent_ticks = 0
-        source.sent.add(size_bytes, now_s)
-        self.link.delivered(item)
+        source.sent.add(size_bytes, now_s, len(items))
+        self.link.delivered(series, bits)
         if want := self._wants.get(series):
-            want.deliver(position)
+            want.deliver(bits)
         self._put_off_stalls(item, size_bytes, now_s)
 
     def refused(self, name: str, item: Item, now_s: float) -> None:
@@ -177,7 +190,7 @@ class Scheduler:
             source.refusals += 1
             source.announced.discard(item)
             self.link.announced(source, locate(item)[0])
-        self._replied(source, item, now_s)
+        self._replied(source, [item], now_s)
         self._table.changed()
 
     def tick(self, now_s: float) -> TickResult:
@@ -189,7 +202,9 @@ class Scheduler:
     # Decisions.
 
     def requests(self, now_s: float) -> list[tuple[str, Item]]:
-        """What to request now, and from whom. The caller must send them all."""
+        """What to request now, and from whom. The caller must send them all.
+
+        A fast source is asked for a whole pack at each choice, since choosing is slow."""
         missing = {
             it: bits for it, bits in self._table.open.items() if bits or self._is_held_up(it)
         }
@@ -208,10 +223,15 @@ class Scheduler:
             for series in filter(offered.get, self.preferred.series):
                 offered[series] = offered[series] & self.preferred[series] or offered[series]
             if item := self._most_urgent(offered, source.kind):
-                series, position = locate(item)
-                missing[series] = self._table.open[series] = without(missing[series], 1 << position)
-                self._request(source, item, now_s)
-                requests.append((source.name, item))
+                series, count = (
+                    locate(item)[0],
+                    min(source.room, source.sent.count_in(self._timing.pack_s)),
+                )
+                bits = lowest_bits(offered[series], max(count, 1))
+                items = list(series.items(bits)) if count > 1 else [item]
+                missing[series] = self._table.open[series] = without(missing[series], bits)
+                self._request(source, series, bits, items, now_s)
+                requests += [(source.name, it) for it in items]
             if not (item and source.room):
                 ready.remove(source)
         return requests
@@ -220,18 +240,21 @@ class Scheduler:
         """The items of standing requests that have just become owed. The caller tells the store."""
         due = []
         for store, series, bits in self.link.due():
-            for item in series.items(bits):
-                self._request(store, item, now_s)
+            self._request(store, series, bits, series.items(bits), now_s)
             due.append((store.name, series, bits))
         return due
 
-    def is_reply(self, name: str, item: Item, now_s: float) -> bool:
-        """Whether the source may send this. If it is of a standing request, the rest is owed."""
+    def is_reply(self, name: str, item: Item, now_s: float, more: Sequence[Item] = ()) -> bool:
+        """Returns whether the source may send this item, and `more` of its series. Those that are
+        of a standing request become owed."""
         source = self._sources[name]
-        if isinstance(source, Store) and item in source.standing:
-            self._request(source, item, now_s)
-            return True
-        return item in source.requested
+        unowed = [it for it in (item, *more) if it not in source.requested_at_s]
+        if unowed:
+            series, bits = locate_all(unowed)
+            if not (isinstance(source, Store) and source.standing[series] & bits == bits):
+                return False
+            self._request(source, series, bits, unowed, now_s)
+        return True
 
     # Questions.
 
@@ -362,23 +385,28 @@ class Scheduler:
 
     # A source's states.
 
-    def _request(self, source: Source, item: Item, now_s: float) -> None:
-        source.requested.add(item)
-        source.requested_at_s[item] = now_s
+    def _request(
+        self, source: Source, series: Series, bits: int, items: Iterable[Item], now_s: float
+    ) -> None:
+        """Takes the same items as a bitmap and by name, since converting a long bitmap is slow."""
+        source.requested[series] |= bits
+        source.requested_at_s.update(dict.fromkeys(items, now_s))
         if isinstance(source, Store):
-            self.link.requested(source, item)
+            self.link.requested(source, series, bits)
         if source.state is State.IDLE:
             self._await_reply(source, now_s)
 
-    def _replied(self, source: Source, item: Item, now_s: float) -> None:
+    def _replied(self, source: Source, items: Sequence[Item], now_s: float) -> None:
+        series, bits = locate_all(items)
         if source.state is State.OVERDUE:
             self._table.changed()
-        source.requested.discard(item)
+        source.requested.discard_bits(series, bits)
         self._table.available.clear()
-        del source.requested_at_s[item]
+        for item in items:
+            del source.requested_at_s[item]
         source.replied_at_s = now_s
         if isinstance(source, Store):
-            self.link.replied(source, item)
+            self.link.replied(source, series, bits)
         if source.owed:
             self._await_reply(source, now_s)
         else:

@@ -31,8 +31,8 @@ _SILENCE_MARGIN = 3
 TELLING_BYTES = 16 << 10
 # Reading or coding a piece, sending it and checking it overlap only if several are owed. So a fast
 # source in the region may owe more than its kind's depth: what it has sent in this time, up to a
-# limit. Only a whole MiB counts as a request, so small pieces stay free for other peers.
-_REGION_QUEUE_S, _MOST_REGION_QUEUE_BYTES, _LEAST_REQUEST_BYTES = 0.1, 64 << 20, 1 << 20
+# limit.
+_REGION_QUEUE_S, _MOST_REGION_QUEUE_BYTES = 0.1, 64 << 20
 
 
 class Kind(NamedTuple):
@@ -40,12 +40,14 @@ class Kind(NamedTuple):
 
     depth: int  # the requests that it may owe at once: see `Source.depth` and `Store.depth`
     is_across_link: bool = False
+    least_request_bytes: int = 256 << 10  # It must send this much to earn one request more.
 
 
-PEER = Kind(depth=2)  # Few, so that an item can still go to a peer that announces it later.
+# A peer gets few requests, so that an item can still go to another that announces it later.
+PEER = Kind(depth=2, least_request_bytes=1 << 20)
 SERVER = Kind(depth=6)  # a relay or a store in the node's own region
 ACROSS_LINK = Kind(depth=512, is_across_link=True)  # It is bytes that limit it first.
-MOST_OWED_IN_REGION = SERVER.depth + _MOST_REGION_QUEUE_BYTES // _LEAST_REQUEST_BYTES
+MOST_OWED_IN_REGION = SERVER.depth + _MOST_REGION_QUEUE_BYTES // SERVER.least_request_bytes
 
 
 class State(Enum):
@@ -131,18 +133,24 @@ class Window:
     """The replies that a source has sent in the last `length_s`."""
 
     def __init__(self, length_s: float) -> None:
-        self._length_s, self._replies = length_s, deque[tuple[float, int]]()
-        self.count = self.size_bytes = 0
+        self._length_s, self._replies = length_s, deque[tuple[float, int, int]]()
+        self.count = self.size_bytes = 0  # of their items
 
-    def add(self, size_bytes: int, now_s: float) -> None:
-        self._replies.append((now_s, size_bytes))
+    def add(self, size_bytes: int, now_s: float, count: int = 1) -> None:
+        self._replies.append((now_s, size_bytes, count))
         self.size_bytes += size_bytes
+        self.count += count
         self.move_to(now_s)
 
     def move_to(self, now_s: float) -> None:
         while self._replies and self._replies[0][0] < now_s - self._length_s:
-            self.size_bytes -= self._replies.popleft()[1]
-        self.count = len(self._replies)
+            _, size_bytes, count = self._replies.popleft()
+            self.size_bytes -= size_bytes
+            self.count -= count
+
+    def count_in(self, duration_s: float) -> int:
+        """Returns how many items the source has sent in so long, on average."""
+        return int(self.count * duration_s / self._length_s)
 
     def count_within(self, limit_bytes: int) -> int:
         is_over = self.size_bytes > limit_bytes
@@ -181,11 +189,11 @@ class Source:
     @property
     def depth(self) -> int:
         """The most that it may owe just now."""
-        if most := self.sent.size_bytes // _LEAST_REQUEST_BYTES:
+        if most := self.sent.size_bytes // self.kind.least_request_bytes:
             return self.kind.depth + min(
                 most,
                 self.sent.count_within(_MOST_REGION_QUEUE_BYTES),
-                MOST_OWED_IN_REGION - SERVER.depth,
+                _MOST_REGION_QUEUE_BYTES // self.kind.least_request_bytes,
             )
         return self.kind.depth
 
@@ -219,8 +227,8 @@ class Want:
     def bits(self, bits: int) -> None:
         self._bits, self._delivered = bits, 0
 
-    def deliver(self, position: int) -> None:
-        self._delivered |= 1 << position
+    def deliver(self, bits: int) -> None:
+        self._delivered |= bits
 
     @property
     def is_pending(self) -> bool:

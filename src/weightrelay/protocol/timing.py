@@ -11,6 +11,8 @@ class Timing:
     announce_s: float = 0.02
     # Over the link they are only a check on standing requests, and their bytes count.
     link_announce_s: float = 0.5
+    # A pack holds what its connection carries in this time.
+    pack_s: float = 0.02
     # Deadlines are looked at this often.
     tick_s: float = 0.25
     # A source in the node's own region that owes a reply may be silent for this long,

@@ -28,7 +28,7 @@ from typing import Generic, TypeVar
 
 from weightrelay.codec.piece import Item, attempt_of
 from weightrelay.codec.placement import MAX_PIECES, PIECES_PER_RANGE
-from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.protocol.announcements import ItemSet, Series, locate_all
 
 T = TypeVar("T")
 W = TypeVar("W", bound=Hashable)
@@ -205,11 +205,12 @@ class Tracker(Generic[W]):
         if known := self._workers.pop(worker, None):
             self._hosts -= Counter([known.host])
 
-    def seed(self, item: Item, *, is_owner: bool) -> None:
+    def seed(self, item: Item, *more: Item, is_owner: bool) -> None:
         """Workers take turns, in random order, since a seed sends more copies than the others."""
         self._newest_version = max(self._newest_version, attempt_of(item).version)
         count = min(OWNER_SEEDS if is_owner else 1, len(self._workers))
         hosts: set[Hashable] = set()
+        series, bits = locate_all([item, *more])
         while len(hosts) < count:
             if not self._turns:
                 self._turns = self._one_of_each_host(self._workers)
@@ -218,7 +219,7 @@ class Tracker(Generic[W]):
             worker = self._turns.pop()
             if self._may_seed(worker) and self._host_of(worker) not in hosts:
                 hosts.add(self._host_of(worker))
-                self._workers[worker].seeded.add(item)
+                self._workers[worker].seeded[series] |= bits
 
     def seed_among(self, item: Item, workers: Iterable[W], *, is_owner: bool) -> None:
         """For a keyframe's piece that only these workers want. Each relay gives it one seed: the

@@ -12,7 +12,7 @@ compact. The other takes what that leaves lying, and the workers subscribe to bo
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from functools import reduce
 from operator import or_
@@ -87,14 +87,14 @@ class Link:
         cluster: Cluster,
         node: RegionNode,
         client: Client,
-        keep: Callable[[Item, memoryview, bool], Awaitable[None]],
+        keep: Callable[[Mapping[Item, memoryview], bool], Awaitable[None]],
         on_message: Callable[[str, Advice], None],
         held: ItemSet,
         for_workers: Seeder,
         for_siblings: Uploader,
     ) -> None:
-        """`keep` is given each item that arrives, and whether it came over the link. `held` is what
-        this relay announces."""
+        """`keep` is given each item or pack that arrives, and whether it came over the link.
+        `held` is what this relay announces."""
         self._held, self._for_workers, self._for_siblings = held, for_workers, for_siblings
         self._node, self._client, self._keep = node, client, keep
         limits_mbit_per_s = cluster.settings.link_limit_mbit_per_s
@@ -126,6 +126,7 @@ class Link:
         )
         self.scheduler.link.siblings.distrusted = self._distrusted_until_s
         self.fetcher = Fetcher(client, self.scheduler, self._accept, sources_show_all=True)
+        self.fetcher.accept_pack = self._accept_pack
         self.fetcher.on_stalled, self.fetcher.on_left = self._on_stalled, self._on_left
         self.fetcher.on_note, self.fetcher.on_message = self._on_note, on_message
         self._pacer = Pacer(self.fetcher, self.scheduler.link, for_siblings)
@@ -421,19 +422,21 @@ class Link:
     # What arrives.
 
     async def _accept(self, source: str, item: Item, data: memoryview) -> None:
+        await self._accept_pack(source, {item: data})
+
+    async def _accept_pack(self, source: str, pack: Mapping[Item, memoryview]) -> None:
+        first, size_bytes = next(iter(pack)), sum(map(len, pack.values()))
         has_crossed = source not in self._siblings(self._client.cluster)
         if has_crossed:
-            metrics.LINK_BYTES.labels("keyframe" if is_compacted(item) else "version").inc(
-                len(data)
-            )
-            self.traffic.add(item, len(data))
-            await self._keep_to_limit(len(data))
-        await self._keep(item, data, has_crossed)
-        is_wanted = (
-            self._for_workers.hears_anyone() and self.knows_siblings() and self.has_fit_sibling()
-        )
-        if has_crossed and is_wanted and locate(item)[0] in self._new_deltas:
-            self._yielding.crossed(item, len(data), now_s())
+            kind = "keyframe" if is_compacted(first) else "version"
+            metrics.LINK_BYTES.labels(kind).inc(size_bytes)
+            self.traffic.add(first, size_bytes)
+            await self._keep_to_limit(size_bytes)
+        await self._keep(pack, has_crossed)
+        is_new = has_crossed and locate(first)[0] in self._new_deltas
+        is_wanted = is_new and self._for_workers.hears_anyone() and self.knows_siblings()
+        if is_wanted and self.has_fit_sibling():
+            self._yielding.crossed(first, size_bytes, now_s())
 
     async def _keep_to_limit(self, size_bytes: int) -> None:
         """The store gets its next request only after this, which is what slows the link down.

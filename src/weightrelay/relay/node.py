@@ -7,6 +7,7 @@ piece is served from memory before it has been written (`storage/memory.py`).
 import asyncio
 import contextlib
 import math
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
@@ -214,29 +215,36 @@ class Relay:
             await self._link.fetcher.fetch(item, size_bytes)
 
     async def _keep_assembled(self, attempt: Attempt, data: bytes) -> None:
-        await self._keep(attempt, data, has_crossed=True)
+        await self._keep({attempt: data}, has_crossed=True)
         self._link.fetcher.provide(attempt, None)
 
-    async def _keep(self, item: Item, data: bytes | memoryview, has_crossed: bool) -> None:
-        series, position = locate(item)
-        if not self._prefetcher.is_asked_for(series) and await self._lender.take(item, data):
+    async def _keep(self, pack: Mapping[Item, bytes | memoryview], has_crossed: bool) -> None:
+        """Checks, holds and seeds one item, or the pieces of one pack."""
+        series, position = locate(next(iter(pack)))
+        if not self._prefetcher.is_asked_for(series):
+            pack = {it: data for it, data in pack.items() if not await self._lender.take(it, data)}
+        if not pack:
             return
+        first, *more = pack
         keyframe = self._keyframe_of(series) if position else None
         is_new = not series.compacted and series.version > self._watcher.first_version
         is_for_joiners = keyframe and not is_new and self._prefetcher.is_asked_for(series)
-        # This comes before the piece is held, or a worker that has stalled would be shown it.
-        if is_for_joiners:
-            self._seeder.leave_to_spread(item, _OLD_KEYFRAME_STALLS * self._stall_s)
-        elif keyframe and is_new:
-            self._seeder.leave_to_spread(item, self._spreading_s(keyframe, len(data)))
+        # This comes before a piece is held, or a worker that has stalled would be shown it.
+        for item, data in pack.items():
+            if is_for_joiners:
+                self._seeder.leave_to_spread(item, _OLD_KEYFRAME_STALLS * self._stall_s)
+            elif keyframe and is_new:
+                self._seeder.leave_to_spread(item, self._spreading_s(keyframe, len(data)))
         # Old versions are written first, so they are on the disk once `is_filling` is false.
-        readers = self._count_readers(item, has_crossed)
-        if piece := await self._cache.accept(item, data, readers, write_behind=is_new):
+        readers = self._count_readers(first, has_crossed)
+        for piece in await self._cache.accept_pack(pack, readers, write_behind=is_new):
             self._assembler.take_piece(piece)
         if is_for_joiners:
-            self._seeder.seed_among_waiting(item, has_crossed=has_crossed)
-        elif self._prefetcher.is_for_workers(item):
-            self._seeder.seed(item, has_crossed=has_crossed, has_sibling=self._link.has_fit_sibling)
+            for item in pack:
+                self._seeder.seed_among_waiting(item, has_crossed=has_crossed)
+        elif self._prefetcher.is_for_workers(first):
+            has_sibling = self._link.has_fit_sibling
+            self._seeder.seed(first, *more, has_crossed=has_crossed, has_sibling=has_sibling)
 
     def _count_readers(self, item: Item, has_crossed: bool) -> int:
         """Returns how many siblings and seeds are about to request an item that has arrived."""

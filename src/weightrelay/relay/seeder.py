@@ -20,6 +20,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Item, is_compacted
+from weightrelay.net.channel import Channel
 from weightrelay.protocol.announcements import (
     FromSubscriber,
     Hello,
@@ -30,12 +31,14 @@ from weightrelay.protocol.announcements import (
     Stalled,
     Waiting,
     locate,
+    locate_all,
     unpack,
 )
 from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import MAX_WORKERS, Tracker
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
+from weightrelay.transfer.packs import Allowance
 from weightrelay.transfer.read_ahead import ReadAhead
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
@@ -85,15 +88,16 @@ class Seeder(Uploader):
         self._addresses: dict[Subscriber, str] = {}
         self._stages: dict[int, int] = {}  # of each part that has a worker, by its tag
         self._empty_at_s: dict[Subscriber, float] = {}  # when each last said that it has nothing
+        self._allowance = Allowance()
         self.has_withdrawn = False  # Its NIC is slow, and it has left the link to another relay.
         self._late = Recent[Series, None](_MOST_LATE_SERIES)  # by some worker's word
         held.listeners.append(self._on_change)
 
     def seed(
-        self, item: Item, *, has_crossed: bool, has_sibling: Callable[[], bool] = bool
+        self, item: Item, *more: Item, has_crossed: bool, has_sibling: Callable[[], bool] = bool
     ) -> None:
         """Shows a new item to a few workers, unless it is of a compacted keyframe, which no worker
-        needs until it says so.
+        needs until it says so. The other pieces of its pack go to the same workers.
 
         A relay that has withdrawn seeds its sibling's pieces only to learn when its NIC has
         recovered. Each seed waits for that slow NIC, so this stops once the version is late.
@@ -102,28 +106,29 @@ class Seeder(Uploader):
         if is_compacted(item) or is_in_the_way:
             return
         if has_sibling() and any(it.count_by_reach()[1] for it in self._trackers.values()):
-            self._note_arriving(item)
+            self._note_arriving(*locate_all([item, *more]))
         if len(set(self._stages.values())) <= 1:
-            self._seed_each_part(item, has_crossed)
+            self._seed_each_part([item, *more], has_crossed)
             return
         tags = sorted(self._stages, key=lambda tag: (self._stages[tag], tag))
         if has_sibling():
             middle = (len(tags) - 1) // 2  # The owner also sends the other relay a copy.
             tags = tags[:middle] if has_crossed else tags[middle:]
         for tag in tags:
-            self._trackers[tag].seed(item, is_owner=False)
-        self._held_back.add(item)
+            self._trackers[tag].seed(item, *more, is_owner=False)
+        series, bits = locate_all(pack := [item, *more])
+        self._held_back[series] |= bits
         asyncio.get_running_loop().call_later(
-            min(_HELD_BACK_S, self._stall_s), self._release, item, has_crossed
+            min(_HELD_BACK_S, self._stall_s), self._release, pack, has_crossed
         )
 
-    def _note_arriving(self, item: Item) -> None:
+    def _note_arriving(self, series: Series, bits: int) -> None:
         """Keeps a version from the workers that have no peer until it is whole here, or for 2 s.
 
         So many connections would leave the other relay too little of this NIC, and it would then
         bring this relay's share over the link again.
         """
-        series, loop = locate(item)[0], asyncio.get_running_loop()
+        loop = asyncio.get_running_loop()
 
         def show(before: int, latest_s: float) -> None:
             is_settled = self._arriving[series] == before and self._held[series] & 1
@@ -135,17 +140,17 @@ class Seeder(Uploader):
 
         if not self._arriving[series]:
             loop.call_later(_SETTLED_S, show, 0, now_s() + min(_HELD_BACK_S, self._stall_s))
-        self._arriving.add(item)
+        self._arriving[series] |= bits
 
-    def _seed_each_part(self, item: Item, is_owner: bool) -> None:
+    def _seed_each_part(self, pack: list[Item], is_owner: bool) -> None:
         for tracker in self._trackers.values():
-            tracker.seed(item, is_owner=is_owner)
+            tracker.seed(*pack, is_owner=is_owner)
 
-    def _release(self, item: Item, is_owner: bool) -> None:
-        self._held_back.discard(item)
-        if item in self._held:
-            self._seed_each_part(item, is_owner)
-            self.announce(locate(item)[0])
+    def _release(self, pack: list[Item], is_owner: bool) -> None:
+        self._held_back.discard_bits(*locate_all(pack))
+        if held := [item for item in pack if item in self._held]:
+            self._seed_each_part(held, is_owner)
+            self.announce(locate(held[0])[0])
 
     def seed_among_waiting(self, piece: Item, *, has_crossed: bool) -> None:
         """For a piece of an old keyframe, which the region's other workers would not take."""
@@ -181,6 +186,17 @@ class Seeder(Uploader):
 
     def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
         return self._tracker_of(subscriber).shown_to(subscriber, series)
+
+    def _pack_bytes(self, connection: Channel, subscriber: Subscriber) -> int:
+        """A host of a replica takes its pieces in short bursts, so the rate of its own connection
+        says little. It may use an equal share of what this relay's busy connections carry."""
+        shared_bytes = self._allowance.size_bytes(
+            self.count_sent_bytes, now_s(), self._count_sending
+        )
+        return max(shared_bytes, super()._pack_bytes(connection, subscriber))
+
+    def _count_sending(self) -> int:
+        return sum(subscriber.is_sending for subscriber in self._subscribers)
 
     def _tracker_of(self, subscriber: Subscriber) -> Tracker[Subscriber]:
         return self._trackers[self._part_tags.get(subscriber, 0)]

@@ -8,7 +8,7 @@ must reach the disk.
 import asyncio
 import contextlib
 import weakref
-from collections.abc import AsyncGenerator, Awaitable, Callable, Container
+from collections.abc import AsyncGenerator, Awaitable, Callable, Container, Mapping
 from concurrent.futures import Executor
 from functools import partial
 from itertools import filterfalse
@@ -21,7 +21,7 @@ from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, Piece, Piece
 from weightrelay.errors import Corrupt, Missing, NoSpace, Unavailable
 from weightrelay.net.filler import Filler
 from weightrelay.net.keyring import Keyring
-from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.protocol.announcements import ItemSet, Series, locate_all
 from weightrelay.protocol.catchup import Route, Step, trace
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -174,41 +174,51 @@ class PieceCache:
             size_bytes = step.size_bytes(item.index)
         await self._recover_or_fetch(item, size_bytes, upstream or self._upstream)
 
-    async def accept(
-        self, item: Item, data: Data, readers: int = 0, *, write_behind: bool = False
-    ) -> Piece | None:
-        """Checks and keeps what another node has sent. Returns it opened, if it is a piece.
+    async def accept_pack(
+        self, pack: Mapping[Item, Data], readers: int = 0, *, write_behind: bool = False
+    ) -> list[Piece]:
+        """Does what `accept` does for items of one series, and returns the pieces opened.
 
-        The item is written before it is announced. With `write_behind`, a trainer's piece is
-        announced first, if the memory has room for it. `readers` is the number of nodes that are
-        about to request the item, for which it stays in memory.
+        With `write_behind`, the trainer's pieces are checked in one job. If they all pass, those
+        for which the memory has room are announced before they are written.
         """
-        manifest, piece, is_written = self._manifests.get(attempt_of(item)), None, False
+        names = [it for it in pack if isinstance(it, PieceName) and not it.compacted]
+        opened: dict[Item, Piece | None] = dict.fromkeys(pack)
+        queued: list[PieceName] = []
+        if write_behind and names:
+            check = partial(self._open, self._manifests.get(names[0].attempt))
+            opened = await in_thread(None, lambda: {it: check(it, pack[it]) for it in names})
+            queued = [it for it in names if self.memory.write_behind(it, pack[it], readers)]
+        if queued:
+            series, bits = locate_all(queued)
+            self.held[series] |= bits
 
-        def check() -> None:
-            nonlocal manifest, piece
-            if isinstance(item, Attempt):
-                manifest = self._open_manifest(item, data)
-            elif manifest is None and item.compacted:
-                raise Missing(f"{item} is no longer wanted")
-            elif manifest is None:
-                piece = self._open_signed_piece(item, data)
-            elif item.index in (step := Step(manifest, item.compacted)).piece_chunks:
-                piece = prove_piece(step, item.index, data)
-            else:
-                raise Corrupt(f"there is no piece {item}")
+        async def write_first(item: Item) -> None:
+            opened[item] = await self.accept(item, pack[item], readers, opened[item])
+
+        if len(queued) < len(pack):
+            await gather_or_cancel(*(write_first(it) for it in pack if it not in queued))
+        return [piece for piece in opened.values() if piece]
+
+    async def accept(
+        self, item: Item, data: Data, readers: int = 0, piece: Piece | None = None
+    ) -> Piece | None:
+        """Checks, writes and announces what another node has sent. Returns it opened, if it is a
+        piece.
+
+        `readers` is the number of nodes that are about to request the item, for which it stays in
+        memory. `piece` is the item opened, if it has been checked already.
+        """
+        manifest, is_written = self._manifests.get(attempt_of(item)), False
 
         def check_and_write() -> None:
-            nonlocal is_written
-            if piece is None:
-                check()
+            nonlocal manifest, piece, is_written
+            if isinstance(item, Attempt):
+                manifest = self._open_manifest(item, data)
+            elif piece is None:
+                piece = self._open(manifest, item, data)
             is_written = self._write(item, data)
 
-        if write_behind and isinstance(item, PieceName) and not item.compacted:
-            await in_thread(None, check)
-            if self.memory.write_behind(item, data, readers):
-                self.held.add(item)
-                return piece
         try:
             await self._on_file(item, check_and_write)
         except NoSpace:
@@ -352,6 +362,16 @@ class PieceCache:
         return name.compacted and not (self.blobs.durable and is_recorded)
 
     # Getting what is missing.
+
+    def _open(self, manifest: Manifest | None, name: PieceName, data: Data) -> Piece:
+        """Checks a piece by its manifest if that is at hand, and otherwise by its signature."""
+        if manifest is None and name.compacted:
+            raise Missing(f"{name} is no longer wanted")
+        if manifest is None:
+            return self._open_signed_piece(name, data)
+        if name.index not in (step := Step(manifest, name.compacted)).piece_chunks:
+            raise Corrupt(f"there is no piece {name}")
+        return prove_piece(step, name.index, data)
 
     def _holds(self, item: Item) -> bool:
         return item in self.memory or self.blobs.holds(item)

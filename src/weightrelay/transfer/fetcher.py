@@ -41,6 +41,7 @@ from weightrelay.protocol.announcements import (
     StandingRequest,
     WindowFull,
     locate,
+    locate_all,
     pack,
     unpack,
     without,
@@ -54,6 +55,7 @@ from weightrelay.runtime.retries import Trouble, forever
 from weightrelay.runtime.tasks import cancel, first_of, gather_or_cancel
 from weightrelay.runtime.waiting import Notifier, Turns
 from weightrelay.storage.paths import limit_of
+from weightrelay.transfer.packs import in_packs
 from weightrelay.transfer.subscription import (
     Reply,
     Subscription,
@@ -115,6 +117,8 @@ class Fetcher(Generic[T]):
         self._is_dispatch_due = False
         self._ticks, self._ticked_at_s = 0, now_s()
         self.changes = Notifier()  # of what is available
+        # If this is set, it takes the place of `accept`, and its result stands for every item.
+        self.accept_pack: Callable[[str, dict[Item, memoryview]], Awaitable[T]] | None = None
         self.on_message: Callable[[str, Advice], None] = lambda *_: None
         self.on_note: Callable[[str, Note], None] = lambda *_: None
         self.on_link_news: Callable[[str, LinkNews], None] = lambda *_: None
@@ -335,13 +339,15 @@ class Fetcher(Generic[T]):
     def _was_paused(self) -> bool:
         return now_s() - self._ticked_at_s > TIMING.deadline_s
 
-    def _count_bytes(self, address: str, subscription: Subscription) -> None:
+    def _count_bytes(self, address: str, subscription: Subscription, more_bytes: int = 0) -> None:
         """Any byte shows that the source is alive. But only the reply's blocks are progress, and
-        the frame that is still arriving, which may be one. Or chatter would put off a deadline."""
+        the frame that is still arriving, which may be one. Or chatter would put off a deadline.
+        `more_bytes` are those of a pack's other pieces."""
         arrived_bytes = max(subscription.channel.arrived_bytes(), subscription.arrived_bytes)
         if arrived_bytes > subscription.arrived_bytes or subscription.replies:
             subscription.arrived_bytes, subscription.heard_at_s = arrived_bytes, self.clock_s()
-        reply_bytes = len(subscription.reply) + max(0, arrived_bytes - subscription.framed_bytes)
+        arriving_bytes = max(0, arrived_bytes - subscription.framed_bytes)
+        reply_bytes = len(subscription.reply) + more_bytes + arriving_bytes
         if (new_bytes := reply_bytes - subscription.credited_bytes) > 0:
             subscription.credited_bytes = reply_bytes
             self._scheduler.received(address, new_bytes, self.clock_s())
@@ -419,16 +425,19 @@ class Fetcher(Generic[T]):
             await self._end_checks(subscription)
 
     async def _end_checks(self, subscription: Subscription) -> None:
-        """One may have passed while an earlier one had not. The node has kept that item, and no
-        source may have it to send again."""
-        checks = {reply.item: reply.check for reply in subscription.replies if reply.check}
+        checks = {it: check for reply in subscription.replies for it, check in reply.checks.items()}
         subscription.replies = deque()
         try:
             await cancel(checks.values())
         finally:
-            for item, check in checks.items():
-                if check.done() and not (check.cancelled() or check.exception()):
-                    self.provide(item, check.result())
+            self._provide_passed(checks)
+
+    def _provide_passed(self, checks: dict[Item, asyncio.Future[T]]) -> None:
+        """A check may have passed although its connection is ending. The node has kept that item,
+        and no source may have it to send again."""
+        for item, check in checks.items():
+            if check.done() and not (check.cancelled() or check.exception()):
+                self.provide(item, check.result())
 
     async def _read_messages(self, address: str, subscription: Subscription) -> None:
         turns = Turns()
@@ -438,14 +447,16 @@ class Fetcher(Generic[T]):
             subscription.framed_bytes = subscription.channel.arrived_bytes()
             pending_bytes = subscription.channel.pending_bytes()
             subscription.heard_at_s = self.clock_s()
-            for message in batch:
+            for message in in_packs(batch):
                 match message:
                     case Announcement():
                         subscription.count_announced(message)
                         held, crossing = unpack(message.held), unpack(message.crossing)
                         self._scheduler.announced(address, message.series, held, crossing)
-                    case Block() | Refusal():
-                        await self._take_reply(address, subscription, message)
+                    case list():
+                        await self._take_replies(address, subscription, message)
+                    case Refusal():
+                        await self._take_replies(address, subscription, [message])
                     case Leaving():
                         raise Unavailable("the keys have changed since the connection was made")
                     case PendingVersion() | PeerList() | Lacking():
@@ -462,53 +473,85 @@ class Fetcher(Generic[T]):
                 self._presence[address] = Presence.UP
             self._changed()
 
-    async def _take_reply(
-        self, address: str, subscription: Subscription, message: Block | Refusal
+    async def _take_replies(
+        self, address: str, subscription: Subscription, pack: list[Block] | list[Refusal]
     ) -> None:
-        item = message.series.item_at(message.position)
-        is_repeated = any(reply.item == item for reply in subscription.replies)
-        if is_repeated or not self._scheduler.is_reply(address, item, self.clock_s()):
-            raise Corrupt(f"it has sent {item}, which was not requested")
-        if isinstance(message, Refusal):
+        """Takes one refusal, one block, or the blocks of a pack."""
+        first = pack[0]
+        items = [first.series.item_at(message.position) for message in pack]
+        unreported = (it for reply in subscription.replies for it in reply.items)
+        is_repeated = len(named := set(items)) < len(items) or not named.isdisjoint(unreported)
+        if is_repeated or not self._scheduler.is_reply(
+            address, items[0], self.clock_s(), items[1:]
+        ):
+            raise Corrupt(f"it has sent {', '.join(map(str, items))}, which was not requested")
+        blocks = [message.data for message in pack if isinstance(message, Block)]
+        if isinstance(first, Refusal):
             subscription.take_reply()
-            subscription.replies.append(Reply(item, None))
+            subscription.replies.append(Reply(items, {}))
             self._report(address, subscription)
-        elif len(subscription.reply) + len(message.data) > limit_of(item):
-            raise Corrupt(f"its {item} is too long")
+        elif len(subscription.reply) + len(first.data) > limit_of(items[0]):
+            raise Corrupt(f"its {items[0]} is too long")
         else:
-            subscription.add_block(message.data)
-            if message.is_last:
-                self._begin_check(address, subscription, item)
+            subscription.add_block(first.data)
+            if first.is_last:
+                self._count_bytes(address, subscription, sum(map(len, blocks[1:])))
+                blocks[0] = subscription.take_reply()
+                self._begin_checks(address, subscription, dict(zip(items, blocks, strict=True)))
         while not subscription.may_read_on():
             await subscription.reports.next()
 
-    def _begin_check(self, address: str, subscription: Subscription, item: Item) -> None:
-        self._count_bytes(address, subscription)
-        data = subscription.take_reply()
-        logger.debug("received %s from %s: %d bytes", item, address, len(data))
-        check = asyncio.ensure_future(self._accept(address, item, data))
-        check.add_done_callback(lambda _: self._report(address, subscription))
-        since_s = subscription.arriving_since_s
-        subscription.replies.append(Reply(item, check, len(data), since_s, self.clock_s()))
+    def _begin_checks(
+        self, address: str, subscription: Subscription, pack: dict[Item, memoryview]
+    ) -> None:
+        for item, data in pack.items():
+            logger.debug("received %s from %s: %d bytes", item, address, len(data))
+        checks: dict[Item, asyncio.Future[T]]
+        if self.accept_pack:
+            checks = dict.fromkeys(pack, asyncio.ensure_future(self.accept_pack(address, pack)))
+        else:
+            checks = {it: asyncio.ensure_future(self._accept(address, it, pack[it])) for it in pack}
+        running = dict.fromkeys(checks.values())
+
+        def on_done(check: asyncio.Future[T]) -> None:
+            del running[check]
+            if not running:
+                self._report(address, subscription)
+
+        for check in running:
+            check.add_done_callback(on_done)
+        size_bytes, since_s = sum(map(len, pack.values())), subscription.arriving_since_s
+        subscription.replies.append(Reply([*pack], checks, size_bytes, since_s, self.clock_s()))
 
     def _report(self, address: str, subscription: Subscription) -> None:
         """Checks end in any order, but the scheduler times each reply from the one before it."""
         replies = subscription.replies
         try:
-            while replies and (replies[0].check is None or replies[0].check.done()):
-                item, check, size_bytes, since_s, arrived_s = replies.popleft()
-                now = self.clock_s()
-                if check is None:
-                    self._scheduler.refused(address, item, now)
+            while replies and all(check.done() for check in replies[0].checks.values()):
+                if (reply := replies.popleft()).checks:
+                    self._deliver(address, reply)
                 else:
-                    self._hand_over(item, check)
-                    self._scheduler.delivered(address, item, size_bytes, now, since_s, arrived_s)
-                    if self._prefetched[locate(item)[0]]:
-                        self._arrived.add(item)
+                    self._scheduler.refused(address, reply.items[0], self.clock_s())
         except Exception as error:
             end_with(subscription, error)
         subscription.reports.announce()
         self._changed()
+
+    def _deliver(self, address: str, reply: Reply) -> None:
+        (first, *more), checks, size_bytes, since_s, arrived_s = reply
+        series, bits = locate_all(reply.items)
+        if not any(check.exception() for check in checks.values()):
+            self._awaited.discard_bits(series, bits)  # once, and not for each piece
+        try:
+            for item, check in checks.items():
+                self._hand_over(item, check)
+        except Exception:
+            self._provide_passed(checks)
+            raise
+        now = self.clock_s()
+        self._scheduler.delivered(address, first, size_bytes, now, since_s, arrived_s, more)
+        if self._prefetched[series]:
+            self._arrived[series] |= bits
 
     def _hand_over(self, item: Item, check: asyncio.Future[T]) -> None:
         """Only Corrupt is the source's fault. Any other failure, such as a full disk, is ours."""
@@ -527,6 +570,7 @@ class Fetcher(Generic[T]):
             future.set_exception(error)
 
     def _end_wait(self, item: Item) -> list[asyncio.Future[T]]:
+        if (waiters := self._waiters.pop(item, None)) is None:
+            return []
         self._awaited.discard(item)
-        waiters = self._waiters.pop(item, None)
-        return [future for future in waiters.futures if not future.done()] if waiters else []
+        return [future for future in waiters.futures if not future.done()]

@@ -27,10 +27,10 @@ _MOST_CHECKED_IN_REGION_BYTES = 128 << 20
 
 
 class Reply(NamedTuple):
-    """One that has arrived, and that the scheduler has yet to hear of."""
+    """An item, a pack or a refusal that has arrived, and that the scheduler has yet to hear of."""
 
-    item: Item
-    check: asyncio.Future[Any] | None  # None if it is a refusal
+    items: list[Item]
+    checks: dict[Item, asyncio.Future[Any]]  # empty if it is a refusal
     size_bytes: int = 0
     since_s: float = math.inf  # see `arriving_since_s`
     arrived_s: float = math.inf

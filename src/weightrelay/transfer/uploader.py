@@ -6,9 +6,10 @@ import math
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, is_compacted
+from weightrelay.codec.piece import Attempt, Item, PieceName, is_compacted
 from weightrelay.codec.placement import MAX_RANGES, PIECES_PER_RANGE
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net.channel import Channel, ChannelRoute
@@ -49,6 +50,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.waiting import Notifier, Turns
+from weightrelay.transfer.packs import Allowance, OpenPack
 from weightrelay.transfer.tcp import Counts, warn_if_small
 from weightrelay.transfer.throttle import Throttle
 
@@ -78,6 +80,7 @@ class Subscriber:
         self.deltas, self.snapshots = deque[Item](), deque[Item]()  # as they were requested
         self.has_work = asyncio.Event()
         self.has_news = asyncio.Event()  # in the outbox
+        self.allowance = Allowance()
         self.counted_bytes = 0
         self.unacknowledged_bytes = 0  # of blocks, as of the last count
         self.has_pinged = self.is_leaving = self.is_sending = False
@@ -232,6 +235,9 @@ class Uploader:
     def _after_reply(self, connection: Channel, subscriber: Subscriber) -> None:
         pass
 
+    def _pack_bytes(self, connection: Channel, subscriber: Subscriber) -> int:
+        return subscriber.allowance.size_bytes(connection.delivered_bytes, now_s())
+
     # Announcing.
 
     def _send_batch(self) -> None:
@@ -294,35 +300,43 @@ class Uploader:
             elif subscriber.outbox:
                 await _send_outbox(connection, subscriber)
             elif queue := subscriber.deltas or subscriber.snapshots:
-                await self._reply(connection, subscriber, queue.popleft())
+                await self._reply(connection, subscriber, queue)
                 self._after_reply(connection, subscriber)
             else:
                 subscriber.has_work.clear()
 
-    async def _reply(self, connection: Channel, subscriber: Subscriber, item: Item) -> None:
-        series, position = locate(item)
-        if not self._shown_to(subscriber, series) >> position & 1:  # It has been choked since.
-            self._announce_to(subscriber, series)
+    async def _reply(self, connection: Channel, subscriber: Subscriber, queue: deque[Item]) -> None:
+        """Answers the first request in the queue, and as many after it as fit in the same pack."""
+        series = locate(queue[0])[0]
+        shown = self._shown_to(subscriber, series)
+        room_bytes = self._pack_bytes(connection, subscriber)
+        pack = OpenPack(partial(_send_blocks, connection, subscriber), room_bytes, now_s())
+        # A read stays open until its blocks are sent, since a node that is stopping waits for that.
+        async with contextlib.AsyncExitStack() as reads:
+            while True:
+                position = locate(item := queue.popleft())[1]
+                if shown >> position & 1:
+                    blocks = await reads.enter_async_context(contextlib.aclosing(self._read(item)))
+                    is_read = await pack.add(item, blocks)
+                else:  # It has been choked since.
+                    self._announce_to(subscriber, series)
+                    is_read = False
+                has_next = queue and locate(queue[0])[0] == series
+                if not (is_read and has_next and pack.has_room(now_s())):
+                    break
+            await pack.send()
+        if not is_read:
             await _send_outbox(connection, subscriber)
             await connection.send([Refusal(series, position)])
-            return
-        async with contextlib.aclosing(self._read(item)) as blocks:
-            is_last = False
-            while not is_last:
-                try:
-                    data, is_last = await anext(blocks)
-                except (WeightRelayError, OSError):
-                    await connection.send([Refusal(series, position)])
-                    return
-                metrics.SENT_BYTES.inc(len(data))
-                for start in range(0, len(data), MAX_PIECE_BYTES):  # A manifest may be longer.
-                    stop = start + MAX_PIECE_BYTES
-                    block = Block(series, position, data[start:stop], is_last and stop >= len(data))
-                    subscriber.unacknowledged_bytes += len(block.data)
-                    await _send_outbox(connection, subscriber)
-                    subscriber.is_sending = True
-                    await connection.send([block])
-                    subscriber.is_sending = False
+
+
+async def _send_blocks(connection: Channel, subscriber: Subscriber, blocks: list[Block]) -> None:
+    metrics.SENT_BYTES.inc(size_bytes := sum(len(block.data) for block in blocks))
+    subscriber.unacknowledged_bytes += size_bytes
+    await _send_outbox(connection, subscriber)
+    subscriber.is_sending = True
+    await connection.send(blocks)
+    subscriber.is_sending = False
 
 
 async def _send_outbox(connection: Channel, subscriber: Subscriber) -> None:

@@ -1,0 +1,111 @@
+"""Sends the pieces that are waiting on a fast connection as one message, which is a *pack*.
+
+A node's cost is mostly for each message, whatever its size. But the first piece of a pack is of no
+use until the last has arrived. So a pack holds only pieces that are already requested and held, and
+only as many as its connection has lately carried in 20 ms. On a slow connection, and at the start
+of a transfer, each piece therefore travels alone. journal/packs-on-the-wire.md has the numbers.
+"""
+
+import math
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+
+from weightrelay.codec.pack import MAX_PACK_BYTES, MAX_PACK_PIECES
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Item
+from weightrelay.errors import WeightRelayError
+from weightrelay.protocol.announcements import Block, FromSource, locate
+from weightrelay.protocol.timing import TIMING
+
+_SAMPLE_S = 0.1
+
+
+class Allowance:
+    """Works out how large a pack may be, from a count of the bytes that have been acknowledged."""
+
+    def __init__(self) -> None:
+        self._counted_bytes, self._counted_at_s = 0, -math.inf
+        self._bytes_per_s = 0.0
+
+    def size_bytes(
+        self, count_bytes: Callable[[], int], now_s: float, count_others: Callable[[], int] = int
+    ) -> int:
+        """A rest counts as time in which nothing was carried, so the rate is never an old one.
+
+        The rate is shared equally with as many other connections as `count_others` returns.
+        """
+        if (elapsed_s := now_s - self._counted_at_s) >= _SAMPLE_S:
+            counted_bytes = count_bytes()
+            self._bytes_per_s = (counted_bytes - self._counted_bytes) / elapsed_s
+            self._bytes_per_s /= 1 + count_others()
+            self._counted_bytes, self._counted_at_s = counted_bytes, now_s
+        return min(int(self._bytes_per_s * TIMING.pack_s), MAX_PACK_BYTES)
+
+
+class OpenPack:
+    """Gathers the blocks that a source is about to send in one frame."""
+
+    def __init__(
+        self, send: Callable[[list[Block]], Awaitable[None]], room_bytes: int, now_s: float
+    ) -> None:
+        self._send, self._room_bytes = send, room_bytes
+        self._closes_at_s = (
+            now_s + TIMING.pack_s
+        )  # A slow disk must not hold up what has been read.
+        self._blocks: list[Block] = []
+        self._size_bytes = 0
+
+    def has_room(self, now_s: float) -> bool:
+        """Returns whether another piece like the last one could join, and is worth waiting for."""
+        return bool(self._blocks) and self._fits(self._blocks[-1]) and now_s < self._closes_at_s
+
+    async def add(self, item: Item, blocks: AsyncIterator[tuple[memoryview, bool]]) -> bool:
+        """Reads an item into the pack, which is sent early if a block can't join it.
+
+        Returns False if the read has failed.
+        """
+        is_last = False
+        while not is_last:
+            try:
+                data, is_last = await anext(blocks)
+            except (WeightRelayError, OSError):
+                return False
+            for start in range(0, len(data), MAX_PIECE_BYTES):  # A manifest may be longer.
+                stop = start + MAX_PIECE_BYTES
+                block = Block(*locate(item), data[start:stop], is_last and stop >= len(data))
+                if self._blocks and not self._fits(block):
+                    await self.send()
+                self._blocks.append(block)
+                self._size_bytes += len(block.data)
+                if not block.is_last:
+                    await self.send()
+        return True
+
+    async def send(self) -> None:
+        blocks, self._blocks, self._size_bytes = self._blocks, [], 0
+        if blocks:
+            await self._send(blocks)
+
+    def _fits(self, block: Block) -> bool:
+        has_bytes = self._size_bytes + len(block.data) <= self._room_bytes
+        return has_bytes and _may_join(self._blocks, block)
+
+
+def in_packs(frame: list[FromSource]) -> Iterator[FromSource | list[Block]]:
+    """Gives a frame's messages in their order, with the blocks gathered into packs."""
+    pack: list[Block] = []
+    for message in frame:
+        if pack and not (isinstance(message, Block) and _may_join(pack, message)):
+            yield pack
+            pack = []
+        if isinstance(message, Block):
+            pack.append(message)
+        else:
+            yield message
+    if pack:
+        yield pack
+
+
+def _may_join(pack: list[Block], block: Block) -> bool:
+    """Only the last blocks of pieces of one series share a pack. A manifest travels alone."""
+    first = pack[0]
+    are_pieces = all(it.is_last and it.position for it in (first, block))
+    return are_pieces and block.series == first.series and len(pack) < MAX_PACK_PIECES
