@@ -15,6 +15,7 @@ operand take ten, so what is done for each piece avoids those.
 
 import re
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import lru_cache, reduce
 from operator import or_
@@ -127,8 +128,11 @@ class ItemSet:
     def __init__(self, items: Iterable[Item] = ()) -> None:
         self._bits: dict[Series, int] = {}
         self.listeners: list[Callable[[Series], None]] = []
-        for item in items:
-            self.add(item)
+        places = defaultdict[Series, list[int]](list)
+        for series, position in map(locate, items):
+            places[series].append(position)
+        for series, found in places.items():
+            self._bits[series] = bitmap_of(found) >> 1
 
     def __getitem__(self, series: Series) -> int:
         return self._bits.get(series, 0)
