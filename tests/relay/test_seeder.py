@@ -12,6 +12,8 @@ from weightrelay.protocol.announcements import (
     Stalled,
     Waiting,
     locate,
+    locate_all,
+    unpack,
 )
 from weightrelay.protocol.tracker import OWNER_SEEDS
 from weightrelay.relay.seeder import Seeder
@@ -56,6 +58,22 @@ def test_a_slow_relay_stops_seeding_its_sibling_s_pieces_once_a_version_is_late(
     seeder._on_message(workers[0], Stalled(series, b"", is_dripping=True, is_late=is_late))
     seeder.seed(piece, has_crossed=has_crossed)
     assert sum(seeder._shown_to(it, series) >> position for it in workers) == seeds
+
+
+def test_a_pack_goes_to_the_same_seeds_though_it_was_held_a_batch_earlier() -> None:
+    series, bits = locate_all(pack := [PieceName(Attempt(2, 1, 1), index) for index in (0, 16)])
+    seeder, workers = (
+        Seeder(ItemSet(pack), Mock(), 5, Mock(), Mock()),
+        [Subscriber() for _ in "abc"],
+    )
+    for number, worker in enumerate(workers):
+        seeder._subscribers[worker] = Mock()
+        seeder._on_message(worker, Hello(f"worker{number}:1"))
+    seeder._send_batch()
+    seeder.seed(*pack, has_crossed=True)
+    seeder._send_batch()
+    shown = [unpack(it.announced[series].held) for it in workers if series in it.announced]
+    assert shown == [bits] * OWNER_SEEDS
 
 
 @pytest.mark.parametrize(

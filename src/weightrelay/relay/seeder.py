@@ -107,6 +107,7 @@ class Seeder(Uploader):
             return
         if has_sibling() and any(it.count_by_reach()[1] for it in self._trackers.values()):
             self._note_arriving(*locate_all([item, *more]))
+        self.announce(locate(item)[0])  # The item may have been announced as held already.
         if len(set(self._stages.values())) <= 1:
             self._seed_each_part([item, *more], has_crossed)
             return
@@ -156,6 +157,7 @@ class Seeder(Uploader):
         """For a piece of an old keyframe, which the region's other workers would not take."""
         since_s = now_s() - 2 * self._stall_s
         waiting = [it for it, at_s in self._gathering_at_s.items() if at_s > since_s]
+        self.announce(locate(piece)[0])
         for tracker in self._trackers.values():
             tracker.seed_among(piece, waiting, is_owner=has_crossed)
 
