@@ -28,7 +28,7 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import SingleFlight, gather_or_cancel
-from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.threads import in_thread, in_thread_if_large
 from weightrelay.storage.blobs import BlobStore
 from weightrelay.storage.chain import find_route, manifests_of
 from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
@@ -187,7 +187,11 @@ class PieceCache:
         queued: list[PieceName] = []
         if write_behind and names:
             check = partial(self._open, self._manifests.get(names[0].attempt))
-            opened = await in_thread(None, lambda: {it: check(it, pack[it]) for it in names})
+            opened = await in_thread_if_large(
+                sum(map(len, pack.values())),
+                None,
+                lambda: {it: check(it, pack[it]) for it in names},
+            )
             queued = [it for it in names if self.memory.write_behind(it, pack[it], readers)]
         if queued:
             series, bits = locate_all(queued)
