@@ -39,6 +39,8 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.siblings import Siblings
 from weightrelay.protocol.sources import (
     ACROSS_LINK,
+    MOST_OWED_IN_REGION,
+    SERVER,
     SLOWDOWN,
     Kind,
     Pace,
@@ -55,6 +57,7 @@ from weightrelay.protocol.timing import Timing
 # than the round trip. But a request can't be taken back, and a relay that freezes wastes them all.
 _LINK_QUEUE_S, _SPARE_LINK_DEPTH = 0.5, 3
 _MOST_LINK_QUEUE_BYTES = 256 << 20  # twice what a connection's buffers let it have on its way
+_MOST_COPYING_BYTES = 128 << 20
 # However slow its link, a router may queue 64 packets, and one that it drops waits for them again.
 _ROUTER_QUEUE_BYTES = 256 << 10
 _DOUBT = 4  # Another node may be held up for this many times as long as this relay has been.
@@ -67,6 +70,7 @@ STANDING_SERIES = 16
 # become owed this many at a time.
 _MOST_DUE = 1024
 _RANGES_PER_STORE = 64  # A delta is spread over one more store for each of these.
+_LEAST_TURNS, _MOST_RANGES_PER_TURN = 32, 16
 
 
 @dataclass(eq=False)
@@ -224,6 +228,17 @@ class Crossing:
             return owned & untaken
         count = sum(map(self.siblings.next_requests_of, self.siblings.believed()))
         return owned & untaken | others ^ lowest_bits(others, count)
+
+    def copying_depth(self) -> int:
+        """Returns how many pieces a sibling may owe, so that the copies keep up with the link.
+
+        A sibling brings in about as much as this relay does. If its queue only grew with what it
+        had sent, it would stay short whenever either relay was too busy to answer at once.
+        """
+        count = sum(store.sent.count for store in self.stores)
+        size_bytes = sum(store.sent.size_bytes for store in self.stores)
+        within = count * _MOST_COPYING_BYTES // max(size_bytes, _MOST_COPYING_BYTES)
+        return min(within, size_bytes // SERVER.least_request_bytes, MOST_OWED_IN_REGION)
 
     def _news_delay_s(self, now_s: float) -> float:
         """Another relay's announcements queue behind the pieces that it owes this one."""
@@ -467,7 +482,13 @@ class Crossing:
 
 def _in_turns(bits: int, ranges: int, count: int) -> list[int]:
     """Deals those of these items that begin a range into so many bitmaps, so that all have as much
-    work, and have it from the start. The manifest goes with the first."""
+    work, and have it from the start. The manifest goes with the first.
+
+    A large delta is dealt in runs, so that the pieces of one upload can cross in one pack."""
     firsts = bits & bitmap_of(range(0, ranges * PIECES_PER_RANGE, PIECES_PER_RANGE))
     indexes = [position - 1 for position in positions(firsts)]
-    return [bitmap_of(indexes[turn::count]) | bits & (turn == 0) for turn in range(count)]
+    run = min(max(len(indexes) // (count * _LEAST_TURNS), 1), _MOST_RANGES_PER_TURN)
+    dealt = [list[int]() for _ in range(count)]
+    for number, index in enumerate(indexes):
+        dealt[number // run % count].append(index)
+    return [bitmap_of(own) | bits & (turn == 0) for turn, own in enumerate(dealt)]

@@ -378,8 +378,10 @@ class Scheduler:
     def _age_the_region(self, now_s: float) -> None:
         while self._from_peers and self._from_peers[0][0] < now_s - self._timing.stall_s:
             self._from_peers.popleft()
+        depth = self.link.copying_depth()
         for source in self._sources.values():
             source.sent.move_to(now_s)
+            source.least_depth = max(depth, source.least_depth if source.owed else 0)
             if source.replied_at_s < now_s - self._timing.disconnect_s:
                 source.last_bytes_per_s = math.inf
 

@@ -177,6 +177,7 @@ class Source:
     # These are of a relay, as another relay sees it.
     crossing: ItemSet = field(default_factory=ItemSet)  # what it has requested over the link
     silent_ticks: int = 0  # for which it has missed its heartbeats
+    least_depth: int = 0  # see `Crossing.copying_depth`
 
     @property
     def owed(self) -> int:
@@ -190,12 +191,12 @@ class Source:
     def depth(self) -> int:
         """The most that it may owe just now."""
         if most := self.sent.size_bytes // self.kind.least_request_bytes:
-            return self.kind.depth + min(
+            most = min(
                 most,
                 self.sent.count_within(_MOST_REGION_QUEUE_BYTES),
                 _MOST_REGION_QUEUE_BYTES // self.kind.least_request_bytes,
             )
-        return self.kind.depth
+        return max(self.kind.depth + most, self.least_depth)
 
     def asked_for(self, series: Series) -> int:
         return self.requested[series]
