@@ -200,8 +200,9 @@ class PieceCache:
         async def write_first(item: Item) -> None:
             opened[item] = await self.accept(item, pack[item], readers, opened[item])
 
-        if len(queued) < len(pack):
-            await gather_or_cancel(*(write_first(it) for it in pack if it not in queued))
+        writes = [write_first(item) for item in pack if item not in queued]
+        if writes:  # A lone item's caller goes on in the turn in which that is announced.
+            await (writes[0] if len(writes) == 1 else gather_or_cancel(*writes))
         return [piece for piece in opened.values() if piece]
 
     async def accept(
