@@ -15,6 +15,8 @@ The same field names the tensors that the loader must skip. Before that, a versi
 **The ranks know their base by its label, and not by its hash.** Hashes are public, so whoever has the server's key could load other weights under the base's hash.
 A patch would then carry those weights into a version with a true tag, wherever it changes nothing. The server hashes every label that it is given, so no label can be given twice.
 
+**A patch doesn't wait until the worker has written its buffer,** unless something needs values from there: a reloaded layer, a tensor that is left out, an adapter, a tied pair that the version has twice, or a tensor that is wider than SGLang's dtype.
+
 ## Layers that are reloaded
 
 vLLM's loader tells which tensors feed a layer, and SGLang's doesn't. So with each patch the loader gets every tensor that has a place in a derived layer, and every tensor that has no place at all. Only the derived layers are unpacked and repacked.

@@ -42,7 +42,7 @@ class Trainer:
     """Plays the worker's part, with a patch for each version."""
 
     def __init__(self, driver: Driver, folder: Path, first: Tensors | None = None) -> None:
-        self.driver = driver
+        self.driver, self.has_waited = driver, False
         self.engine: Any = driver.engine
         self._folder = shutil.copytree(folder, folder.with_name(secrets.token_hex(8)))
         self.weights = first or copy_of(load_file(folder / "model.safetensors"))
@@ -53,7 +53,19 @@ class Trainer:
         """Returns the next version, and its patch, which is still empty."""
         given = self._folder.with_name("patch"), old or self.weights, new, self.held.hash
         patch = GrowingPatch(*given, **options)
-        return replace(self._offer_whole(new), patch=patch.file), patch
+        load = self._offer_whole(new)
+        self.has_waited, whole = False, load.path.read_bytes()
+
+        def write(data: bytes) -> None:
+            with load.path.open("r+b") as file:
+                file.write(data)
+
+        async def until_written() -> None:
+            self.has_waited = True
+            write(whole)
+
+        write(whole[: -len(load.data)] + bytes(len(load.data)))  # The worker has yet to write it.
+        return replace(load, patch=patch.file, until_written=until_written), patch
 
     def swap(self, new: Tensors, old: Tensors | None = None, **options: Any) -> str:
         load, patch = self.offer(new, old, **options)
@@ -63,6 +75,9 @@ class Trainer:
     def take(self, load: Load) -> str:
         self.driver.run(self.engine.check(load))
         self.driver.run(self.engine.load(load))
+        has_waited = self.has_waited
+        self.driver.run(_awaited(load))
+        self.has_waited = has_waited
         if load is not self.held:
             shutil.rmtree(self.held.folder)
         self.held, self.weights = load, copy_of(load_file(load.path))
@@ -77,6 +92,10 @@ class Trainer:
     def _offer_whole(self, tensors: Tensors) -> Load:
         save_file(tensors, self._folder / "model.safetensors")
         return self.driver.offer(self._folder)
+
+
+async def _awaited(load: Load) -> None:
+    await load.until_written()
 
 
 def assert_patches_give_a_fresh_server(driver: Driver, server: Server, folder: Path) -> None:
@@ -114,11 +133,18 @@ class TakesPatches:
             load, patch = trainer.offer(stepped(trainer.weights))
             driver.run(stage(patch))
             assert state_of(server) == before
-        assert trainer.take(load) == PATCHED
+        assert trainer.take(load) == PATCHED and not trainer.has_waited
         patched = logprobs_of(driver.ask(load, logprobs=0))  # The cache has had this prompt.
         driver.assert_refuses(first)
         trainer.assert_is_exact(server)
         assert logprobs_of(driver.ask(trainer.held, logprobs=0)) == patched != answer
+
+    def test_a_check_that_needs_values_waits_for_the_buffer(self, trainer: Trainer) -> None:
+        embedding = trainer.weights["model.embed_tokens.weight"]
+        tied = trainer.weights | {"lm_head.weight": embedding.clone()}
+        trainer = Trainer(trainer.driver, trainer.driver.subject.versions[0], tied)
+        with pytest.raises(BadWeights, match="differs from"):
+            trainer.swap(tied | {"lm_head.weight": -embedding})
 
     def test_tensors_that_a_patch_leaves_out_are_copied(
         self, trainer: Trainer, server: Server

@@ -40,6 +40,11 @@ def dtype_for(layout: Layout, given: str | None) -> str:
     return dtype
 
 
+def has_wider(dtype: str, layout: Layout) -> bool:
+    """Says whether `beyond` may have to read the values of a version with this layout."""
+    return not all(_holds(dtype, it.dtype) for it in _floats(layout))
+
+
 def beyond(dtype: str, load: Load) -> list[Tensor]:
     """The tensors that an engine of this dtype rounds, unless its model keeps them wider."""
     wider = (it for it in _floats(load.layout) if not _holds(dtype, it.dtype))

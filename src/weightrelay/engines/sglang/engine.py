@@ -35,6 +35,7 @@ from weightrelay.engines.sglang.server import Server, check_label
 from weightrelay.engines.sglang.settings import PLAIN_CACHES, SANITIZE, Settings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.fit import Fit, fit_in, shapes_in
+from weightrelay.integrations.patch_orders import Offer
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.reference import (
     Comparisons,
@@ -55,7 +56,7 @@ from weightrelay.integrations.small_files import Comparer
 from weightrelay.integrations.streams import aborting, stall_s
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
-from weightrelay.weights.adapter import base_hash, base_hash_of_data, base_of
+from weightrelay.weights.adapter import base_hash, base_hash_of_data, base_of, has_adapter
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import PROGRESS, Json, Load, PatchFile, Request, Setup, progress_of
 from weightrelay.worker.passing import Call, Event
@@ -113,6 +114,7 @@ class _Held:
 class SglangEngine:
     maps_buffer = False
     takes_adapters = True
+    awaits_data = True  # Whatever reads the buffer must first await `Load.until_written`.
     other_routes = OTHER_ROUTES
 
     def __init__(self, setup: Setup) -> None:
@@ -147,9 +149,12 @@ class SglangEngine:
         return await self._ranks.observe(load)
 
     async def check(self, load: Load) -> None:
-        with contextlib.suppress(Unavailable):  # That is no fault of the version's.
+        with contextlib.suppress(Unavailable, Rejected):  # That is no fault of the version's.
             plan = await self._plan(load)
-            await self._patches.finish_staging(self._ranks_for(plan), load)
+            await self._patches.finish_staging(ranks := self._ranks_for(plan), load)
+            if load.patch and await ranks.suffices(Offer.of(load.patch)):
+                return
+        await load.until_written()  # Otherwise the pause would wait for it.
 
     async def pause(self) -> None:
         """SGLang has its own copy of the weights, so requests go on until the load needs it."""
@@ -268,8 +273,12 @@ class SglangEngine:
         )
         base = await in_thread(None, base_of, load.layout)
         dtype = dtype_for(base, settings.dtype(folder.config))
+        if has_adapter(load.layout):
+            await load.until_written()
         lora = await in_thread(None, Lora.of, load, folder.config, settings, dtype)
         fitness = Fitness(load, folder, await self._fit(folder, base), dtype)
+        if await in_thread(None, lambda: fitness.reads_weights):
+            await load.until_written()
         await in_thread(None, fitness.check_names)
         if fitness.fit.unknown or folder.quantized_by:
             folders_fit = await self._fit(folder, folder.layout)
@@ -371,6 +380,7 @@ class SglangEngine:
         setup, load = (*plan.settings.launch, plan.folder_hash), plan.fitness.load
         if not self._comparisons.is_due(setup, load):
             return
+        await load.until_written()
         tokens, scores = await score(self._server, held.label, held.settings)
         if plan.settings.get("kv_cache_dtype") in PLAIN_CACHES:
             asked = Question(plan.fitness.folder.config, str(load.path), tokens)

@@ -13,7 +13,7 @@ from weightrelay.engines.sglang.folder import Folder
 from weightrelay.engines.sglang.probe import Findings, kind_of
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.fit import Fit, check_copies, refusal
-from weightrelay.integrations.precision import beyond
+from weightrelay.integrations.precision import beyond, has_wider
 from weightrelay.weights.adapter import base_of
 from weightrelay.weights.difference import some_of
 from weightrelay.weights.layout import Layout, Tensor
@@ -63,6 +63,12 @@ class Fitness:
     def ties(self) -> dict[str, str]:
         """From each tensor that must equal another, to that one."""
         return dict(self._with_tied_head([*base_of(self.load.layout).numbers]).copies)
+
+    @property
+    def reads_weights(self) -> bool:
+        """False if its checks need only the version's layout."""
+        dtypes = self.dtype, "float32"
+        return bool(self.ties) or any(has_wider(it, self.load.layout) for it in dtypes)
 
     def check_names(self) -> None:
         if faults := self.fit.faults():

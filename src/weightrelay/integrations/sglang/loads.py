@@ -63,6 +63,8 @@ def _carry_out(load: Callable[..., tuple[bool, str]], updater: Any) -> tuple[boo
         if not refusal:
             return True, "Patched."
     patching.forget()
+    if order and not order.reads_buffer:
+        return False, with_refusal("Not patched.", refusal)
     skipped = set(manifest.skipped)
     is_done, message = load(weight_name_filter=lambda name: name not in skipped)
     if is_done and order:

@@ -107,10 +107,12 @@ class Patching:
 
     def answer(self, question: Question) -> Answer:
         """It only starts a thread, so requests go on."""
+        suffices = False
         if question.offer and self._layout:
-            self._rank.stage(question.offer.file(self._layout))
+            self._rank.stage(patch := question.offer.file(self._layout))
+            suffices = not self._reloads and self._rank.has_all_of(patch)
         verdict = self._verdict if question.layout == self._layout_name else None
-        return Answer(self._obstacle or verdict, self._rank.is_staging)
+        return Answer(self._obstacle or verdict, self._rank.is_staging, suffices)
 
     def carry_out(self, order: Order, manifest: Manifest, folder: str, label: str) -> str:
         """Takes the order's patch or its step of a trial. Returns why a full load is needed."""
@@ -120,8 +122,12 @@ class Patching:
         if order.patch:
             if self._verdict != "" or not self._layout:
                 return self._verdict or _NO_TRIAL
+            patch = order.patch.file(self._layout)
+            if not order.reads_buffer:
+                is_needed = any(of_all_ranks(self._reloads))
+                return "the ranks need the buffer" if is_needed else self._rank.swap(patch, label)
             reload = partial(self._reload, checkpoint) if self._reloads else None
-            return self._rank.swap(order.patch.file(self._layout), label, reload, checkpoint)
+            return self._rank.swap(patch, label, reload, checkpoint)
         self._verdict = None
         if order.trial == "begin":
             refusal = self._begin_trial(checkpoint, manifest)

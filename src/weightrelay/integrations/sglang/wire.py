@@ -8,7 +8,7 @@ import msgspec
 from weightrelay.integrations.patch_orders import Offer, Order
 
 # A scheduler that `launch` has started tells this. A server may outlive an upgrade of its worker.
-PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 10
+PROTOCOL_KEY, PROTOCOL = "weightrelay_protocol", 11
 CHANGED_KEY = "weightrelay_changed"  # It also names the settings that aren't at their defaults.
 START_KEY = "weightrelay_start"  # And it tells a random name of its own start.
 WOULD_ROUND = "SGLang would round the weights"  # in its refusal of a load
@@ -42,6 +42,7 @@ class Question(msgspec.Struct, frozen=True):
 class Answer(msgspec.Struct, frozen=True):
     verdict: str | None
     is_staging: bool
+    suffices: bool  # It has staged the offer, and needs nothing from the buffer to take it.
 
 
 def with_refusal(message: str, refusal: str) -> str:
@@ -51,8 +52,8 @@ def with_refusal(message: str, refusal: str) -> str:
 
 def refusal_in(message: str) -> str:
     """SGLang joins the messages of its replicas, and this gives the first that has a refusal."""
-    found = re.search(r"<refusal ([0-9a-f]+)>", message)
-    return bytes.fromhex(found[1]).decode() if found else ""
+    found = re.search(r"<refusal ((?:[0-9a-f]{2})+)", message)  # An error's text may be cut short.
+    return bytes.fromhex(found[1]).decode(errors="ignore") if found else ""
 
 
 def public_name(given: str) -> str:
