@@ -13,6 +13,7 @@ These things are not real, so that it fits one machine:
   while the clock runs, over a network with no limit.
 - Outside the host's own experts the first version is zeros. One delta outweighs such a keyframe,
   so the trainer calls off the compaction that a real keyframe would not yet be due for.
+- The relays start with that keyframe on their disks, so the delta is the first to use the link.
 - The nodes' disks are in memory, and each fresh cluster carries one delta.
 - The host lacks the rest of its replica, so it swaps and admits no rollout. With only this host
   behind them, the relays send workers few of the pieces.
@@ -24,9 +25,13 @@ import argparse
 import asyncio
 import json
 import multiprocessing
+import os
+import shutil
+import signal
 import statistics
 import tempfile
 import time
+from collections.abc import Iterable
 from concurrent.futures import Executor, ProcessPoolExecutor
 from itertools import chain
 from pathlib import Path
@@ -69,7 +74,8 @@ from weightrelay.weights.layout import Layout
 from weightrelay.weights.parts import Part
 
 _HOST, _RELAYS = "us-worker-1", ("us-relay-1", "us-relay-2")
-_NODES = "store-1", "store-2", "store-3", *_RELAYS, _HOST
+_STORES = "store-1", "store-2", "store-3"
+_NODES = *_STORES, *_RELAYS, _HOST
 _CHANGED = 0.01
 _ROUND_TRIP_S = 0.15
 _PATIENCE_S = 600.0
@@ -218,33 +224,54 @@ async def _until_swapped(local: _Cluster, manifest: Manifest) -> float:
     return time.monotonic()
 
 
-async def _until_written(local: _Cluster, chain: list[Manifest]) -> None:
-    """Waits until every store and relay has as many bytes on its disk as these versions have."""
+async def _until_written(local: _Cluster, names: Iterable[str], chain: list[Manifest]) -> None:
+    """Waits until these nodes have as many bytes on their disks as these versions have."""
     size_bytes = sum(it.size_bytes + len(it.encoded) for it in chain)
     async with asyncio.timeout(_PATIENCE_S):
-        for name in _NODES[:-1]:
+        for name in names:
             while (await asyncio.to_thread(local.status, name, 60))["disk_bytes"] < size_bytes:
                 await asyncio.sleep(0.25)
 
 
+def _restart_relays_with_keyframe(local: _Cluster) -> None:
+    """Links a store's files into the relays' folders. The keyframe has three times as many pieces
+    as the delta, and sending those would take most of a run."""
+    for name in _RELAYS:
+        source, target = (local.data_dir(it) / "attempts" for it in (_STORES[0], name))
+        shutil.copytree(source, target, copy_function=os.link, dirs_exist_ok=True)
+        local.start(name)
+
+
+def _used(pid: int) -> tuple[float, float, float]:
+    """Returns the processor seconds of a process's loop, of all its threads, and in the kernel."""
+    kernel_ticks = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[12])
+    return loop_cpu_s(pid), process_cpu_s(pid), kernel_ticks / os.sysconf("SC_CLK_TCK")
+
+
 async def _time_delta(local: _Cluster, ranks: Executor, count: int) -> tuple[Manifest, Figures]:
     def used_s() -> npt.NDArray[np.float64]:
-        return np.array([(loop_cpu_s(it), process_cpu_s(it)) for it in map(local.pid, _NODES)])
+        return np.array([*map(_used, pids.values())])
 
     async with Client(local.cluster, Keyring(local.cluster, Role.TRAINER)) as client:
         await (trainer := _Trainer(client, ranks, count)).session.open()
         await Log(local.cluster, client).change(lambda state: changed(state, given_up=2))
-        await _until_swapped(local, keyframe := await trainer.publish())
-        await _until_written(local, [keyframe])
+        for name in _RELAYS:
+            local.kill(name)
+        await _until_written(local, _STORES, [keyframe := await trainer.publish()])
+        await asyncio.to_thread(_restart_relays_with_keyframe, local)
+        await _until_swapped(local, keyframe)
         print(f"The keyframe took {time.monotonic() - trainer.began_s:.0f} s.", flush=True)
         await asyncio.sleep(local.cluster.settings.min_publish_interval_s)
+        pids = {name: local.pid(name) for name in _NODES}
+        pids["a rank"] = multiprocessing.active_children()[0].pid or 0
         before_s, before_bytes = used_s(), local.network.link_bytes("us")
         manifest, published_s = await trainer.publish(), time.monotonic()
         swapped_s = await _until_swapped(local, manifest)
-        await _until_written(local, [keyframe, manifest])
+        await _until_written(local, (*_STORES, *_RELAYS), [keyframe, manifest])
         nodes = {
-            name: {"loop_s": loop_s, "cpu_s": cpu_s, "peak_bytes": _peak_bytes(local, name)}
-            for name, (loop_s, cpu_s) in zip(_NODES, used_s() - before_s, strict=True)
+            name: dict(zip(("loop_s", "cpu_s", "kernel_s"), used, strict=True))
+            | {"peak_bytes": memory_status(pid)["VmHWM"]}
+            for (name, pid), used in zip(pids.items(), used_s() - before_s, strict=True)
         }
         link_bytes = sum(local.network.link_bytes("us")) - sum(before_bytes)
         await trainer.session.close()
@@ -257,10 +284,6 @@ async def _time_delta(local: _Cluster, ranks: Executor, count: int) -> tuple[Man
         "copies": link_bytes / manifest.size_bytes,
         "nodes": nodes,
     }
-
-
-def _peak_bytes(local: _Cluster, name: str) -> int:
-    return memory_status(local.pid(name))["VmHWM"]
 
 
 def _check(local: _Cluster, manifest: Manifest) -> bool:
@@ -295,7 +318,10 @@ def _describe(run: Figures) -> str:
         "{pieces:,} pieces of {size_bytes:,} bytes: stored after {stored_s:.1f} s, published after"
         " {published_s:.1f} s, swapped after {time_to_fleet_s:.1f} s, {copies:.2f} copies"
     )
-    each = "  {:12} loop {loop_s:5.2f} s, in all {cpu_s:5.1f} s, peak {peak_bytes:,} bytes"
+    each = (
+        "  {:12} loop {loop_s:5.2f} s, in all {cpu_s:5.1f} s, of which {kernel_s:5.1f} s in the"
+        " kernel, peak {peak_bytes:,} bytes"
+    )
     nodes = (each.format(name, **used) for name, used in run["nodes"].items())
     return "\n".join([first.format(**run), *nodes])
 
@@ -313,6 +339,7 @@ def main() -> None:
     add("--folder", default="/dev/shm", help="for the nodes' disks")
     add("--output", type=Path, default=Path("results/terabyte.json"))
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The disks must not stay in memory.
     layout = Layout(expert_tensors(options.layers, 384, 7168, 1920))
     part = experts_part(range(options.experts))
     _model = _Model(layout, part, options.others_changed)
