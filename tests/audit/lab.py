@@ -62,6 +62,10 @@ class Lab(LocalCluster):
                 place = f"{host.region}=" * bool(host.region) + self.ip(host.name)
                 words += [f"--{host.role}", place]
         subprocess.run([*init, *words], check=True)
+        if self._engine and self._engine.allow_attach:
+            config.write_text(
+                config.read_text().replace("[engine]\n", "[engine]\nallow_attach = true\n")
+            )
         config.write_text(f"{config.read_text()}\n{tomli_w.dumps(self.edits)}")
         subprocess.run([*init, "--update"], check=True)
         self.cluster = load_cluster(self.config_path)

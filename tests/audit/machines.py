@@ -197,7 +197,7 @@ async def ask_by_name(r, worker, version):
             r.spawn(thread(pin, r.rng.choice([version, near])))
 
 
-@scenario(200, **LAB, workers=2, engine=True, settings={"keyframe_every": 3})
+@scenario(200, **LAB, workers=2, engine=True, attach=True, settings={"keyframe_every": 3})
 async def evals(r):
     """A kept version grows old, while every store and a relay lose their disks, and is pruned round.
 

@@ -134,7 +134,11 @@ class Rig:
         self.off, self.blocks, self.tasks, self.children, self.mounted = set(), [], set(), [], set()
         self.began, self.blocking, self.stopping, self.reader = now(), asyncio.Lock(), set(), None
 
-        self.hung, self.guests, self.pinned = set(), {}, self.workers()[::pinned_every]
+        self.hung, self.guests, self.pinned = (
+            set(),
+            {},
+            self.workers()[::pinned_every] * self.has_readers,
+        )
 
     def workers(self, region=None):
         return [

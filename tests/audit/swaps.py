@@ -151,7 +151,7 @@ async def restart_waves(r):
     await r.versions(1)
 
 
-@scenario(190, **WAVES)
+@scenario(190, **WAVES, attach=True)
 async def waves_beside_parted_relays(r):
     """A version needs new servers while the relays can't reach each other. So does another, after the first has been restarted."""
 
