@@ -30,5 +30,46 @@ A request is still one small message for each piece, since a frame of them costs
 We rejected the subscriber's own measure of the pace, which can be a hundred times too high after the link has slowed, and the kernel's delivery rate, which a shaper's burst inflates. Neither was tried.
 A host of a replica takes its pieces in bursts, so a relay also lets it have an equal share of all that the relay sends.
 
-**The queue between the relays.** A source in the region earned one more request for each MiB that it had sent in 0.1 s. With pieces of 440 kB that covers only 42 ms, which a pack and its check could use up.
-A relay or a store now earns one for each 256 KiB. Peers are unchanged.
+**The queue between the relays.** With packs, a trace showed the copies between the relays 3 s behind the link. A source in the region earned one more request for each MiB that it had sent in 0.1 s.
+So the queue stayed at seven pieces whenever either relay needed longer than that to answer, and the pieces then left memory and had to be read again. Counting 256 KiB as a request did not cure that.
+A sibling may now owe as many pieces as the link has brought this relay in half a second, up to 128 MiB. Peers are unchanged.
+
+**Dealing.** A relay deals a large delta to its stores in runs of up to 16 ranges, so that one upload is split less often. The two relays still take turns by range. This was not timed by itself.
+
+## What it gained
+
+`python -m benchmarks.link.delta 1 1 --pieces 2500 --piece-bytes 440000` sends 1.1 GB over the link, with the disks in memory and every byte compared.
+The five nodes and the link's emulation shared 4 cores of **a busy machine** (load 83 to 100), so trust the loop's seconds. These are the deltas after a rest.
+
+| | Both relays offer it, s | One or the other does, s | A relay's loop, s/GB | All its threads, s/GB | A store's loop, s/GB |
+|---|---|---|---|---|---|
+| A message for each piece | 9.50, 8.74 | 4.60, 4.19 | 1.92, 1.86 | 6.5, 6.4 | 0.47, 0.45 |
+| Packs | 5.43, 6.06, 5.65 | 3.07, 2.94, 3.01 | 1.07, 1.00, 1.13 | 4.8, 4.5, 5.0 | 0.34, 0.35, 0.36 |
+| And the deeper queue and the runs, once | 3.98 | 2.77 | 0.79 | 4.3 | 0.32 |
+
+So a relay's loop spends 0.35 ms on a piece where it spent 0.83. That is only just within the link's 0.37 ms. Its peak memory rose from about 530 MB to about 1 GB.
+
+`python -m benchmarks.terabyte --runs 1 --layers 20` is a third of 1 TB: 8,089 pieces and 3.4 GB. It ran on an idle 32-core EPYC VM, before stores kept packs as files and before the deeper queue. Every byte was right.
+
+| | Stored, s | Swapped, s | A relay's loop, s | A store, all threads, s |
+|---|---|---|---|---|
+| A message for each piece | 16.6 | 18.9 | 10.3 to 10.7 | 24 to 26 |
+| Packs | 21.4, 16.8 | 24.0, 17.6 | 10.3; 7.1 to 9.1 | 40 to 43; 25 to 26 |
+
+**That misses 15 s for the whole model by a factor of three or more.** The uploads were the bottleneck, at 200 MB/s. Little then waits on a connection, so packs stay small and gain little.
+Three more runs were stopped at a limit of 130 s, most of which the keyframe took. The benchmark now gives the relays that keyframe.
+
+## What went wrong
+
+- A relay announced an item as held one turn of the loop before it chose the item's seeds, and then never announced it to them. Three simulated tests showed that, as a stall of 5 s. Choosing seeds now announces the series itself.
+- One schedule of `test_with_no_fault_a_version_needs_only_a_few_round_trips` took 0.55 s of the 0.5 allowed, since a relay's thread was slow to check one small piece.
+  A relay now checks less than 512 kB on its loop, as a worker does. The worst of 20 seeds then took 0.33 s.
+- One schedule in about a hundred of the largest delta beside a slow relay took 30.65 s. That relay took itself to have recovered, since the test slows only its pieces, and its announcements counted as sent. We changed nothing for that.
+
+## What is left
+
+- A store reads a pack's pieces from its disk one after the other, each in a job of its own. That may limit a connection once the trainer is quicker than the link.
+- Workers, and stores that repair each other, take a pack in one message but check each piece by itself.
+- A relay whose loop needs over 0.1 s for a turn sends little more than one piece in each, so its measured rate and its packs stay small. We saw that on starved cores.
+- The benchmark has one host. A real relay seeds each pack in the tracker of every part, and announces a bitmap of 49 kB to each host up to 50 times a second. That was not measured.
+- Uploads and single reads still have a protocol of their own, and the publisher still joins a pack's pieces into one buffer.

@@ -58,7 +58,7 @@ Each can land alone.
 1. The publisher uploads packs, and a store checks and keeps each in one job. This is in the package, after [some delay](#why-step-1-had-to-wait).
 2. A store keeps [a pack as one file](#the-file-of-a-pack).
 3. A reply of the subscription protocol is a pack, and a relay checks it in one job. Steps 3 to 5 are in the package, [in a simpler form](packs-on-the-wire.md).
-4. Standing requests deal whole packs, so that they cross the link whole. This was not needed, since a store forms its packs anew from what is waiting.
+4. Standing requests deal whole packs, so that they cross the link whole. They only deal runs of ranges, since a store forms its packs anew from what is waiting.
 5. The pump sends several views in one message, and a relay sends a host its own pieces of a pack.
 6. Relays write packs behind, in step 2's files.
 7. [The bucket stores packs](#packs-in-the-bucket).

@@ -11,8 +11,10 @@ import pytest
 from tests.transfer.test_limits import SERIES, Flood, subscribed_to
 from weightrelay.codec.pack import MAX_PACK_BYTES, MAX_PACK_PIECES
 from weightrelay.codec.piece import Item
+from weightrelay.codec.placement import PIECES_PER_RANGE
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.protocol.announcements import (
+    ALL_PIECES,
     Announcement,
     Block,
     ItemSet,
@@ -194,6 +196,37 @@ def test_a_fast_store_is_asked_for_every_piece_once_and_in_order_and_a_pack_pays
     assert asked == list(SERIES.items(everything))
     assert (scheduler.state_of("store"), scheduler.wanted()) == (State.IDLE, {})
     assert not scheduler.link.claimed[SERIES]
+
+
+@pytest.mark.parametrize(("size_bytes", "count"), [(PIECE_BYTES, 200), (4 << 20, 32), (1000, 6)])
+def test_a_sibling_may_owe_what_the_link_has_just_brought(size_bytes: int, count: int) -> None:
+    scheduler, own, others = Scheduler(), (1 << 201) - 2, (1 << 1001) - (1 << 201)
+    for name, kind, bits in [("store", ACROSS_LINK, own), ("sibling", SERVER, 0)]:
+        scheduler.connected(name, kind)
+        scheduler.announced(name, SERIES, bits)
+    scheduler.want(SERIES, own | others, 0, is_awaited=True)
+    while requests := scheduler.requests(0):
+        for name, item in requests:
+            scheduler.delivered(name, item, size_bytes, 0)
+    scheduler.announced("sibling", SERIES, others)
+    scheduler.tick(0.25)
+    assert len(scheduler.requests(0.25)) == count
+
+
+@pytest.mark.parametrize(("ranges", "run"), [(150, 1), (3000, 16)])
+def test_standing_requests_deal_every_range_once_and_a_large_delta_in_runs(
+    ranges: int, run: int
+) -> None:
+    scheduler, stores = Scheduler(), ["a", "b", "c"]
+    for store in stores:
+        scheduler.connected(store, ACROSS_LINK)
+    scheduler.want(SERIES, ALL_PIECES, 0, is_awaited=False)
+    dealt = [
+        [position // PIECES_PER_RANGE for position in positions(bits)]
+        for _, bits in scheduler.link.place_standing_requests(SERIES, ranges, stores)
+    ]
+    assert sorted(number for own in dealt for number in own) == list(range(ranges))
+    assert dealt[0][: run + 1] == [*range(run), 3 * run]
 
 
 @pytest.mark.parametrize("seed", range(20))
