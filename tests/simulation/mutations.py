@@ -172,7 +172,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a staged version is not read again after a wait", "replicas", "worker/building/builder.py",
      "if not replica.may_swap():\n                return False", "return replica.may_swap()"),
     ("a patch is offered after a failed load", "patches", "worker/serving/patching.py",
-     "proof.base.hash == self._held_hash else", "True else"),
+     "return self._usable() if proof and", "return proof.file if proof and"),
     ("a patched buffer is not read back", "patches", "worker/patches.py",
      "hashes * is_right[:, None]", "hashes"),
     ("a frozen host is noticed late", "stages", "worker/replica.py",
