@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import secrets
 import socket
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 from typing import Any
 
 import torch
@@ -17,16 +17,14 @@ from safetensors import safe_open
 from verl.checkpoint_engine import CheckpointEngine, CheckpointEngineRegistry
 
 from weightrelay.errors import BadConfig, PinRevoked, Stale, Unavailable
-from weightrelay.publisher import Publisher, Ranks, Rows
+from weightrelay.publisher import Publisher, Ranks, Replicated
 from weightrelay.publisher.files import SmallFiles
 from weightrelay.publisher.previous import UPDATE_LABEL
-from weightrelay.publisher.torch.devices import wait_for_devices
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.trainers import verl_check
 from weightrelay.worker.attachment import Attachment, Weights, attach
 
-_COUNT_LABEL = "tensors"  # A pin doesn't say whether its worker has all of them.
 _FOR_LORA = "train all the weights, or use verl's naive backend without lora.merge"
 _POLL_S = 0.05
 _RENEW_EVERY_S = 0.5
@@ -92,22 +90,26 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
                 "verl gives a checkpoint engine only the frozen base of a LoRA model, so rollouts"
                 f" would never see what it learns: {_FOR_LORA}"
             )
-        ranks = Ranks.from_env()
         if self._publisher is None:
+            # verl waits for the commit, so a snapshot would only take memory.
             self._publisher = await asyncio.to_thread(
-                Publisher, self._config, ranks=ranks, after_rollback=self._after_rollback
+                Publisher,
+                self._config,
+                ranks=Ranks.from_env(),
+                after_rollback=self._after_rollback,
+                snapshot=False,
             )
-        share = _own_share(weights, ranks)
-        version = await asyncio.to_thread(
-            self._publisher.publish,
-            share,
+        # verl gathers each tensor on every rank, by collectives that belong on this thread.
+        outcome = self._publisher.submit(
+            Replicated(weights),
             step=global_steps,
-            labels={UPDATE_LABEL: self._update, _COUNT_LABEL: str(len(share))},
+            labels={UPDATE_LABEL: self._update},
             dtype=self._dtype,
             files=self._files,
             new_layout=self._new_layout,
             keep_files=self._keep_files,
         )
+        version = await asyncio.wrap_future(outcome)
         return {"weightrelay/version": version.number, "weightrelay/bytes": version.size_bytes}
 
     async def receive_weights(
@@ -118,7 +120,7 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         )
         with contextlib.ExitStack() as pin:
             weights = await self._await_update(self._update, pin)
-            if len(weights.tensors) < (count := int(weights.labels.get(_COUNT_LABEL, 0))):
+            if len(weights.tensors) < (count := weights.tensor_count):
                 raise BadConfig(
                     f"{self._worker} has only {len(weights.tensors)} of the update's {count}"
                     " tensors: give verl's hosts whole workers, and no parts of a replica"
@@ -174,19 +176,3 @@ def _refuse_merged_lora(engine: Any) -> None:
             "with lora.merge, verl adds the adapter to the base in BF16, which rounds most of a"
             f" small update away: {_FOR_LORA}"
         )
-
-
-def _own_share(weights: Iterable[tuple[str, Any]], ranks: Ranks) -> dict[str, Any]:
-    """verl gathers each tensor on every rank, and drops it for the next. One rank keeps a copy."""
-    share: dict[str, Any] = {}
-    loads_bytes = [0] * ranks.count
-    for name, tensor in weights:
-        keeper = loads_bytes.index(min(loads_bytes))
-        loads_bytes[keeper] += tensor.nbytes
-        if keeper == ranks.rank or not tensor.dim():
-            wait_for_devices([tensor])
-            share[name] = tensor.detach().to("cpu", copy=True)
-        else:  # So that it is an error if its keeper never had it.
-            no_rows = torch.empty((0, *tensor.shape[1:]), dtype=tensor.dtype, device="cpu")
-            share[name] = Rows(no_rows, start=0, total=len(tensor))
-    return share

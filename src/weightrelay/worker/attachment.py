@@ -77,6 +77,7 @@ class Weights:
         self.version = grant.version
         self.hash = grant.hash
         self.labels = grant.labels  # as they were published, with the step as "step"
+        self.tensor_count = grant.tensor_count  # more than `tensors` has, on a host of a replica
         self._path, self._borrow = path, borrow
         self._views = [Views(buffer.file, buffer.header, as_array)]
         self.tensors: Tensors = self._views[0]  # read-only views of that file

@@ -64,6 +64,7 @@ class Grant(msgspec.Struct, frozen=True):
     header_hash: bytes = b""  # of that file's header, which a reader parses only once
     file_names: tuple[str, ...] = ()  # of the small files
     token: str = ""
+    tensor_count: int = 0  # of the whole version, of which a replica's host has only some
 
 
 class Loan(msgspec.Struct, frozen=True):

@@ -156,6 +156,7 @@ async def _hold(
     grant = Grant(
         *(pin.version, pin.hash, buffer.path.name, None, pin.manifest.labels),
         *(buffer.header_hash, tuple(buffer.layout.files), granted.token),
+        len(pin.manifest.layout.tensors) - len(pin.manifest.layout.files),
     )
     _tell(writer, msgspec.json.encode(grant) + b"\n")
     # Told from inside the revocation, so the reader can know before the first byte is written.
