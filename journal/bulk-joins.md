@@ -51,6 +51,28 @@ It fetched three spans twice in the first eight, and then had old deltas fetched
 It also passed a copied span on only once the deltas had been applied to it. But an old delta spreads only through the workers that want it, and they want it only once they have the span.
 After a long cut, 26 workers so waited for each other until they stalled. A keyframe's span is now cached and offered while it waits.
 
+## What it gives
+
+These figures are from a busy machine: every node shared 4 cores, at a load of 60 to 80 on 32. A worker copied 2.1 GB in 200 spans from one peer, over TLS, and every byte was compared. The two commits ran one after the other, three times each.
+
+| Filling the buffer | Before | The bulk copy |
+|---|---|---|
+| Seconds | 3.27, 3.31, 3.37 | 2.15, 2.09, 2.14 |
+| The new worker's processor seconds | 4.6 to 4.8 | 3.7 to 3.8 |
+| Its event loop's, with about 0.05 for the benchmark's polling | 0.67 to 0.68 | 0.45 to 0.47 |
+| The donor's processor seconds, over the whole start | 5.7 to 6.0 | 3.7 to 3.9 |
+| The new worker's memory beside its buffers | 166 to 180 MB | 209 to 230 MB |
+
+Behind a NIC of 0.7 Gbit/s, a join of 1 GB from two peers took 1.08 times what the coded bytes need, counted from when the worker listened. Packet headers are 0.05 of that. The donors sent 0.67 of the model's size, so nothing went raw or came twice.
+Their rollouts took 3.7 ms at the median and 10.5 at the 99th percentile, against 3.5 and 10.8 with no join.
+
+**The next limit is the event loop.** The spike's loop took 0.02 s/GB, and the product's still takes 2 ms for each span on this machine, which is 0.13 s/GB with spans of 16 MiB. A profile is flat: choosing the span, its route, five tasks, two hops to a thread, and the scheduler's tables.
+One request for a run of several spans would share that cost. It was not built.
+
+Two small changes were tried together and dropped, since the join then took 2.17 to 2.33 s. One compared a span's hashes as bytes, which the profile put at 8% of the loop. The other asked for a span's huge pages in one call in place of four, which by itself takes 1 GB in 0.12 s in place of 0.15.
+
+**Not built.** A store that refills and a worker that fills from its relays still take pieces through the scheduler. The threads that encrypt a donor's spans have the usual priority, so only its coding gives way to rollouts.
+
 ## A compaction during a cold start
 
 A cold region whose stores compacted a keyframe meanwhile brought 1.35 to 1.50 copies over its link, and served after 124 to 138 s. Without the compaction it brought 1.05, and served after 96 s.

@@ -21,13 +21,17 @@ The last two rows are by arithmetic, and their alternatives were not built.
 
 In the simulation, 32 real workers and two relays have NICs that carry a delta in 0.5 s, as 25 Gbit/s do 1.6 GB. Times run from the first piece that a relay sends until every worker serves.
 
-| Reachable workers | The NICs need | Before | Now |
-|---|---|---|---|
-| None | 8.0 s | 19.1 s | 8.4 s |
-| Three, and the others refuse connections | 3.2 s | 17.3 s | 3.8 s |
-| Three, and the others drop them silently | 3.2 s | 13.5 s | 3.9 s |
-| The same, 1 s after one of the three has died | 3.9 s | 16.8 s | 4.7 s |
+| Reachable workers | The NICs need | Before | With guests | Also with a link that needs 1.3 s, and the relays' exchange first |
+|---|---|---|---|---|
+| None | 8.0 s | 19.1 s | 8.4 s | 9.5 s |
+| Three, and the others refuse connections | 3.2 s | 17.3 s | 3.8 s | 3.8 or 4.1 s |
+| Three, and the others drop them silently | 3.2 s | 13.5 s | 3.9 s | 3.8 or 4.1 s |
+| The same, 1 s after one of the three has died | 3.9 s | 16.8 s | 4.7 s | 5.1 s |
 
 "Before" is the same code with the worker's finding switched off.
+
+**What the simulation missed.** At first the relays showed each piece to the lone workers at once. With real nodes in namespaces, 32 connections then left each relay's sibling a thirty-third of its NIC.
+The relays took each other for slow, and the link carried 1.3 to 1.5 copies. On a starved machine a version took 17.5 and 20.0 s with none reachable, where the NICs need 9.3, and a third took 95 s while etcd stalled.
+So lone workers are now shown a version once it is whole at the relay, or after 2 s.
 
 **What is left.** For its first 5 s a worker is taken to be reachable, so a version of that moment may still stall. No guest is a donor, so a new worker that can reach no peer takes its weights from a relay's keyframe.
