@@ -76,12 +76,16 @@ class Rig:
             while len(self.pieces(name, version)) < count:
                 assert time.monotonic() < deadline, self.local.last_words(name)
                 time.sleep(0.25)
-        return max(self.arrivals(name, version)[-1][0] for name in self.relays(region))
+        folders = map(self.local.data_dir, self.relays(region))
+        files = (file for it in folders for file in it.glob(f"attempts/{version}-*/p[0-9]*"))
+        return max(file.stat().st_mtime for file in files)
 
     def arrivals(self, name: str, version: int) -> list[tuple[float, int, int]]:
         """When each piece reached a relay's disk, with its size and its index."""
-        found = [(path.stat(), int(path.name[1:])) for path in self.pieces(name, version)]
-        return sorted((status.st_mtime, status.st_size, index) for status, index in found)
+        return sorted(
+            (piece.file.stat().st_mtime, piece.stat().st_size, int(piece.name[1:]))
+            for piece in self.pieces(name, version)
+        )
 
     def assert_exact(self, version: int, region: str = "us") -> None:
         store = max(self.names("store"), key=lambda name: len(self.pieces(name, version)))

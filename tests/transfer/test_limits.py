@@ -80,7 +80,9 @@ def subscribed_to(flood: Flood, role: Role = Role.WORKER) -> Fetcher[None]:
 
 
 def listen(uploader: Uploader, flood: Any) -> Coroutine[Any, Any, None]:
-    return uploader._listen(flood, Subscriber())
+    subscriber = Subscriber()
+    subscriber.throttle = Mock()  # A flood has no socket.
+    return uploader._listen(flood, subscriber)
 
 
 async def most_in_one_turn(work: Coroutine[Any, Any, None], count: Callable[[], int]) -> int:
