@@ -60,7 +60,7 @@ Each can land alone.
 3. A reply of the subscription protocol is a pack, and a relay checks it in one job. Steps 3 to 5 are in the package, [in a simpler form](packs-on-the-wire.md).
 4. Standing requests deal whole packs, so that they cross the link whole. They only deal runs of ranges, since a store forms its packs anew from what is waiting.
 5. The pump sends several views in one message, and a relay sends a host its own pieces of a pack.
-6. Relays write packs behind, in step 2's files.
+6. Relays write packs behind, in step 2's files. This is [built, and not in the package](relay-memory.md#writing-packs).
 7. [The bucket stores packs](#packs-in-the-bucket).
 8. Uploads and single reads move to the subscription's messages, and the second protocol is deleted.
 

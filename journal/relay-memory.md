@@ -93,6 +93,19 @@ The crawling relay's bug shows under 7 of 16 schedules, so its test now tries up
 and they heard them in different orders, so three were unchoked. The keyframe has 8 tiny pieces, and each of the three had fetched most of them before the others' announcements came, 20 ms later.
 So the design allows four copies where the test allows two. Twelve other seeds gave 0 pieces ten times, 7 and 13. We left it, since unchoking only one worker would cost a stall whenever that one is frozen.
 
+## Writing packs
+
+A relay still writes a file for each piece. [A patch](../benchmarks/alternatives/relay_packs.patch) writes the pieces that are waiting together as one pack's file, and teaches the audit and the benchmarks to find them there.
+`python -m benchmarks.link.delta 1 1 --gbit-per-s 2 --pieces 730 --piece-bytes 440000` ran twice with each, in turn, on 4 cores of a busy machine, with packs on the wire.
+
+| | Both relays offer it, s | A relay's processor seconds for each GB | Its peak memory, MB |
+|---|---|---|---|
+| A file for each piece | 1.81, 1.96; 1.89, 1.69 | 4.8 to 5.7 | 279 to 303 |
+| A file for each pack | 1.70, 1.68; 1.73, 1.82 | 4.9 to 5.4 | 186 |
+
+The backlog is shorter, but the times overlap. The second row's processor seconds are probably too high, since the benchmark then took longer to read the files, and counted that idle time.
+Without packs on the wire it gained nothing, as each piece's write began before the next had come. It has passed its unit test and 48 tests of relays, but not the whole simulation, the fault campaign or the audit.
+
 ## The first delta
 
 Writing behind left a delta on new connections at 3.8 to 4.0 s. Its causes are TCP's slow start and the lack of a pace, which [pacing](pacing.md#the-first-delta) deals with.
