@@ -17,7 +17,6 @@ from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.runtime.units import parse_size
 from weightrelay.storage.checks import prove_piece
 
 _STORES = ("store-1", "store-2", "store-3")
@@ -26,10 +25,10 @@ _SETTINGS = Settings(cutoff_s=1.5, scrub_pause_s=3600)
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--size", type=parse_size, default="2GB", help="of the weights")
+    parser.add_argument("--size-gb", type=float, default=2.0, help="of the weights")
     parser.add_argument("--folder", type=Path, default=Path(), help="on the disk to measure")
     options = parser.parse_args()
-    model = Model(options.size, 10)
+    model = Model(int(options.size_gb * 1e9), 10)
     with (
         tempfile.TemporaryDirectory(dir=options.folder) as folder,
         LocalCluster(folder, 0, 0, _SETTINGS) as local,

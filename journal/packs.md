@@ -109,6 +109,8 @@ Our first version, the row "as built" above, began each file with an index, and 
 | The first read after a start | One header | Up to 32 small reads, from header to header |
 | Memory | A dictionary entry and a tuple for each piece | Sorted arrays: under 60 bytes for each piece, which a test checks |
 
+With this format a store spent 2.85 and 2.97 s/GB on pieces of 440 kB, and its loop 0.25 and 0.27, by the same command on a busy machine (load 60). That is no gain over the first format, and none was expected.
+
 The longest name has 224 characters, and file systems allow 255. We first joined the indexes with `+`, which some S3 servers read as a space.
 
 **Repair writes in place first.** A lone file's repair frees the damaged file, but a pack's damaged bytes stay. With new files, a disk that had rotted all over would have needed twice the room.
@@ -127,6 +129,7 @@ A store that missed the trainer's upload does not know the packs. It asks anothe
 Packs do nothing for a large model's keyframe, whose pieces of 11 MB each fill a pack. We had wrongly called them the lasting fix for its listing.
 We had also [refused](bucket-latency.md#the-listing-of-the-keyframe) to list the keyframe in the background, because `publish` could then return for a keyframe that the bucket had lost.
 But `publish` asks the stores twice, before the commit and after it. Now the first answer goes by the last listing of the older versions, and only the second lists them afresh. The workers wait for no listing, and `publish` waits for one in place of two.
+With 9,000 objects in the keyframe's folder and 150 ms for each page, a stand-in for S3 had a small delta served after 0.3 s in each of three runs, where the review saw 1.7 s. `publish` returned after 1.8 s, since that stand-in's pages can't be requested at once.
 The price is that a lost object is put back just after the commit and not just before it. Two stores' disks have the whole chain meanwhile.
 
 ## The stores share a compaction
@@ -144,3 +147,12 @@ All three stores used to make every piece. A spike at cd62d906 compared these, i
 | A raw copy that is updated at each version | about 9 (projected), and 140 GB of memory |
 
 No store is given a share, and none waits for one. A store copies a piece only while another offers it and is not overdue, and otherwise makes it. So a store that freezes, dies or sends wrong pieces costs about what working alone does, and the log needs no change.
+
+`python -m benchmarks.compaction --size-gb 0.8`, in turn, with all three stores on 4 cores of **a busy machine** (load 59 to 75):
+
+| | A store's s/GB | Seconds |
+|---|---|---|
+| cd62d906 | 10.39, 9.73 | 6.8, 6.3 |
+| Shared | **6.75, 5.98** | 4.9, 4.0 |
+
+That is 35 to 39% less, as in the spike, but it misses the target of 5.7 on this machine. Three runs of 0.6 GB gave 6.13, 6.49 and 6.56. Each store also sends and receives two thirds of a keyframe, which is 63 GB each way at 140 GB.
