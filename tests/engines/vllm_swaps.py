@@ -1,6 +1,7 @@
 """Swaps real vLLM under load, kills it now and then, and has the history checked.
 
     .venv-engines/bin/python -m tests.engines.vllm_swaps [--swaps 50] [--kills 5] [--seed N]
+        [--patches]
 
 Afterwards transformers scores every sample under the weights that its tag names, and under the
 versions before and after. vLLM computes in 32 bits here, so that the two can agree closely.
@@ -38,6 +39,8 @@ from tests.faults import audit, checker, history, reference
 from tests.faults.history import Published, Publishing, Recorder, Rollout, Scored, new_id, now
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings
+from weightrelay.engines.patches import PATCHED
+from weightrelay.integrations.vllm.wire import UNPACKED_CPU_WORKER
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.runtime.logging import LEVEL_VARIABLE
 from weightrelay.worker.engine import Json
@@ -55,12 +58,14 @@ class Outcome(NamedTuple):
     history: history.History
     pauses_s: list[float]  # for each swap, from closing the door to opening it, by the worker
     loads_s: list[float]  # vLLM's part of each
+    patch_count: int = 0  # of the swaps
 
 
 class Trainer:
-    """Each step nudges one weight in twenty, and is kept for the scoring."""
+    """Each step nudges that share of the weights, and is kept for the scoring."""
 
-    def __init__(self, folder: Path, seed: int, recorder: Recorder) -> None:
+    def __init__(self, folder: Path, seed: int, recorder: Recorder, share: float) -> None:
+        self._share = share
         self._model = models.tiny_model(seed, tie_word_embeddings=True)
         self._folder = models.save(self._model, folder)
         self._generator = torch.Generator().manual_seed(seed)
@@ -82,7 +87,7 @@ class Trainer:
         return version.number
 
     def _step(self, weight: Any) -> Any:
-        chosen = torch.rand(weight.shape, generator=self._generator) < 0.05
+        chosen = torch.rand(weight.shape, generator=self._generator) < self._share
         return weight.add_(
             chosen * torch.randn(weight.shape, generator=self._generator) * 0.02
         ).clone()
@@ -124,10 +129,13 @@ class Campaign:
         self.publish = functools.partial(trainer.publish, publisher)
         self.recorder = recorder
         self.pauses_s: dict[int, float] = {}  # by version
+        self.patch_count = 0
 
     def swap(self) -> None:
         self.await_version(version := self.publish())
-        self.pauses_s[version] = self.local.status(WORKER)["swap_pause_s"]
+        status = self.local.status(WORKER)
+        self.pauses_s[version] = status["swap_pause_s"]
+        self.patch_count += status["last_load"] == PATCHED
 
     def await_version(self, version: int) -> None:
         def is_served() -> bool:
@@ -157,14 +165,21 @@ class Campaign:
         self.await_version([self.publish() for _ in range(VERSIONS_WHILE_DOWN)][-1])
 
     def freeze_in_load(self, rank: Any) -> None:
-        """It is stopped while it reads the worker's buffer."""
+        """It is stopped while it reads the worker's buffer. A patch needs no buffer, so a rank that
+        takes patches is stopped at any moment of its load."""
+
+        def is_loading() -> bool:
+            if not self.patch_count:
+                return kit.is_loading(rank)
+            return "is loading version" in str(self.local.status(WORKER)["delay"])
+
         for _ in range(20):
             self.publish()
             deadline = now() + 3
             while now() < deadline:
-                if kit.is_loading(rank):
+                if is_loading():
                     rank.suspend()
-                    if kit.is_loading(rank):
+                    if is_loading():
                         return
                     rank.resume()
         raise AssertionError("no load was caught in the act")
@@ -190,14 +205,17 @@ def _under_load(local: LocalCluster, recorder: Recorder, seed: int) -> Iterator[
         clients.record(http, WORKER, last, recorder)
 
 
-def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = False) -> Outcome:
+def run(
+    folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = False, patches: bool = False
+) -> Outcome:
     if keep_cache:
         (folder / "keep_cache").touch()
     sabotage = folder if keep_cache else None
-    options = kit.options("--dtype", "float32", "--enforce-eager", sabotage=sabotage)
+    unpacked = ("--worker-cls", UNPACKED_CPU_WORKER) if patches else ()
+    options = kit.options("--dtype", "float32", "--enforce-eager", *unpacked, sabotage=sabotage)
     faults = (operator.methodcaller("kill", *kill) for kill in itertools.cycle(KILLS))
     plan = dict(zip(random.Random(seed).sample(range(1, swaps), kills), faults, strict=False))
-    return run_plan(folder, options, swaps, plan, seed)
+    return run_plan(folder, options, swaps, plan, seed, share=0.02 if patches else 0.05)
 
 
 def run_plan(
@@ -207,11 +225,12 @@ def run_plan(
     plan: Mapping[int, Callable[[Campaign], None]],
     seed: int,
     hosts: int = 1,
+    share: float = 0.05,
 ) -> Outcome:
     """`plan` has the fault that comes before a swap. The replica's first host is WORKER."""
     engine = EngineSettings("vllm", MODEL, options=options)
     with Recorder(path := folder / "history.jsonl") as recorder:
-        trainer = Trainer(folder / "model", seed, recorder)
+        trainer = Trainer(folder / "model", seed, recorder, share)
         with (
             patch.dict("os.environ", {LEVEL_VARIABLE: "debug"}),
             LocalCluster(
@@ -233,9 +252,8 @@ def run_plan(
     # The first load of each version: a later one follows a kill.
     loads_s = dict(reversed(re.findall(r"the engine has version (\d+), after ([\d.]+) s", log)))
     pauses_s = campaign.pauses_s
-    return Outcome(
-        history.read([path]), [*pauses_s.values()], [float(loads_s[str(v)]) for v in pauses_s]
-    )
+    times_s = [*pauses_s.values()], [float(loads_s[str(v)]) for v in pauses_s]
+    return Outcome(history.read([path]), *times_s, campaign.patch_count)
 
 
 def _describe(local: LocalCluster) -> history.Run:
@@ -247,6 +265,7 @@ def describe(outcome: Outcome, report: checker.Report) -> str:
     samples = [rollout for rollout in outcome.history.of(Rollout) if rollout.sample]
     tokens, cut = sum(len(s.tokens) for s in samples), sum(not s.finished for s in samples)
     lines = [f"{len(samples)} samples of {tokens} tokens, {cut} of them cut short"]
+    lines.append(f"{outcome.patch_count} of the swaps were patches")
     for name, times in (("pause", outcome.pauses_s), ("load", outcome.loads_s)):
         lines.append(
             f"{name} at {len(times)} swaps: median {median(times):.2f} s, most {max(times):.2f} s"
@@ -261,12 +280,15 @@ def main() -> int:
     parser.add_argument("--kills", type=int, default=len(KILLS))
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 20))
     parser.add_argument("--keep-cache", action="store_true", help="sabotage, which must be caught")
+    parser.add_argument("--patches", action="store_true", help="in place of full loads")
     options = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="vllm-swaps-"))
     print(f"seed {options.seed}; the history and the logs are in {folder}", flush=True)
-    outcome = run(folder, options.swaps, options.kills, options.seed, options.keep_cache)
+    how = options.swaps, options.kills, options.seed, options.keep_cache, options.patches
+    outcome = run(folder, *how)
     print(describe(outcome, report := checker.check(outcome.history)))
-    return 1 if report.violations or report.vacuous else 0
+    is_vacuous = report.vacuous or (options.patches and not outcome.patch_count)
+    return 1 if report.violations or is_vacuous else 0
 
 
 if __name__ == "__main__":
