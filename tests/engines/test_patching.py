@@ -114,6 +114,10 @@ LAYOUTS: dict[str, Layout] = {
     "copied to another": lambda it: {**it, "head": it["q"].t()},
     "experts apart": lambda it: {**it, "stack": it["stack"][:1], "others": it["stack"][1:]},
     "tiled": lambda it: {**it, "q": it["q"][_SHUFFLED].view(6, 16, 5, 16).permute(2, 0, 3, 1)},
+    "in even tiles": lambda it: {
+        **it,
+        "q": it["q"].view(3, 2, 16, 20, 2, 2).permute(0, 3, 2, 4, 1, 5),
+    },
     "packed into words": lambda it: {**it, "q": _bytes(it["q"].t()).view(torch.int32)},
 }
 
@@ -143,6 +147,13 @@ def test_storages_too_large_for_32_bits_get_wide_indices(
     rank = Rank(LAYOUTS[layout], checkpoint)
     swap(rank.patcher(checkpoint), step(checkpoint, 1, 0.5))
     assert not rank.differs_from(checkpoint)
+
+
+def test_even_tiles_are_read_as_one_strided_view() -> None:
+    """Learning reads all of a rank's memory several times, and an index for each cell is slow."""
+    checkpoint = checkpoint_of()
+    [link] = learn(Rank(LAYOUTS["in even tiles"], checkpoint).engine, checkpoint).links["q"]
+    assert link.axes == (((3, 2560), (2, 2), (16, 8)), ((20, 128), (2, 4), (2, 1)))
 
 
 def test_a_rank_reads_only_the_chunks_that_hold_its_rows(tmp_path: Path) -> None:

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from weightrelay.errors import WeightRelayError
 
 Table = NDArray[np.int64]
+Axes = tuple[tuple[int, int], ...]  # each one's size and stride, from the outermost
 
 CELL_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32}  # by width in bytes
 INDEX_DTYPES = {4: torch.int32, 8: torch.int64}
@@ -51,7 +52,7 @@ class Link:
     # These two are on the storage's device. An absent entry is so negative that any sum is too.
     rows: Any
     columns: Any
-    strides: tuple[int, int] | None  # if the box is a strided view of the storage
+    axes: tuple[Axes, Axes] | None  # of its rows and columns, if the box is a strided view
 
     def holds(self, storage: Any, tensor: Any) -> bool:
         """Returns whether the link's cells have exactly the bits of this checkpoint tensor."""
@@ -67,19 +68,24 @@ class Link:
         """Yields some rows at a time, as memory, an index into it, and the tensor's bits there."""
         cells = cells_of(storage, self.width)
         matrix = tensor.detach().reshape(self.shape).view(cells.dtype)
-        (box_rows, box_columns), step = self.box, max(1, _BLOCK_CELLS // self.shape[1])
+        box_rows, box_columns = self.box
+        step = max(1, _BLOCK_CELLS // self.shape[1])
+        if self.axes:
+            (_, *sizes), strides = zip(*self.axes[0], *self.axes[1], strict=True)
+            tile_rows = len(box_rows) // self.axes[0][0][0]
+            box = matrix[box_rows.start : box_rows.stop, box_columns.start : box_columns.stop]
+            offset = self.base
+            for rows in box.split(-(-step // tile_rows) * tile_rows):
+                values = rows.to(cells.device).view(-1, *sizes)
+                yield cells.as_strided(values.shape, strides, offset), ..., values
+                offset += len(values) * strides[0]
+            return
         for start in box_rows[::step]:
             some = slice(start, min(start + step, box_rows.stop))
-            values = matrix[some]
-            if self.strides:
-                values = values[:, box_columns.start : box_columns.stop].to(cells.device)
-                offset = self.base + (start - box_rows.start) * self.strides[0]
-                yield cells.as_strided(values.shape, self.strides, offset), ..., values
-            else:
-                rows = self.rows[some]
-                has_row, has_column = rows >= 0, self.columns >= 0
-                index = rows[has_row, None] + self.columns[has_column] + self.base
-                yield cells, index, values.to(cells.device)[has_row][:, has_column]
+            rows = self.rows[some]
+            has_row, has_column = rows >= 0, self.columns >= 0
+            index = rows[has_row, None] + self.columns[has_column] + self.base
+            yield cells, index, matrix[some].to(cells.device)[has_row][:, has_column]
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,7 +117,7 @@ class Linker:
         is_wide = max(len(storage) // width, len(rows) * len(columns)) >= _NARROW_CELLS
         box_rows, box_columns = (range(it[0], it[-1] + 1) for it in (has_rows, has_columns))
         is_full = len(has_rows) == len(box_rows) and len(has_columns) == len(box_columns)
-        strides = _stride_of(rows[has_rows], len(columns)), _stride_of(columns[has_columns], 1)
+        axes = _axes_of(rows[has_rows]), _axes_of(columns[has_columns])
         return Link(
             storage=name,
             storage_bytes=len(storage),
@@ -121,7 +127,7 @@ class Linker:
             box=(box_rows, box_columns),
             rows=self._shared(rows, least_row, is_wide, storage.device),
             columns=self._shared(columns, least_column, is_wide, storage.device),
-            strides=strides if is_full and all(strides) else None,
+            axes=axes if is_full and all(axes) else None,
         )
 
     def _shared(self, table: Table, least: int, is_wide: bool, device: Any) -> Any:
@@ -132,12 +138,21 @@ class Linker:
         return self._tables[key]
 
 
-def _stride_of(cells: Table, default: int) -> int:
-    """Returns the constant step by which these cells ascend, or 0 if there is none."""
-    steps = np.diff(cells)
-    if not len(steps):
-        return default
-    return int(steps[0]) if steps[0] > 0 and (steps == steps[0]).all() else 0
+def _axes_of(cells: Table) -> Axes:
+    """Returns the axes of the strided view whose elements lie at these cells, or () if none has.
+
+    A slice has one axis. A kernel's tiles have one more for each level of tiling.
+    """
+    axes: Axes = ()
+    while len(cells) > 1:
+        steps = np.diff(cells)
+        size = int(np.append(steps != steps[0], True).argmax()) + 1
+        if steps[0] <= 0 or len(cells) % size:
+            return ()
+        if (np.diff(cells.reshape(-1, size)) != steps[0]).any():
+            return ()
+        axes, cells = ((size, int(steps[0])), *axes), cells[::size]
+    return axes or ((1, 1),)
 
 
 def cells_of(storage: Any, width: int) -> Any:
