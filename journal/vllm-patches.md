@@ -30,6 +30,19 @@ It also keeps its old checksums for the memory that no patch writes, such as rot
 
 **The reserve** is 15% of a rank's weights, and at most a quarter of the room for the cache. Without that limit, 70 GB of weights on an 80 GB GPU would have left no cache, and a server that started before would have failed.
 
+## The pause
+
+`benchmarks/swaps` gave a median of 0.142 s against 1.10 s for a full load, in one run on an idle machine ([the table](../docs/patches.md#how-long-it-pauses)). So the target of 0.15 s is met narrowly, and the slowest of 20 took 0.241 s.
+A second run was cut off by the time limit that it shared with another benchmark.
+
+On four busy cores of a Xeon VM, with three threads, the medians were 0.305 s and 2.38 s. These are the medians of those six patched swaps, in milliseconds:
+
+| The worker, before its order | The running step ends | Zeroing the cache | The exchange | The check | The calls after that |
+|---|---|---|---|---|---|
+| 22 | 75 | 15 | 67 | 90 | 9 |
+
+The step makes tokens, so the engine itself is idle for less than the worker's pause. The worker's part is mostly a second reading of the small files, and two questions to the server. We left it, since it doesn't stop the rollouts that go on across versions.
+
 ## What learning costs
 
 Each rank is given every tensor of every probe, though under tensor parallelism it reads an eighth of each. So the first probes, which filled each tensor anew, cost every rank as much as the whole model.
@@ -46,6 +59,14 @@ These are processor seconds on one thread of a busy Xeon VM, for the 1.59 GB of 
 
 Before, 140 GB on eight ranks would have taken about 13 minutes, and every server would have given up. About 1.3 s of what is left would stay on the host beside a GPU: the anchors' values, their decoding, and page faults.
 That projects to two minutes for 140 GB of small experts, and to much less for a dense model, which has a tenth as many anchors. The rest is scans of the rank's own memory, which a GPU does itself.
+
+In real vLLM with AMX, which tiles the experts, a profile of the trial at 0.5 GB had 26 of its 43 processor seconds in the passes that index each cell of a tiled link, and 12 in its eight loads. A link whose tiles are even is now one strided view.
+On four busy cores, before that change, a start at 1.6 GB took 116 s with the trial and 54 s without. On the idle machine, which has no AMX, it took 56 and 51 s. The start without the trial shares its machine with the start of the fresh server, so both gaps are somewhat too small.
+
+Two savings were not built:
+
+- **Keeping the map on disk** would spare later starts five of the eight loads. It would need no trust, since the trial proves a map anyway. It would not help a new host.
+- **Proving the map with the trial's own noise** would spare every start two loads and three passes: write the weights over the noise, and compare each storage's checksum with the first full load's.
 
 ## Wrong guesses
 
