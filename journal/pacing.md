@@ -159,3 +159,4 @@ The ramp by itself, with no padding and on a link of 200 Mbit/s, took a first de
 - The first window is a guess at the link. At 1 Gbit/s with the full 8 MiB, the first delta took 2.2 to 2.3 s and 1.21 to 1.29 copies, and the padding another 50 MB.
 - Behind a queue of 150 ms the first delta loses nothing, and so brings no pace. The second then cost 1.14 copies, and the third 1.05.
 - With 0.1% loss, the first delta took 2.6 s and later ones 1.9 s, where the old code took 3.0 and 1.8.
+- After rests of 3 s and 90 s, one run gave 1.74 and 1.76 s, at 1.05 copies. None of this has run at 10 Gbit/s.
