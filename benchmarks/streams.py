@@ -159,7 +159,9 @@ def _train(
                 row["commit s"] = time.monotonic() - began_s
                 row["core s"] = time.process_time() - began_cpu_s
                 if options.fleet and not place.rank:
-                    local.wait_for_version(version.number, [_WORKER])
+                    # `wait_for_version` works only in the process that started the worker.
+                    while (local.status(_WORKER).get("version") or 0) < version.number:
+                        time.sleep(0.01)
                     row["fleet s"] = time.monotonic() - began_s
                 meet()
                 assert hashes.setdefault(step, version.hash) == version.hash, name

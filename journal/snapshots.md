@@ -8,17 +8,23 @@
 
 Both are built. One codes the trainer's tensors where they lie. The other copies them into a buffer that is kept from call to call, in runs of 16 MB on all of the rank's threads, and codes the copy.
 
-`python -m benchmarks.streams --hidden 4096 --layers 2 --ranks 3` publishes 0.86 GB from three ranks of one thread each. These are medians of three deltas, **on a very busy machine**.
+`python -m benchmarks.streams --hidden 4096 --layers 2 --ranks 3` publishes 0.86 GB from three ranks of one thread each, with the other nodes on one core. Each figure is the median of three deltas, **on a very busy machine**.
+Each cell has two runs, of which the second had `--fleet`.
 
-| Way | Seconds blocked | Seconds to the commit | Memory, in shares |
-|---|---|---|---|
-| Coded in place | 0.415 | 0.92 | 1.37 |
-| A snapshot | 0.086 | 0.95 | 2.42 |
-| A bare copy | 0.078 | | |
+| Way | Seconds blocked | Seconds to the commit | Until a worker serves it | Memory, in shares of 0.29 GB |
+|---|---|---|---|---|
+| A bare copy | 0.078; 0.099 | | | |
+| Coded in place | 0.415; 0.369 | 0.92; 1.38 | 3.28 | 1.37; 1.50 |
+| A snapshot | 0.086; 0.114 | 0.95; 1.70 | 3.65 | 2.42; 2.54 |
+| A stream to all ranks, coded as it comes | 0.551; 0.639 | 1.03; 1.68 | 3.60 | 1.63; 1.70 |
+| That stream with a snapshot | 0.226; 0.277 | 0.91; 1.62 | 3.47 | 2.52; 2.58 |
+
+A state dict's snapshot blocked for 1.10 and 1.15 times a bare copy. A stream's blocked for 2.9 and 2.8 times, which misses the target of 1.5. Its ranks wait for each other at every tensor, and each shares its one core with the coder.
+We guessed that the coder was the cause, and had it start no block during a copy. That is the second run, and it gained nothing that could be told from noise, so it was taken out again.
 
 ## The choice
 
-The snapshot is the default, since the time that it saves is that of every GPU, and the time that it adds to a version is one copy's. But it doubles a rank's memory, and a single process with a large model may not have that.
+The snapshot is the default, since the time that it saves is that of every GPU, while a version is later by about one copy. That was 0.03 and 0.32 s to the commit in these noisy runs. But it doubles a rank's memory, and a single process with a large model may not have that.
 So both stay in the package. A rank takes a snapshot if the snapshots and bases of its host's ranks fit in half of the available memory. The ranks need not agree on it. `publish` waits for the commit anyway, and never takes one.
 
 A stream needs no second mechanism: with a snapshot it has enough blocks for the whole share.

@@ -40,13 +40,16 @@ Coding a tensor where it lies would save a copy, but the stream would stand stil
 
 ## Figures
 
-`python -m benchmarks.streams --hidden 4096 --layers 2 --ranks 3` publishes 0.86 GB from three ranks of one thread each. These are medians of three deltas, **on a very busy machine**.
+`python -m benchmarks.streams --hidden 4096 --layers 2 --ranks 3` publishes 0.86 GB from three ranks of one thread each, with the other nodes on one core. Each figure is the median of three deltas, **on a very busy machine**.
+Each cell has two runs, of which the second had `--fleet`.
 
-| Way | Seconds to the commit | Processor seconds of a rank |
-|---|---|---|
-| A state dict | 0.92 | 0.41 |
-| A stream to all ranks, with a barrier before each tensor | 1.03 | 0.50 |
-| A stream to each rank | 0.89 | 0.47 |
+| Way | Seconds to the commit | Times a state dict's | Processor seconds of a rank | Memory, in shares of 0.29 GB |
+|---|---|---|---|---|
+| A state dict | 0.92; 1.38 | | 0.41; 0.40 | 1.37; 1.50 |
+| A stream to all ranks, with a barrier before each tensor | 1.03; 1.68 | 1.12; 1.22 | 0.50; 0.56 | 1.63; 1.70 |
+| A stream to each rank | 0.89; 1.54 | 0.98; 1.12 | 0.47; 0.52 | 1.68; 1.74 |
+
+A stream's processor time is higher by about one copy, which takes 0.08 to 0.10 s. A stream that was not expected held 2.5 shares. The target is 1.2 times a state dict's time at 12 GB over 8 ranks, which these runs are too small to show.
 
 ## What is left
 

@@ -34,7 +34,6 @@ from weightrelay.weights.layout import CHUNK_BYTES, Column
 _BLOCK_BYTES = 8 * CHUNK_BYTES  # One thread codes a block in one call of the kernel.
 _SLICE_BYTES = 4 * CHUNK_BYTES  # One thread copies so much at a time.
 _CACHE_LINE_BYTES = 64
-_GIVE_WAY_S = 0.005
 # A rank may get no tensor for most of a stream. So a wait for the next item counts as a hang only
 # after this many times as long as a read does.
 _PATIENCE = 20
@@ -84,12 +83,11 @@ class Intake(Tensors):
         self._full: list[Block] = []
         self._ready = asyncio.Queue[Block | None]()
         self._most_full = math.ceil(copier.threads * _SLICE_BYTES / _BLOCK_BYTES)
-        self._gives_way = False
         if expected:
             count = copier.threads + 2 * self._most_full + 2
             all_count = count + expected.size_bytes // (_BLOCK_BYTES - CHUNK_BYTES)
             if snapshots and copier.has_room(all_count * _BLOCK_BYTES):
-                count, self._gives_way = all_count, True
+                count = all_count
             for bits in np.split(copier.memory(count * _BLOCK_BYTES), count):
                 self._free.put(bits)
 
@@ -226,9 +224,6 @@ class Intake(Tensors):
             self._ready.put_nowait(None)  # for the other callers
         if self._error:
             raise self._error
-        # With a snapshot the trainer waits only for copies, so coding leaves the cores to those.
-        while self._gives_way and self._read_at_s < math.inf:
-            await asyncio.sleep(_GIVE_WAY_S)
         return block
 
     def give_back(self, block: Block) -> None:
