@@ -24,6 +24,23 @@ We first meant to ignore the tensors without a place if nothing was derived. But
 
 That choice can be too small, so each rank also compares its derived storages at the trial's end with those after a full load. The worker's own checksums cover only the parameters and buffers.
 
+## What has run
+
+All of this ran on a CPU, with random models of a few megabytes. So it shows exactness, and no pause was timed.
+
+| Case | Compared with | Result |
+|---|---|---|
+| Tied Qwen3 with overlapping steps, OLMo 3, Llama | the server as it started, after 20 patches that lead back to those weights | equal checksums and logprobs |
+| Qwen3 with experts, Gemma 3, and Qwen2 on two ranks, once each outside CI | the same | the same |
+| Qwen3 through a real worker, under rollouts, three runs of 20 patches (CI runs 4) | the trainer's logprobs for each segment, and a full load | equal |
+| FP8 by rows, dense and with experts; W8A8; DeepSeek-V3 | a fresh model's tensors, through the loader alone | equal, with nothing reloaded |
+| Gemma 2 | the same | equal, with its norms reloaded |
+| FP8 in blocks as on Blackwell; GPTQ | | full loads, as most weights are converted or packed |
+
+We expected Gemma 3 to have derived norms. It has none on SGLang, so it did not test the reload, and Gemma 2 took its place.
+Blackwell's layers are requantized, which changes nothing if the published scales are powers of two. But the noise has other scales, so they count as derived. Probes with such scales might make them patchable.
+Data-parallel replicas and speculation have not run with patches.
+
 ## Requests across versions
 
 SGLang refused `across_versions`, so each swap drained its rollouts for up to 10 s. The code is `engines/sglang/across.py`.

@@ -26,7 +26,7 @@ from tests.engines.patch_kit import (
 from weightrelay.integrations.patching import links, staging
 from weightrelay.integrations.patching import patcher as patcher_module
 from weightrelay.integrations.patching.devices import Accelerator, Host, threads
-from weightrelay.integrations.patching.learning import Engine, learn, load_through_map
+from weightrelay.integrations.patching.learning import Engine, learn, load_noise, write_through_map
 from weightrelay.integrations.patching.links import NeedsFullLoad
 from weightrelay.integrations.patching.patcher import Patcher, reserve
 from weightrelay.integrations.patching.probes import CODES, Probes, disturbed
@@ -342,7 +342,8 @@ def test_the_trial_leaves_noise_in_a_copy_that_the_listing_lacks() -> None:
     rank = Rank(lambda it: {**LAYOUTS["tiled"](it), "hidden": it["k"]}, checkpoint)
     seen = {name: it for name, it in rank.tensors.items() if name != "hidden"}
     engine = Engine(lambda: storages_of(seen), rank.load)
-    load_through_map(engine, learn(engine, checkpoint), checkpoint)
+    load_noise(engine, learned := learn(engine, checkpoint), checkpoint)
+    write_through_map(engine, learned, checkpoint)
     assert rank.differs_from(checkpoint) == ["hidden"]
 
 

@@ -15,7 +15,7 @@ from safetensors.torch import load_file
 
 from tests.engines import models, vllm_kit
 from tests.engines.patch_kit import differing, step, swap
-from weightrelay.integrations.patching.learning import Engine, learn, load_through_map
+from weightrelay.integrations.patching.learning import Engine, learn, load_noise, write_through_map
 from weightrelay.integrations.patching.patcher import Patcher, reserve
 from weightrelay.integrations.weight_memory import Listing, storages_of
 
@@ -58,7 +58,8 @@ def test_a_patched_transformers_model_equals_a_fresh_one(kind: str, tmp_path: Pa
     first, engine = own.logprobs(), Engine(own.storages, own.load)
     learned = learn(engine, checkpoint)
     assert not learned.derived and not learned.unplaced
-    load_through_map(engine, learned, checkpoint)
+    load_noise(engine, learned, checkpoint)
+    write_through_map(engine, learned, checkpoint)
     assert own.logprobs().equal(first)
 
     patcher = Patcher(engine, learned, reserve(1 << 23, "cpu"))

@@ -4,8 +4,8 @@ The probes only suggest links. The proof loads noise, and then the real weights.
 link must hold exactly its elements, and what the links leave of a storage must be the same. A
 storage that fails is *derived*, and no patch is written to it.
 
-No proof can show a copy that the listing lacks. So the engine must also run `load_through_map`, and
-see that it then computes the same logprobs as after a full load.
+No proof can show a copy that the listing lacks. So the engine must also load noise, write the
+weights over it through the map alone, and see that it then computes a full load's logprobs.
 """
 
 from collections import defaultdict
@@ -77,16 +77,6 @@ def learn(engine: Engine, checkpoint: Mapping[str, Any], ties: Mapping[str, str]
     }
     sizes = {it.storage: len(storages[it.storage]) for some in links.values() for it in some}
     return Map(tensors, links, sizes, derived, frozenset(unplaced), ties)
-
-
-def load_through_map(engine: Engine, learned: Map, checkpoint: Mapping[str, Any]) -> None:
-    """Loads noise, and then writes the checkpoint over it through the map alone, for a trial.
-
-    Once the engine has reloaded its derived layers, any noise that is left is in a copy that
-    patches would leave stale, and it shows in the logprobs. A failed trial needs a full load.
-    """
-    load_noise(engine, learned, checkpoint)
-    write_through_map(engine, learned, checkpoint)
 
 
 def load_noise(engine: Engine, learned: Map, checkpoint: Mapping[str, Any]) -> None:
