@@ -49,3 +49,20 @@ The torch figures are the earlier ones from the same kind of busy machine, and w
 | A bare copy | 0.12 | 0.20 | 0.67 |
 
 We had guessed 3.5 ns for each staged change, and it takes 9 to 11 ns on these busy cores. About 60% of that is translating and predicting, 15% decoding the gaps, and 11% the seal.
+
+**On an idle 32-core EPYC VM with AVX2,** `python -m benchmarks.patches --threads 8 --repeats 1 --seed 5521` ran three times. The torch figures are the earlier ones from that kind of machine.
+
+| Seconds at 3% | Torch, three runs | Native, two runs |
+|---|---|---|
+| Staging | 1.12, 0.95, 0.97 | 0.047, 0.058 |
+| Exchange | 0.59, 0.42, 0.49 | 0.030, 0.034 |
+| Check | 0.10, 0.10, 0.10 | 0.022, 0.030 |
+| A bare copy | 0.09 to 0.11 | 0.059, 0.082 |
+
+So the pause is 0.052 and 0.064 s, which is under a bare copy's time, and four threads stage 27 to 34 GB/s of weights.
+
+**The first of the three runs printed nothing in 260 s, and used 373 processor seconds. We don't know why.** It was that machine's first use of torch, and the benchmark prints only at its end, so nothing shows which phase it was in.
+On the busy Xeon, one full run with no compiled Python and 20 small runs all finished. One guess is learning, whose torch operations wait for all of OpenMP's threads.
+
+**For a GPU's host,** the first of eight ranks staged in 0.102 s on one busy thread (`--ranks 8 --stagers 1`). That is 4.3 ns for each of the model's changes, against 9 ns before, which left out the expanding.
+It projects to 9 processor seconds for each rank at 140 GB, or 2.3 s on its four threads. Every rank still decodes all changes of a tensor that is sharded by columns.
