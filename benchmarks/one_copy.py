@@ -35,7 +35,7 @@ from weightrelay.worker.standin_engine import StandinEngine
 class WatchingEngine(StandinEngine):
     """It writes to files when a patch was complete, its load came, and the buffer was written."""
 
-    maps_buffer, awaits_data, last_load = False, True, "patch"
+    maps_buffer, awaits_data, last_load = False, True, "none"
 
     def __init__(self, setup: Setup) -> None:
         super().__init__(setup)
@@ -51,6 +51,7 @@ class WatchingEngine(StandinEngine):
 
     async def load(self, load: Load) -> None:
         (self._folder / "loaded").write_text(str(time.monotonic()))
+        self.last_load = "patch" if load.patch else "full"
         await load.until_written()
         (self._folder / "written").write_text(str(time.monotonic()))
         await super().load(load)

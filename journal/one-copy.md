@@ -55,3 +55,19 @@ The 30 s now need a load and a build to fit in 12 s, if versions may come only s
 Letting a newer version take the buffer during a drain would restore the old figures for slow loads. We did not build that: the engine would skip a version and so lose its patch, and an unfit version could displace a fit one.
 
 A first try gave 90 s for builds of 7 s. The builder could claim the buffer again before the loader had pinned the version that it had just built, so the loader starved.
+
+## A whole worker
+
+`python -m benchmarks.one_copy --size-gb 1 --threads 3` ran on a busy VM, at a load of over 150 on 32 cores, with 3% changed. Every byte was compared. It has not run at 12 GB on 16 threads.
+
+| Seconds, three times | |
+|---|---|
+| The bare kernel's proof | 0.22, 0.22, 0.21 |
+| From the relays' thaw until the patch is proved | 0.30, 0.31, 0.31 |
+| Until the engine is given the load | 0.31, 0.33, 0.32 |
+| Until the buffer is written | 0.39, 0.40, 0.39 |
+
+The worker had 71% of the bare speed, against a target of 85%. At this size its 0.09 s more include the wait for the first piece, and we did not split them further. Swapping before the write saved 0.07 s, or a fifth.
+
+Peak memory was 1.15 times the model plus 0.16 GB for the first version, a usual one and three versions behind, and plus 0.20 GB with every weight changed.
+On a large model a dense delta may take more, since the cache of pieces may overrun by 512 MB and each thread holds 24 MB of pieces. That has not been measured.
