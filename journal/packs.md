@@ -156,3 +156,11 @@ No store is given a share, and none waits for one. A store copies a piece only w
 | Shared | **6.75, 5.98** | 4.9, 4.0 |
 
 That is 35 to 39% less, as in the spike, but it misses the target of 5.7 on this machine. Three runs of 0.6 GB gave 6.13, 6.49 and 6.56. Each store also sends and receives two thirds of a keyframe, which is 63 GB each way at 140 GB.
+
+## What two fault campaigns with a bucket showed
+
+Both ran `bucket_rot`, `all_stores_and_log_lost` and `objects_then_stores_lost` on 4 cores that were overloaded.
+
+- In one, all three stores were too slow to answer for about 15 s while they compacted, so workers refused rollouts. A second cluster shared those cores. We did not find out whether the shared compaction contributed, and the other run did not get as far as its check.
+- In the other, every store was wiped before the background repair had put back an *older* chain's objects, which the bucket had lost 10 s earlier. The head's chain was whole, as promised, and `status` reported the loss.
+  The campaign allows that loss, yet at its end it waits for `status` to find no risk, so it could not end. That race is not new, but it is now tighter: the head's chain is put back after the commit, so `publish` returns as soon as the older chain's repair begins.
