@@ -48,6 +48,7 @@ The five nodes and the link's emulation shared 4 cores of **a busy machine** (lo
 | And the deeper queue and the runs, once | 3.98 | 2.77 | 0.79 | 4.3 | 0.32 |
 
 So a relay's loop spends 0.35 ms on a piece where it spent 0.83. That is only just within the link's 0.37 ms. Its peak memory rose from about 530 MB to about 1 GB.
+One later run, with the link's warm-up and the stores' pack files, at a load of about 200, took **7.9 s and 1.55 s/GB**. Starved loops probably kept its packs small ([see below](#what-is-left)), but we did not trace it.
 
 `python -m benchmarks.terabyte --runs 1 --layers 20` is a third of 1 TB: 8,089 pieces and 3.4 GB. It ran on an idle 32-core EPYC VM, before stores kept packs as files and before the deeper queue. Every byte was right.
 
