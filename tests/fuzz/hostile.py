@@ -6,6 +6,7 @@ prints each field that it has lied in. It knows no message by name: see `values.
 
 import random
 import sys
+from collections import Counter
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -20,11 +21,14 @@ from weightrelay.codec import envelope
 from weightrelay.net.access import ANYONE, Handler, guarded
 from weightrelay.net.refusals import STATUS_OF
 from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import Block
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.signed_head import HeadQuery
 
 LYING, LIED = "lying", "lied in "
 
 _STATUSES = [*STATUS_OF.values(), 500, 503]
+_LIES_BEFORE_A_BLOCK = 150
 
 
 def main() -> None:
@@ -32,12 +36,22 @@ def main() -> None:
     switch = Path(sys.argv[sys.argv.index("--config") + 1]).with_name(LYING)
     rng, encode = random.Random(sys.argv[-1]), messages.encode
 
+    lies = Counter[type]()
+
+    def is_spared(message: Any) -> bool:
+        """A worker's lies cost it its connections, so it seldom gets a piece to pass on. After
+        many lies, it therefore keeps its connections until it has lied in a block too."""
+        is_waiting = lies.total() >= _LIES_BEFORE_A_BLOCK and not lies[Block]
+        return sys.argv[1] == "worker" and is_waiting and not isinstance(message, Block | HeadQuery)
+
     def distorted(message: Any) -> Any:
         if isinstance(message, list):  # a batch on a subscription
             return list(map(distorted, message))
         # The log's state is signed. A store that signs a false one may stall the fleet for good.
         may_lie = isinstance(message, msgspec.Struct) and not isinstance(message, LogState)
+        may_lie = may_lie and not is_spared(message)
         for _ in range(rng.choice([0, 1, 1, 2, 4]) if may_lie and switch.exists() else 0):
+            lies[type(message)] += 1
             message, field = distort(message, rng)
             print(LIED + field, flush=True)
         return message
