@@ -85,3 +85,8 @@ In the simulation, where the link needs 81.0 s, the region served after 92.7 s a
 At first any worker kept to any older keyframe on offer. In 2 of 36 schedules, workers that came back from a cut then began on a keyframe that their relays still held, and waited for deltas that the region had skipped.
 
 With real nodes on a very busy machine, the script of the review now counts 1.06 copies. Its region served after 110 s, where the link needs about 93 for those bytes.
+
+## A wave of preemptions
+
+Nothing was built for this but its benchmark, `benchmarks.fleet --profile fleet900 --scenario wave`. It has run once, with only 12 workers, on 4 busy cores. Four workers and a relay were replaced, behind NICs that need 31 s for the coded bytes.
+The new workers served after 40 to 43 s, all from peers. The survivors' versions took 3.9 s at the median, against 4.1 before, and 5.7 s at worst. The surviving relay served 10 to 15 deltas' worth at each of five versions, which adds up to about the keyframe that the new relay copies.

@@ -34,4 +34,14 @@ In the simulation, 32 real workers and two relays have NICs that carry a delta i
 The relays took each other for slow, and the link carried 1.3 to 1.5 copies. On a starved machine a version took 17.5 and 20.0 s with none reachable, where the NICs need 9.3, and a third took 95 s while etcd stalled.
 So lone workers are now shown a version once it is whole at the relay, or after 2 s.
 
+**Real nodes still miss the aim of 1.3.** This is one run of `benchmarks.fleet --profile fleet900 --workers 20 --scenario no-inbound --rest 2`, beside another cluster on 4 cores at a load of about 170. NICs have 5 Mbit/s. Times include the publish and the link, and a version took 3.9 to 4.4 s with every port open.
+
+| Reachable | The NICs need | Time-to-fleet | Copies that the relays served | The link carried |
+|---|---|---|---|---|
+| Two of 20 | 2.9 s | 6.5, 12.8, 7.5 s | 11.9, 11.0, 10.9 | 1.05 each |
+| None | 5.8 s | 16.9, 15.5, 11.0 s | 29.3, 26.5, 21.9 | 1.07, 1.05, 1.32 |
+
+With none reachable the relays served up to 45% more than the 20 copies. The likely cause, which was not traced, is that a reply which waits in a full NIC misses its deadline and is requested from the other relay too.
+In the run of 12.8 s one relay had taken itself for slow, and the other served all. Serving only a few lone workers at a time should help with both, and was not built.
+
 **What is left.** For its first 5 s a worker is taken to be reachable, so a version of that moment may still stall. No guest is a donor, so a new worker that can reach no peer takes its weights from a relay's keyframe.
