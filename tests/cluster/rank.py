@@ -44,10 +44,13 @@ def shard_of(step: int, rank: int, count: int) -> dict[str, Any]:
 
 
 class Rank:
-    def __init__(self, config: Path, rank: int, count: int, port: int) -> None:
+    def __init__(
+        self, config: Path, rank: int, count: int, port: int, *, codes_first: bool = False
+    ) -> None:
+        """With `codes_first` it takes no snapshot, so "free" shows that it has coded its share."""
         place = {"RANK": rank, "WORLD_SIZE": count, "MASTER_PORT": port - 1}
         self.process = subprocess.Popen(
-            [sys.executable, __file__, str(config)],
+            [sys.executable, __file__, str(config), *["codes_first"] * codes_first],
             env={**os.environ, "MASTER_ADDR": "127.0.0.1", **{k: str(v) for k, v in place.items()}},
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
@@ -73,10 +76,9 @@ class Rank:
         self.process.communicate()
 
 
-def _serve(config: str) -> None:
+def _serve(config: str, snapshot: bool | None) -> None:
     ranks = weightrelay.Ranks.from_env()
-    # Without a snapshot, "free" shows that the rank has coded its share.
-    with weightrelay.Publisher(config, ranks=ranks, threads=2, snapshot=False) as publisher:
+    with weightrelay.Publisher(config, ranks=ranks, threads=2, snapshot=snapshot) as publisher:
         print(json.dumps("open"), flush=True)
         for command in map(json.loads, sys.stdin):
             shard = shard_of(command["step"], ranks.rank, ranks.count) | command.get("add", {})
@@ -92,4 +94,4 @@ def _serve(config: str) -> None:
 
 
 if __name__ == "__main__":
-    _serve(sys.argv[1])
+    _serve(sys.argv[1], False if "codes_first" in sys.argv else None)

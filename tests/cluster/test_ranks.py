@@ -25,7 +25,7 @@ from weightrelay.net.keyring import Keyring, Role
 STORES = ["store-1", "store-2", "store-3"]
 IMPATIENT = replace(QUICK, publish_timeout_s=6.0)
 
-Start = Callable[[LocalCluster, int], list[Rank]]
+Start = Callable[..., list[Rank]]
 
 
 @pytest.fixture
@@ -42,9 +42,10 @@ def start(launch: Launch, port: int) -> Iterator[Start]:
         while ranks:
             ranks.pop().kill()
 
-    def restart(local: LocalCluster, count: int) -> list[Rank]:
+    def restart(local: LocalCluster, count: int, codes_first: bool = False) -> list[Rank]:
         kill()
-        ranks.extend(Rank(local.config_path, rank, count, port) for rank in range(count))
+        for rank in range(count):
+            ranks.append(Rank(local.config_path, rank, count, port, codes_first=codes_first))
         assert [rank.hear() for rank in ranks] == ["open"] * count
         return list(ranks)
 
@@ -131,7 +132,7 @@ def test_a_rank_lost_in_mid_publish_fails_it_everywhere_and_nothing_is_served(
     launch: Launch, start: Start, fault: signal.Signals, victim: int
 ) -> None:
     local = launch(settings=IMPATIENT)
-    ranks = start(local, 3)
+    ranks = start(local, 3, codes_first=True)
     publish(local, ranks, step=1, number=1)
     others = [rank for rank in ranks if rank is not ranks[victim]]
     with pieces_stuck(local):
@@ -159,7 +160,7 @@ def test_a_woken_rank_0_commits_only_if_no_other_rank_has_said_that_it_failed(
     launch: Launch, start: Start
 ) -> None:
     local = launch(settings=IMPATIENT)
-    leader, *others = ranks = start(local, 3)
+    leader, *others = ranks = start(local, 3, codes_first=True)
     publish(local, ranks, step=1, number=1)
     with pieces_stuck(local):
         assert outcomes(ranks, step=2, say_when_free=True) == ["free"] * 3
