@@ -155,8 +155,13 @@ def test_a_store_that_lagged_does_not_vouch_for_a_log_that_went_back(survivors: 
     assert play(partial(_wake_a_fenced_publisher_in_a_log_that_went_back, survivors=survivors)) > 0
 
 
-def _admitting_after_two_stores_lagged(fleet: RealFleet, frozen: tuple[str, ...]) -> int:
+def _admitting_after_two_stores_lagged(
+    fleet: RealFleet, frozen: tuple[str, ...], has_rollouts: bool
+) -> int:
     world, nodes = fleet.world, fleet.processes
+    if not has_rollouts:  # Nothing can then hold the worker back, so it must admit at once.
+        vars(fleet).update(_roll_out=lambda *_: asyncio.sleep(0))
+        world.run(6 * _SHAPE.lease_s)
     for name in (STORES[2], MEMBERS[0]):
         fleet.kill(name)
     for name in frozen:
@@ -168,7 +173,7 @@ def _admitting_after_two_stores_lagged(fleet: RealFleet, frozen: tuple[str, ...]
     world.current = nodes[name := fleet.workers[0]]
     worker = fleet._workers[name]
     is_held_back = worker._buffers.standby_pins and fleet.ledger.head - worker._version > 2
-    assert fleet.would_admit(name) or is_held_back
+    assert fleet.would_admit(name) or (has_rollouts and is_held_back)
 
     async def admit_on_a_new_read() -> int:
         """While long rollouts keep a worker 3 behind, it admits others only after such a read."""
@@ -181,9 +186,13 @@ def _admitting_after_two_stores_lagged(fleet: RealFleet, frozen: tuple[str, ...]
     return int(admitting.result())
 
 
+@pytest.mark.parametrize("has_rollouts", [True, False])
 @pytest.mark.parametrize("frozen", [STORES[:1], MEMBERS[1:]])
-def test_the_last_two_stores_vouch_after_a_break(frozen: tuple[str, ...]) -> None:
-    assert play(partial(_admitting_after_two_stores_lagged, frozen=frozen)) > 0
+def test_the_last_two_stores_vouch_after_a_break(
+    frozen: tuple[str, ...], has_rollouts: bool
+) -> None:
+    scenario = partial(_admitting_after_two_stores_lagged, frozen=frozen, has_rollouts=has_rollouts)
+    assert play(scenario) > 0
 
 
 def _have_the_relays_ask_as_a_publisher_does(fleet: RealFleet) -> int:

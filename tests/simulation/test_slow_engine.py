@@ -186,7 +186,12 @@ _T23 = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T23: a load h
 
 
 @pytest.mark.parametrize(
-    ("load_s", "build_s"), [(0.25, 11), (9, 3), pytest.param(13, 1, marks=_T23)]
+    ("load_s", "build_s"),
+    [
+        *((0.25, 11), (9, 3), (7, 4), (1, 4)),
+        pytest.param(13, 1, marks=_T23),
+        pytest.param(14.8, 0.1, marks=_T23),
+    ],
 )
 def test_the_30_seconds_hold_with_one_buffer(tmp_path: Path, load_s: float, build_s: float) -> None:
     worker = _SingleWorker(tmp_path, load_s, build_s, maps_buffer=False)
