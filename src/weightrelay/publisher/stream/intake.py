@@ -25,7 +25,7 @@ from weightrelay.publisher.casting import Rules, carrier_of, dtype_of
 from weightrelay.publisher.description import Description, Kind
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.snapshot import Copier
-from weightrelay.publisher.stream.pairs import Pairs, Part, Stream
+from weightrelay.publisher.stream.pairs import Pairs, Part, Stream, items_of
 from weightrelay.publisher.tensors import InMemory, Read, Rows, Tensors, read_elements
 from weightrelay.runtime.clock import now_s
 from weightrelay.weights.dtypes import DTYPES, DType
@@ -110,7 +110,7 @@ class Intake(Tensors):
     def feed(self, stream: Stream) -> None:
         """Read the stream to its end, even after a failure. Its items may come from collectives, in
         which the other ranks would wait for this one."""
-        items = _lazily(stream)
+        items = items_of(stream)
         while self._take_next(items):
             pass
         self._close_block()
@@ -139,9 +139,9 @@ class Intake(Tensors):
                 if not self._is_dropped:
                     self._take(part)
             self._flush()
-        except WeightRelayError as error:
+        except Exception as error:
             self._copies, self._full = [], []
-            self.end(error)
+            self.end(error if isinstance(error, WeightRelayError) else _stopped(error, self.pairs))
         return True
 
     def _take(self, part: Part) -> None:
@@ -261,11 +261,6 @@ class Intake(Tensors):
             self._error = error
             self._ended.set()
             self._ready.put_nowait(None)
-
-
-def _lazily(stream: Stream) -> Iterator[Any]:
-    """A stream may also fail as its iterator is made."""
-    yield from stream
 
 
 def _run_all(copies: list[Read]) -> None:

@@ -4,8 +4,9 @@ import math
 import sys
 import zlib
 from collections import OrderedDict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -60,6 +61,29 @@ def is_stream(weights: Any) -> bool:
 def unless_dict_items(weights: Any) -> Any:
     """Return the dict whose items these are. Its tensors are all alive, and its ties are known."""
     return dict(weights) if type(weights) in _DICT_ITEMS else weights
+
+
+def items_of(stream: Iterable[Any]) -> Iterator[Any]:
+    """Yield the stream's pairs and buckets, and keep no reference to one that has been yielded.
+
+    Only a list, a tuple or a dict holds all of its tensors at once. Any other bucket may make each
+    tensor in the memory of the last, so its pairs are yielded one by one.
+    """
+    return chain.from_iterable(map(_one_by_one, _started_late(stream)))
+
+
+def _started_late(stream: Iterable[Any]) -> Iterator[Any]:
+    """A stream may also fail as its iterator is made."""
+    yield from stream
+
+
+def _one_by_one(item: Any) -> Iterator[Any]:
+    if isinstance(item, Mapping) and not isinstance(item, dict):
+        yield from item.items()
+    elif is_stream(item) and not isinstance(item, (list, tuple, Replicated, *_DICT_ITEMS)):
+        yield from item
+    else:
+        yield item
 
 
 class Pairs:
