@@ -20,7 +20,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.matching import differ
 from weightrelay.weights.hashing import HASH_BYTES
-from weightrelay.weights.layout import Column, Layout
+from weightrelay.weights.layout import Column, Layout, as_column
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.engine import PatchFile
 from weightrelay.worker.mapping import MappedFile
@@ -44,6 +44,7 @@ class Proof:
         self._hashes = np.zeros((self.row_count, HASH_BYTES), np.uint8)  # zeros until it is proved
         self._checks = np.zeros((self.row_count, CHECK_BYTES), np.uint8)
         self._left_out_bytes: list[int] = []  # Threads append to it.
+        self.has_rotten_base = False
         # The hash of the version that the patch gives, once the buffer has been found to agree.
         self.gives: str | None = None
 
@@ -66,8 +67,14 @@ class Proof:
         return np.concatenate([np.union1d(unproved, self._writer.left_out()), files])
 
     def prove(self, rows: range | Column, links: Sequence[Places], base: Places) -> None:
-        """Proves these rows and shows them to the engine. It blocks, so call it on a thread."""
+        """Proves these rows and shows them to the engine. It blocks, so call it on a thread.
+
+        The right result doesn't show that the base was sound, since a coding may replace elements
+        without reading them. The patch would then lack a change, so the base is checked too.
+        """
         proved = self._writer.prove(rows, links, base)
+        if len(self.buffer.contents.changed(as_column(rows))):
+            self.has_rotten_base = True
         self._writer.publish(rows, proved)
         own = slice(rows.start, rows.stop) if isinstance(rows, range) else rows
         self._checks[own], self._hashes[own] = proved.checks, proved.hashes

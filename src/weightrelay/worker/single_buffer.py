@@ -10,7 +10,7 @@ The hosts of a replica overwrite a version together: see `Agreement.may_overwrit
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from weightrelay.config import Settings
@@ -31,6 +31,7 @@ class SingleBuffer(Buffers):
         super().__init__(folder, settings, part)
         self.patches = Patches(folder, self._room, self.changes.announce)
         self.may_overwrite: Callable[[], object] = lambda: True  # as far as the replica goes
+        self.look_for_rot: Callable[[Buffer], Awaitable[None]] | None = None
         self._overwritten: tuple[Manifest, Selection] | None = None
 
     @property
@@ -81,6 +82,8 @@ class SingleBuffer(Buffers):
             held_bytes = footprint_bytes(old.layout) + self.patches.size_bytes
             await self._room.wait_for(layout, held_bytes, has_version=self.manifest is not None)
         if self.active:
+            if self.look_for_rot and not self.is_ready_to_overwrite:  # A ready host has looked.
+                await self.look_for_rot(self.active)
             await self.until_overwritable()
             assert self.active.manifest is not None
             self._overwritten = self.active.manifest, self.active.selection

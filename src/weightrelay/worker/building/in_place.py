@@ -98,6 +98,7 @@ class InPlaceBuilder(Builder):
         self._to_apply: Proof | None = None  # It agrees with the version that is being built.
         self._begun_version = 0  # the last that it has begun to write
         buffer.may_overwrite = replica.may_overwrite
+        buffer.look_for_rot = self._look_for_rot
 
     async def work_once(self) -> None:
         single = self._single
@@ -125,10 +126,7 @@ class InPlaceBuilder(Builder):
     async def _claim(self, route: Route, target: Manifest, *, is_gathered: bool) -> Buffer | None:
         if active := self._single.active:
             proof = await self._prove(active, route, target)
-            # A proof that agrees with the manifest shows that its base was sound. Once the other
-            # chunks are overwritten, nothing could tell that the engine had loaded them damaged.
-            rest = proof.without_record() if proof else np.arange(active.layout.chunk_count)
-            await self.scrubber.check(active, await self._passes.find_changed(active, rest))
+            await self._look_for_rot(active, proof)
             if not await first_of(self._until_agreed(), self._replica.until_given_up(target.entry)):
                 return None
             self._to_apply = proof
@@ -136,6 +134,12 @@ class InPlaceBuilder(Builder):
             self._patches.drop("the buffer was rebuilt, from a keyframe or after an interruption")
         self._begun_version = target.version
         return await claim_with_chunks(self._buffers, self._passes, target.layout)
+
+    async def _look_for_rot(self, active: Buffer, proof: Proof | None = None) -> None:
+        """Checks the chunks that no proof has checked. Once they are overwritten, nothing could
+        tell that the engine had loaded them damaged."""
+        rest = proof.without_record() if proof else np.arange(active.layout.chunk_count)
+        await self.scrubber.check(active, await self._passes.find_changed(active, rest))
 
     async def _until_agreed(self) -> bool:
         await self._single.until_overwritable()
@@ -154,7 +158,7 @@ class InPlaceBuilder(Builder):
         elif proof := await self._proof_for(active, target):
             with self._swarm.prefetching(route.steps if len(route.steps) > 1 else ()):
                 await self._prove_the_rest(proof, route, target)
-            if not proof.contradicts(target):
+            if not (proof.has_rotten_base or proof.contradicts(target)):
                 return proof
             patches.drop(_ROTTEN)
         return None

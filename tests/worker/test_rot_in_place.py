@@ -1,0 +1,66 @@
+"""A worker with one buffer finds rot before a new version hides it."""
+
+import asyncio
+from pathlib import Path
+from unittest.mock import MagicMock, Mock
+
+import pytest
+
+from tests.codec.test_patch import Model
+from weightrelay.codec.tables import hash_rows
+from weightrelay.config import Settings
+from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.building.in_place import InPlaceBuilder
+from weightrelay.worker.building.passes import Passes
+from weightrelay.worker.building.relayout import claim_with_chunks
+from weightrelay.worker.single_buffer import SingleBuffer
+
+MODEL = Model("BF16", [b"\x80\x3f\x11\x3e", b"\x81\x3f\x25\x2c"])
+
+
+def manifest_of(version: int, bits: bytes) -> Mock:
+    hashes = hash_rows(MODEL.places(bits))
+    return Mock(version=version, layout=MODEL.layout, hashes=hashes, piece_chunks={0: MODEL.chunks})
+
+
+async def serve_base(folder: Path, *, rots: bool) -> tuple[InPlaceBuilder, SingleBuffer, Buffer]:
+    """The rot gives the first element the value that it has in the next version."""
+    settings, replica = Settings(threads=1), Mock()
+    replica.until_given_up = lambda _: asyncio.Event().wait()
+    single = SingleBuffer(folder, settings)
+    builder = InPlaceBuilder(settings, MagicMock(), Mock(), Mock(), single, replica)
+    buffer = await single.claim_standby(MODEL.layout)
+    buffer.take_pages(buffer.contents.all_rows)
+    buffer.data[:] = MODEL.base
+    buffer.contents.find_out(buffer.contents.all_rows)
+    single.stage(manifest_of(1, MODEL.base), 0.0)
+    single.swap()
+    if rots:
+        buffer.data[0] = MODEL.new[0]
+    return builder, single, buffer
+
+
+@pytest.mark.parametrize("rots", [False, True])
+def test_a_proof_finds_rot_that_its_coding_does_not_read(tmp_path: Path, rots: bool) -> None:
+    async def play() -> None:
+        builder, single, buffer = await serve_base(tmp_path, rots=rots)
+        target, route = manifest_of(2, MODEL.new), Mock(origin=buffer.manifest, steps=[])
+        proof = await single.patches.begin(buffer, target.attempt)
+        assert proof is not None
+        base = buffer.contents.places(buffer.contents.all_rows)
+        proof.prove(MODEL.chunks, [MODEL.coded(MODEL.new, None)], base)
+        assert not proof.contradicts(target)
+        await builder._claim(route, target, is_gathered=False)
+        assert (single.rot_count, single.patches.proof) == ((1, None) if rots else (0, proof))
+
+    asyncio.run(play())
+
+
+@pytest.mark.parametrize("rots", [False, True])
+def test_rot_is_found_before_a_keyframe_overwrites_it(tmp_path: Path, rots: bool) -> None:
+    async def play() -> None:
+        _, single, _ = await serve_base(tmp_path, rots=rots)
+        await claim_with_chunks(single, Passes(1), MODEL.layout)  # as a bootstrap does
+        assert (single.active, single.rot_count) == (None, int(rots))
+
+    asyncio.run(play())
