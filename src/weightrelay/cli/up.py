@@ -66,7 +66,8 @@ def run(
         network,
         tls=tls,
         hosts_per_replica=hosts_per_replica,
-        engine=EngineSettings(kind=engine) if engine else None,
+        # The stand-in is for trying things out, which includes attaching to a worker.
+        engine=EngineSettings(kind=engine, allow_attach=engine == "standin") if engine else None,
         monitor=True,
         bucket=_bucket(bucket, bucket_endpoint),
     )
