@@ -26,6 +26,7 @@ and any chunk that needs a repair during the write counts as rot too.
 
 We first guessed that a proof that matches the manifest shows that its base was sound. An independent test showed otherwise: raw chunks don't read their base, so the patch left out an element that rot had already set to its new value.
 The same test found that a keyframe overwrote the buffer unchecked, so `make_writable` now asks for the check. Checking the whole buffer after the commit would be simpler, but would put a whole pass on the critical path.
+A check shows nothing about a load that reads the buffer after it, as one may while the host waits for its replica. So the buffer counts its pins, and is checked again, whole, if any has ended since the first chunk was checked.
 The check beside the proof is one more read of each chunk, mostly before the commit. Its cost has not been measured.
 
 **The last pass is the patch.** Chunks without a record are decoded first. One pass then stores the new bits and reads every chunk back, so it replaces the second pass of a worker with two buffers.

@@ -64,3 +64,31 @@ def test_rot_is_found_before_a_keyframe_overwrites_it(tmp_path: Path, rots: bool
         assert (single.active, single.rot_count) == (None, int(rots))
 
     asyncio.run(play())
+
+
+@pytest.mark.parametrize("rots", [False, True])
+@pytest.mark.parametrize("is_delta", [False, True])
+def test_rot_that_a_load_reads_while_the_replica_waits_is_found(
+    tmp_path: Path, rots: bool, is_delta: bool
+) -> None:
+    async def play() -> None:
+        builder, single, buffer = await serve_base(tmp_path, rots=False)
+        single.may_overwrite = lambda: False
+        target, route = manifest_of(2, MODEL.new), Mock(origin=buffer.manifest, steps=[])
+        if is_delta:
+            proof = await single.patches.begin(buffer, target.attempt)
+            base = buffer.contents.places(buffer.contents.all_rows)
+            proof.prove(MODEL.chunks, [MODEL.coded(MODEL.new, None)], base)
+            claim = asyncio.create_task(builder._claim(route, target, is_gathered=False))
+        else:
+            claim = asyncio.create_task(claim_with_chunks(single, Passes(1), MODEL.layout))
+        await single.changes.until(lambda: single.is_ready_to_overwrite)
+        with single.pin():
+            if rots:
+                buffer.data[0] = MODEL.new[0]
+        single.may_overwrite = lambda: True
+        single.changes.announce()
+        await claim
+        assert (single.active, single.rot_count) == (None, int(rots))
+
+    asyncio.run(play())

@@ -63,6 +63,8 @@ class Buffer:
         self.manifest: Manifest | None = None  # from its staging until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
+        self.pins_taken = 0
+        self.pins_checked = 0  # These had ended when the last search for rot began.
         self.written = (
             asyncio.Event()
         )  # It is clear only while the buffer is patched after its swap.
@@ -141,6 +143,10 @@ class Buffer:
         self.is_deleted |= not all(map(Path.exists, (self.path, pins_file(self.path), *in_folder)))
         self.is_deleted |= self.look_for_edits()
         return not self.is_deleted
+
+    @property
+    def pins_ended(self) -> int:
+        return self.pins_taken - len(self.pins)
 
     def can_be_reused(self) -> bool:
         """Once it has no pins. If not, it must be replaced."""

@@ -53,6 +53,7 @@ class Pin:
         self.is_exact = False  # It continues a rollout or a load, and lasts while a firm pin does.
         self._released = released
         buffer.pins.add(self)
+        buffer.pins_taken += 1
 
     def __enter__(self) -> "Pin":
         return self

@@ -45,6 +45,7 @@ class Proof:
         self._checks = np.zeros((self.row_count, CHECK_BYTES), np.uint8)
         self._left_out_bytes: list[int] = []  # Threads append to it.
         self.has_rotten_base = False
+        self.pins_ended = buffer.pins_ended  # before the proof checked any chunk
         # The hash of the version that the patch gives, once the buffer has been found to agree.
         self.gives: str | None = None
 

@@ -64,13 +64,22 @@ class SingleBuffer(Buffers):
         await self.changes.until(lambda: not self.standby_pins)
 
     async def until_overwritable(self) -> None:
-        """Tells the replica that this host is ready, and waits for the others and for any load."""
+        """Tells the replica that this host is ready, and waits for the others and for any load.
+
+        A load that has ended since the search for rot began may have read damage that the search
+        missed. The buffer is then searched again, because the write would hide that damage.
+        """
         self.is_ready_to_overwrite = True
         self.changes.announce()
         try:
-            await self.changes.until(
-                lambda: not self.standby_pins and (self.damaged or self.may_overwrite())
-            )
+            while True:
+                await self.changes.until(
+                    lambda: not self.standby_pins and (self.damaged or self.may_overwrite())
+                )
+                active = self.active
+                if not (active and self.look_for_rot) or active.pins_checked == active.pins_taken:
+                    return
+                await self.look_for_rot(active)
         except BaseException:
             self.is_ready_to_overwrite = False
             raise

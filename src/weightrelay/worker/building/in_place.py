@@ -139,7 +139,9 @@ class InPlaceBuilder(Builder):
         """Checks the chunks that no proof has checked. Once they are overwritten, nothing could
         tell that the engine had loaded them damaged."""
         rest = proof.without_record() if proof else np.arange(active.layout.chunk_count)
+        pins_ended = (proof or active).pins_ended
         await self.scrubber.check(active, await self._passes.find_changed(active, rest))
+        active.pins_checked = pins_ended
 
     async def _until_agreed(self) -> bool:
         await self._single.until_overwritable()
