@@ -14,11 +14,14 @@ These things are not real, so that it fits one machine:
 - Outside the host's own experts the first version is zeros. One delta outweighs such a keyframe,
   so the trainer calls off the compaction that a real keyframe would not yet be due for.
 - The relays start with that keyframe on their disks, so the delta is the first to use the link.
-- The nodes' disks are in memory, and each fresh cluster carries one delta.
+- The nodes' disks are in memory, and each fresh cluster carries one delta. A VM's first touch of a
+  page costs several times the write itself, which no disk does. So the memory that the disks will
+  take is touched and freed before the clock starts, unless `--untouched` is given.
 - The host lacks the rest of its replica, so it swaps and admits no rollout. With only this host
   behind them, the relays send workers few of the pieces.
 
-It needs root, and about 80 GB of memory at full size. It writes results/terabyte.json.
+It needs root, and about 80 GB of memory at full size. It prints each role's processor time, what
+had arrived where every few seconds, and when each stage ended. It writes results/terabyte.json.
 """
 
 import argparse
@@ -31,8 +34,7 @@ import signal
 import statistics
 import tempfile
 import time
-from collections.abc import Iterable
-from concurrent.futures import Executor, ProcessPoolExecutor
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -45,9 +47,9 @@ from msgspec.structs import replace
 
 from benchmarks.fleet.profiles import NIC_LINKS
 from benchmarks.planning import expert_tensors, experts_part
-from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
+from benchmarks.timeline import Timeline
 from weightrelay.codec.chunk import encode_chunk
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.codec.placement import all_spans, plan_delta_pieces
 from weightrelay.config import Cluster, Settings
 from weightrelay.local.folder import write_config
@@ -65,6 +67,7 @@ from weightrelay.publisher.codings import Codings
 from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.session import Session
 from weightrelay.runtime.tasks import map_bounded
+from weightrelay.runtime.threads import core_count
 from weightrelay.storage.checks import open_piece
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.stores import Stores
@@ -78,7 +81,7 @@ _STORES = "store-1", "store-2", "store-3"
 _NODES = *_STORES, *_RELAYS, _HOST
 _CHANGED = 0.01
 _ROUND_TRIP_S = 0.15
-_PATIENCE_S = 600.0
+_TOUCHED_BLOCK_BYTES = 256 << 20
 
 Bits = npt.NDArray[np.uint8]
 Figures = dict[str, Any]
@@ -128,6 +131,7 @@ class _Model:
             True: self._code(self._bits, [it.data for it in bases]),
         }
         self.runs = {False: all_spans(layout), True: plan_delta_pieces(layout)}
+        self.delta_bytes = int(np.array([*map(len, self._coded[True].chunks)])[self._kinds].sum())
 
     def codings(self, run: range, is_delta: bool) -> Codings:
         kinds = self._kinds[run.start : run.stop].tolist()
@@ -184,7 +188,11 @@ class _Trainer:
     def __init__(self, client: Client, ranks: Executor, rank_count: int) -> None:
         self._client, self._ranks, self._rank_count = client, ranks, rank_count
         self.session = Session(client.cluster, client)
-        self.began_s = self.stored_s = 0.0  # the last version's first piece, and its last
+        self.began_s = 0.0  # the last version's first piece
+        self.ended_s: dict[str, float] = {}  # each of its stages, counted from then
+
+    def mark(self, stage: str) -> None:
+        self.ended_s[stage] = time.monotonic() - self.began_s
 
     async def publish(self) -> Manifest:
         layout, stores, sign = _model.layout, self.session.stores, self._client.keys.sign
@@ -198,14 +206,18 @@ class _Trainer:
             self.began_s = time.monotonic()
             stores.announce(pending)
             hashes, pieces = zip(*await self._upload(attempt, bool(base), count), strict=True)
-            self.stored_s = time.monotonic()
+            self.mark("stored")
             manifest = Manifest.make(
                 attempt, base, layout, b"".join(hashes), [*chain(*pieces)], {}, sign
             )
+            self.mark("manifest made")
             if base:
                 stores.announce(replace(pending, seal=manifest.seal))
             await stores.put(attempt, manifest.encoded)
+            self.mark("manifest stored")
+        self.mark("vouched for")
         await self.session.finish(state, manifest)
+        self.mark("published")
         return manifest
 
     async def _upload(
@@ -217,20 +229,19 @@ class _Trainer:
         return await asyncio.gather(*map(asyncio.wrap_future, jobs))
 
 
-async def _until_swapped(local: _Cluster, manifest: Manifest) -> float:
-    async with asyncio.timeout(_PATIENCE_S):
-        while (await asyncio.to_thread(local.status, _HOST, 60))["version"] < manifest.version:
-            await asyncio.sleep(0.02)
-    return time.monotonic()
+def _touch(size_bytes: int) -> list[Bits]:
+    """Returns this much memory, every page of which has been written."""
+
+    def touch_block(_: int) -> Bits:
+        (block := np.empty(_TOUCHED_BLOCK_BYTES, np.uint8))[::4096] = 1
+        return block
+
+    with ThreadPoolExecutor(max(core_count() // 2, 1)) as pool:
+        return list(pool.map(touch_block, range(size_bytes // _TOUCHED_BLOCK_BYTES)))
 
 
-async def _until_written(local: _Cluster, names: Iterable[str], chain: list[Manifest]) -> None:
-    """Waits until these nodes have as many bytes on their disks as these versions have."""
-    size_bytes = sum(it.size_bytes + len(it.encoded) for it in chain)
-    async with asyncio.timeout(_PATIENCE_S):
-        for name in names:
-            while (await asyncio.to_thread(local.status, name, 60))["disk_bytes"] < size_bytes:
-                await asyncio.sleep(0.25)
+def _bytes_of(*chain: Manifest) -> int:
+    return sum(it.size_bytes + len(it.encoded) for it in chain)
 
 
 def _restart_relays_with_keyframe(local: _Cluster) -> None:
@@ -242,47 +253,62 @@ def _restart_relays_with_keyframe(local: _Cluster) -> None:
         local.start(name)
 
 
-def _used(pid: int) -> tuple[float, float, float]:
-    """Returns the processor seconds of a process's loop, of all its threads, and in the kernel."""
-    kernel_ticks = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[12])
-    return loop_cpu_s(pid), process_cpu_s(pid), kernel_ticks / os.sysconf("SC_CLK_TCK")
+async def _send_keyframe(local: _Cluster, trainer: _Trainer) -> Manifest:
+    for name in _RELAYS:
+        local.kill(name)
+    with Timeline(local, _STORES) as timeline:
+        keyframe = await trainer.publish()
+        await timeline.until(_STORES, "disk_bytes", _bytes_of(keyframe))
+    await asyncio.to_thread(_restart_relays_with_keyframe, local)
+    trainer.mark("relays restarted")
+    with Timeline(local, [_HOST]) as timeline:
+        await timeline.until([_HOST], "version", keyframe.version)
+    trainer.mark("swapped")
+    print(f"The keyframe: {_stages(trainer.ended_s)}", flush=True)
+    return keyframe
 
 
-async def _time_delta(local: _Cluster, ranks: Executor, count: int) -> tuple[Manifest, Figures]:
-    def used_s() -> npt.NDArray[np.float64]:
-        return np.array([*map(_used, pids.values())])
-
+async def _time_delta(
+    local: _Cluster, ranks: Executor, options: argparse.Namespace
+) -> tuple[Manifest, Figures]:
+    disks = *_STORES, *_RELAYS
     async with Client(local.cluster, Keyring(local.cluster, Role.TRAINER)) as client:
-        await (trainer := _Trainer(client, ranks, count)).session.open()
+        await (trainer := _Trainer(client, ranks, options.ranks)).session.open()
         await Log(local.cluster, client).change(lambda state: changed(state, given_up=2))
-        for name in _RELAYS:
-            local.kill(name)
-        await _until_written(local, _STORES, [keyframe := await trainer.publish()])
-        await asyncio.to_thread(_restart_relays_with_keyframe, local)
-        await _until_swapped(local, keyframe)
-        print(f"The keyframe took {time.monotonic() - trainer.began_s:.0f} s.", flush=True)
+        touched_bytes = 0 if options.untouched else (len(disks) + 1) * _model.delta_bytes
+        keyframe, touched = await asyncio.gather(
+            _send_keyframe(local, trainer), asyncio.to_thread(_touch, touched_bytes)
+        )
         await asyncio.sleep(local.cluster.settings.min_publish_interval_s)
-        pids = {name: local.pid(name) for name in _NODES}
-        pids["a rank"] = multiprocessing.active_children()[0].pid or 0
-        before_s, before_bytes = used_s(), local.network.link_bytes("us")
-        manifest, published_s = await trainer.publish(), time.monotonic()
-        swapped_s = await _until_swapped(local, manifest)
-        await _until_written(local, (*_STORES, *_RELAYS), [keyframe, manifest])
-        nodes = {
-            name: dict(zip(("loop_s", "cpu_s", "kernel_s"), used, strict=True))
-            | {"peak_bytes": memory_status(pid)["VmHWM"]}
-            for (name, pid), used in zip(pids.items(), used_s() - before_s, strict=True)
-        }
-        link_bytes = sum(local.network.link_bytes("us")) - sum(before_bytes)
+        touched.clear()
+        trainer.ended_s.clear()
+        others = {"a rank": multiprocessing.active_children()[0].pid or 0, "leader": os.getpid()}
+        print("Timing the delta.", *(f"{it}={local.pid(it)}" for it in _NODES), flush=True)
+        with Timeline(local, _NODES, others) as timeline:
+            manifest = await trainer.publish()
+            moments_s = {
+                "commit at relays": await timeline.until(_RELAYS, "version", manifest.version),
+                "swapped": await timeline.until([_HOST], "version", manifest.version),
+            }
+            all_bytes = _bytes_of(keyframe, manifest)
+            for name in disks:
+                moments_s[f"{name} wrote all"] = await timeline.until(
+                    [name], "disk_bytes", all_bytes
+                )
+            moments_s["link done"] = timeline.link_done_s()
         await trainer.session.close()
+    ended_s = trainer.ended_s | {name: it - trainer.began_s for name, it in moments_s.items()}
     return manifest, {
         "pieces": len(manifest.pieces),
         "size_bytes": manifest.size_bytes,
-        "stored_s": trainer.stored_s - trainer.began_s,
-        "published_s": published_s - trainer.began_s,
-        "time_to_fleet_s": swapped_s - trainer.began_s,
-        "copies": link_bytes / manifest.size_bytes,
-        "nodes": nodes,
+        "touched_bytes": touched_bytes,
+        "stored_s": ended_s["stored"],
+        "published_s": ended_s["published"],
+        "time_to_fleet_s": ended_s["swapped"],
+        "copies": timeline.link_bytes / manifest.size_bytes,
+        "ended_s": ended_s,
+        "nodes": timeline.used,
+        "progress": timeline.progress(trainer.began_s),
     }
 
 
@@ -291,8 +317,12 @@ def _check(local: _Cluster, manifest: Manifest) -> bool:
     for name in _RELAYS:
         local.stop(name)
         blobs, step = DiskBlobStore(local.data_dir(name), 1 << 40, durable=False), Step(manifest)
-        for piece in step.pieces():
+
+        def check(piece: PieceName, blobs: DiskBlobStore = blobs, step: Step = step) -> None:
             open_piece(step, piece.index, blobs.read(piece))
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(check, step.pieces()))
     buffers = local.cluster.shm_dir(_HOST).glob("*.safetensors")
     return any(_model.is_at_the_end_of(np.memmap(it, np.uint8, "r")) for it in buffers)
 
@@ -309,21 +339,21 @@ def _run(part: Part, options: argparse.Namespace) -> Figures:
             ProcessPoolExecutor(options.ranks, multiprocessing.get_context("fork")) as ranks,
         ):
             ranks.submit(int).result()  # This forks them all, before there is an event loop.
-            manifest, figures = uvloop.run(_time_delta(local, ranks, options.ranks))
+            manifest, figures = uvloop.run(_time_delta(local, ranks, options))
             return {**figures, "is_exact": _check(local, manifest)}
 
 
+def _stages(ended_s: dict[str, float]) -> str:
+    return ", ".join(
+        f"{name} {ended_s[name]:.1f}" for name in sorted(ended_s, key=ended_s.__getitem__)
+    )
+
+
 def _describe(run: Figures) -> str:
-    first = (
-        "{pieces:,} pieces of {size_bytes:,} bytes: stored after {stored_s:.1f} s, published after"
-        " {published_s:.1f} s, swapped after {time_to_fleet_s:.1f} s, {copies:.2f} copies"
-    )
-    each = (
-        "  {:12} loop {loop_s:5.2f} s, in all {cpu_s:5.1f} s, of which {kernel_s:5.1f} s in the"
-        " kernel, peak {peak_bytes:,} bytes"
-    )
-    nodes = (each.format(name, **used) for name, used in run["nodes"].items())
-    return "\n".join([first.format(**run), *nodes])
+    first = "{pieces:,} pieces of {size_bytes:,} bytes, {copies:.2f} copies"
+    each = "{:11} loop {loop_s:4.1f} s, all {cpu_s:5.1f}, kernel {kernel_s:4.1f}, peak {:.1f} GB"
+    nodes = (each.format(name, it["peak_bytes"] / 1e9, **it) for name, it in run["nodes"].items())
+    return "\n".join([first.format(**run), *nodes, *run["progress"], _stages(run["ended_s"])])
 
 
 def main() -> None:
@@ -337,6 +367,7 @@ def main() -> None:
     add("--gbit-per-s", type=float, default=10.0)
     add("--runs", type=int, default=3, help="each on a fresh cluster")
     add("--folder", default="/dev/shm", help="for the nodes' disks")
+    add("--untouched", action="store_true", help="leave the disks' memory as the machine has it")
     add("--output", type=Path, default=Path("results/terabyte.json"))
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The disks must not stay in memory.
