@@ -77,6 +77,7 @@ def test_rot_that_a_load_reads_while_the_replica_waits_is_found(
         target, route = manifest_of(2, MODEL.new), Mock(origin=buffer.manifest, steps=[])
         if is_delta:
             proof = await single.patches.begin(buffer, target.attempt)
+            assert proof is not None
             base = buffer.contents.places(buffer.contents.all_rows)
             proof.prove(MODEL.chunks, [MODEL.coded(MODEL.new, None)], base)
             claim = asyncio.create_task(builder._claim(route, target, is_gathered=False))
