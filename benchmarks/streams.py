@@ -44,7 +44,7 @@ _BARE = "a bare copy"
 
 
 class Way(NamedTuple):
-    form: str  # "dict", "replicated" or "own"
+    form: str  # "dict", "replicated", "trusted" or "own"
     snapshot: bool
 
 
@@ -53,6 +53,8 @@ WAYS = {
     "dict, snapshot": Way("dict", True),
     "stream to all ranks": Way("replicated", False),
     "stream to all ranks, snapshot": Way("replicated", True),
+    "the same, not compared": Way("trusted", True),
+    "not compared, no snapshot": Way("trusted", False),
     "stream to each rank": Way("own", False),
 }
 
@@ -84,7 +86,7 @@ class Rank:
         self._model, self._pool = model, ThreadPoolExecutor(threads)
         self.shard: dict[str, Any] = {}
         self._spans: list[tuple[Words, float]] = []
-        for number, part in enumerate(Pairs(place, is_replicated=True).parts_of(model)):
+        for number, part in enumerate(Pairs(place, is_replicated=True).parts_of(model)[0]):
             own = model[part.name].reshape(-1)[part.first :][: part.size].reshape(part.kind[1])
             start, total = part.kind[2] or (0, len(own))
             self.shard[part.name] = weightrelay.Rows(own, start=start, total=total)
@@ -102,8 +104,8 @@ class Rank:
                 meet()  # as a collective would
                 yield pair
 
-        if form == "replicated":
-            return weightrelay.Replicated(gathered())
+        if form in ("replicated", "trusted"):
+            return weightrelay.Replicated(gathered(), compare=form == "replicated")
         return self.shard if form == "dict" else iter(self.shard.items())
 
     def bare_copier(self) -> Callable[[], object]:
@@ -198,9 +200,11 @@ def _report(by_rank: list[dict[tuple[str, str], list[float]]]) -> None:
         return f"{name} / {other}, {column}: {one / two:.2f}"
 
     print(ratio("stream to all ranks", "dict", "commit s"))
+    print(ratio("not compared, no snapshot", "dict", "commit s"))
     print(ratio("stream to each rank", "dict", "commit s"))
     print(ratio("dict, snapshot", _BARE, "blocked s"))
     print(ratio("stream to all ranks, snapshot", _BARE, "blocked s"))
+    print(ratio("the same, not compared", _BARE, "blocked s"))
 
 
 def main() -> None:

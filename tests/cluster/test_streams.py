@@ -185,3 +185,56 @@ def test_ranks_that_wait_for_each_other_between_tensors_share_a_stream(launch: L
         assert len(hashes) == 1
 
     on_ranks(local, 3, train)
+
+
+def test_replicas_that_differ_in_one_bit_publish_nothing(launch: Launch) -> None:
+    local, wide = launch(settings=QUICK), np.zeros((6144, 2048), np.uint8)  # three shares
+
+    def train(publisher: Publisher, rank: int) -> None:
+        def publish(step: int, odd_rank: int | None = None, **how: bool) -> Version:
+            weights = {"wide": wide + step}
+            if rank == odd_rank:  # It differs in the middle of each rank's share.
+                weights["wide"][1000::2000, 7] ^= 1
+            stream = Replicated(iter(weights.items()), **how)
+            return publisher.publish(stream, step=step, begins_run=False)
+
+        for step in 1, 2:  # The first stream is kept whole, and the second is expected.
+            for odd_rank in range(3):
+                with pytest.raises(BadWeights, match=r"other bits than rank 0's in wide"):
+                    publish(step, odd_rank)
+            assert publish(step).number == step
+        with pytest.raises(BadWeights, match="differ in Replicated"):
+            publish(3, compare=rank > 0)
+        assert publish(3, compare=False).number == 3
+
+    on_ranks(local, 3, train)
+
+
+def test_a_scale_keeps_its_dtype_on_a_rank_that_has_no_quantised_tensor(launch: Launch) -> None:
+    local = launch(settings=QUICK)
+    weights: Arrays = {"q.weight": np.ones((4, 4), np.int8)}
+    weights |= {f"q.scales{n}": np.full(4, 1.001, np.float32) for n in range(8)}
+
+    def train(publisher: Publisher, rank: int) -> None:
+        for step in 1, 2:
+            stream = Replicated(iter(weights.items()))
+            version = publisher.publish(stream, step=step, dtype="bfloat16", begins_run=False)
+            if not rank:
+                check(local, version, weights, is_small=False)
+
+    on_ranks(local, 2, train)
+
+
+def test_a_tensor_that_is_coded_where_it_lies_may_be_overwritten_at_once(launch: Launch) -> None:
+    local, buffer = launch(settings=QUICK), np.empty(model(0)["big"].size, ml_dtypes.bfloat16)
+
+    def through_one_buffer(step: int) -> Iterator[Any]:
+        for name, tensor in model(step).items():
+            (lent := buffer[: tensor.size].reshape(tensor.shape))[...] = tensor
+            yield name, lent
+            buffer[:] = 0
+
+    with Publisher(local.config_path, threads=2) as publisher:
+        for step in range(3):
+            version = publisher.publish(through_one_buffer(step), begins_run=False)
+            check(local, version, model(step), is_small=step > 0)

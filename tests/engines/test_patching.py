@@ -23,6 +23,7 @@ from tests.engines.patch_kit import (
     step,
     swap,
 )
+from weightrelay.codec.torch_sums import sums_of
 from weightrelay.integrations.patching import links, staging
 from weightrelay.integrations.patching import patcher as patcher_module
 from weightrelay.integrations.patching.devices import Accelerator, Host, threads
@@ -30,7 +31,7 @@ from weightrelay.integrations.patching.learning import Engine, learn, load_noise
 from weightrelay.integrations.patching.links import NeedsFullLoad
 from weightrelay.integrations.patching.patcher import Patcher, reserve
 from weightrelay.integrations.patching.probes import CODES, Probes, disturbed
-from weightrelay.integrations.weight_memory import storages_of, sums_of
+from weightrelay.integrations.weight_memory import storages_of
 
 Tensors = Mapping[str, Any]
 Layout = Callable[[Tensors], dict[str, Any]]  # from a checkpoint to an engine's tensors

@@ -62,7 +62,7 @@ def test_ranks_divide_a_replicated_stream_evenly_and_between_chunks(count: int) 
     bucket = {f"layers.{n}.{at}": blank(it) for n in range(20) for at, it in enumerate(shapes)}
     holdings = []
     for rank in range(count):
-        parts = Pairs(Ranks(rank, count, "host:1"), is_replicated=True).parts_of(bucket)
+        parts, _ = Pairs(Ranks(rank, count, "host:1"), is_replicated=True).parts_of(bucket)
         own = []
         for name, source, (_, shape, rows), _ in parts:
             own.append(Holding(name, "BF16", source.shape, rows and (rows[0], rows[0] + shape[0])))
@@ -80,7 +80,7 @@ def test_torch_tensors_in_a_stream_lose_their_wrappers_and_are_checked() -> None
         torch.nn.Parameter(torch.ones(2, 3)),
     )
     bucket = [("_orig_mod.a", tied), ("b", tied.T), ("c._extra_state", None)]
-    assert [(it.name, it.kind[1]) for it in pairs.parts_of(bucket)] == [
+    assert [(it.name, it.kind[1]) for it in pairs.parts_of(bucket)[0]] == [
         ("a", (2, 3)),
         ("b", (3, 2)),
     ]

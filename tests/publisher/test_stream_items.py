@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import Any
 from unittest.mock import Mock
 
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 
 from weightrelay import BadWeights
+from weightrelay.publisher.stream.comparison import Checksums
 from weightrelay.publisher.stream.intake import Intake
 from weightrelay.publisher.stream.pairs import items_of
 
@@ -39,3 +41,23 @@ def test_a_stream_is_read_to_its_end_whatever_an_item_raises() -> None:
     with pytest.raises(BadWeights, match="MemoryError"):
         asyncio.run(feed())
     assert not list(items)
+
+
+def test_checksums_are_the_same_on_a_device_and_however_the_elements_are_shared() -> None:
+    torch = pytest.importorskip("torch")
+    from weightrelay.publisher.torch.devices import Computed
+
+    array = np.random.default_rng(0).standard_normal((700, 301)).astype(np.float32)
+
+    def checksums(source: Any, *cuts: int) -> object:
+        made = Checksums()
+        for start, stop in pairwise([0, *cuts, array.size]):
+            for read in made.reads("w", source, "float32", range(start, stop)):
+                read()
+        return made.by_name, made.columns.tobytes()
+
+    whole, on_device = checksums(array), Computed("w", torch.from_numpy(array))
+    assert on_device.has_sums
+    for source in array, np.asfortranarray(array), on_device:
+        assert checksums(source, 1 << 13, 1 << 16) == whole
+    assert checksums(array[[1, 0, *range(2, 700)]]) != whole

@@ -2,7 +2,7 @@
 
 A *storage* is some of the engine's memory, and a *cell* is one element's place in it. Staging reads
 a patch's records straight into *blocks* of cells and new values. The exchange swaps a block's
-values with the storage's. The *sums* are the linear checksums of `weight_memory.sums_of`, for all
+values with the storage's. The *sums* are the linear checksums of `torch_sums.sums_of`, for all
 storages end to end in one array.
 
 Several threads may work on different rows of the same tables, and no call holds the GIL. A call

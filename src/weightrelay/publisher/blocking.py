@@ -415,12 +415,12 @@ class Publisher:
     ) -> Job[V]:
         """Read a stream on the caller's thread, which has its device and its process groups."""
         due = meeting = next(self._calls)
-        is_replicated = isinstance(weights, Replicated)
+        pairs = self._streams.pairs_of(weights)
         try:
             work, _ = prepare(), rules_of(dtype)
             due = meeting + 2
-            how = {"is_replicated": is_replicated, "may_expect": reads_once, "snapshots": snapshots}
-            intake = self._job(partial(self._streams.begin, meeting, dtype, **how)).run()
+            how = {"may_expect": reads_once, "snapshots": snapshots}
+            intake = self._job(partial(self._streams.begin, meeting, dtype, pairs, **how)).run()
         except WeightRelayError as error:  # The other ranks are to hear of it too.
             job: Job[V] = self._call(due, partial(_fail, error))
             job.start(on_end)
@@ -429,14 +429,16 @@ class Publisher:
         try:
             self._intake = intake
             job.start(on_end, lambda _: intake.drop())
-            intake.feed(weights.stream if is_replicated else weights)
+            intake.feed(weights.stream if isinstance(weights, Replicated) else weights)
             self._intake = None
         except BaseException:  # a KeyboardInterrupt
             self._intake = None
-            try:  # noqa: SIM105 - Nothing may be called first, or a second signal could raise there.
+            try:  # Nothing may be called before this, or a second signal could raise there.
                 self._loop.call_soon_threadsafe(job.cancel)
             except RuntimeError:  # A signal's handler has called `close`.
                 pass
+            else:  # Its threads may be reading a lent tensor, which the caller may free next.
+                job.ended.wait()
             raise
         return job
 

@@ -23,11 +23,11 @@ class Description(NamedTuple):
     casts: list[int]  # the tensors that aren't published as they are
 
 
-def describe_kinds(kinds: dict[str, Kind], rules: Rules) -> Description:
-    """Describe tensors of which nothing is known but their names and kinds."""
+def describe_kinds(kinds: dict[str, Kind], rules: Rules, scales: frozenset[str]) -> Description:
+    """Describe tensors by their names and kinds, and by which are known to be scales."""
     distinct: dict[Kind, int] = {}
     numbers = tuple(distinct.setdefault(it, len(distinct)) for it in kinds.values())
-    return describe(tuple(kinds), tuple(distinct), numbers, rules, frozenset(), frozenset())
+    return describe(tuple(kinds), tuple(distinct), numbers, rules, scales, frozenset())
 
 
 @lru_cache(maxsize=2)  # Each step has the same tensors, and matching 100,000 names takes seconds.

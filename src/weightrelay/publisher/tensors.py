@@ -182,10 +182,15 @@ class Lazy(ABC):
 
     shape: tuple[int, ...]
     array_name: str  # of its dtype
+    has_sums = False
 
     @abstractmethod
     def fetch(self, box: Box, dtype: DType) -> npt.NDArray[Any]:
         """Called from many threads. The result may have a dtype that has yet to be converted."""
+
+    def sums(self, elements: range) -> Column:
+        """Return the checksums of `codec.cells` for these elements, without fetching them."""
+        raise NotImplementedError
 
 
 class InMemory(msgspec.Struct, frozen=True, gc=False):
@@ -315,6 +320,13 @@ def source_of(name: str, value: object) -> tuple[Source, Kind]:
     if array.dtype.byteorder == ">":
         array = array.byteswap().view(array.dtype.newbyteorder())
     return array, (_name_of(array.dtype), array.shape, rows)
+
+
+def bits_in_place(source: Source) -> npt.NDArray[np.uint8] | None:
+    """Return its bytes if they lie in order in this process's memory. They don't keep it alive."""
+    if isinstance(source, np.ndarray) and source.flags.c_contiguous:
+        return _MEMORY[source.ctypes.data - 1 :][: source.nbytes]
+    return source.bits() if isinstance(source, InMemory) else None
 
 
 def read_elements(

@@ -16,8 +16,8 @@ import numpy as np
 import torch
 
 from weightrelay.codec import cells
+from weightrelay.codec.torch_sums import sums_of
 from weightrelay.integrations.patching.links import CELL_DTYPES, INDEX_DTYPES, cells_of
-from weightrelay.integrations.weight_memory import sums_of
 from weightrelay.weights.layout import Column
 
 _MAP_NORESERVE = 0x4000  # Linux's value, which the mmap module lacks before Python 3.13

@@ -63,6 +63,9 @@ class Sampled(msgspec.Struct, frozen=True, array_like=True):
 
     count: int  # of tensors
     digest: int  # of their names, shapes and ends
+    # These are `Checksums`. The columns are empty if the caller has turned the comparison off.
+    columns: bytes
+    by_name: dict[str, int]
 
 
 class Edge(msgspec.Struct, frozen=True, array_like=True):

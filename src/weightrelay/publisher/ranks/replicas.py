@@ -15,6 +15,7 @@ from weightrelay.codec.tables import ByteRows
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.ranks.ownership import Holding, Sampled
+from weightrelay.weights.difference import some_of
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Layout, Tensor
@@ -79,19 +80,38 @@ def check_alike(
 
 
 def check_samples(by_rank: Sequence[Sampled | None]) -> None:
-    """Raise BadWeights unless the ranks' replicated streams look alike, or none has one."""
-    first = by_rank[0]
-    for rank, other in enumerate(by_rank):
-        if other == first:
+    """Raise BadWeights unless the ranks' replicated streams agree, or none has one."""
+    first, *others = by_rank
+    for rank, other in enumerate(others, 1):
+        if first is None and other is None:
             continue
-        if first is None or other is None:
-            raise BadWeights(f"only one of ranks 0 and {rank} gave Replicated: give it on all")
+        if first is None or other is None or bool(first.columns) != bool(other.columns):
+            raise BadWeights(f"ranks 0 and {rank} differ in Replicated: give it alike on all")
+        if (other.count, other.digest) == (first.count, first.digest):
+            continue
         how = "tensors of other names, shapes or values"
         if other.count != first.count:
             how = f"{other.count} tensors where rank 0's has {first.count}"
         raise BadWeights(
             f"nothing was published: the Replicated stream of rank {rank} has {how}. Give every"
             " rank the same whole tensors, or each its own without Replicated"
+        )
+    if first and first.columns:
+        _check_sums(first, [it for it in others if it])
+
+
+def _check_sums(first: Sampled, others: list[Sampled]) -> None:
+    """The other ranks' checksums of their shares must add up to rank 0's of the same elements."""
+    by_name, columns = dict(first.by_name), np.frombuffer(first.columns, np.int64)
+    for other in others:
+        columns = columns - np.frombuffer(other.columns, np.int64)
+        for name, digest in other.by_name.items():
+            by_name[name] = by_name.get(name, 0) ^ digest
+    if (names := [name for name, it in by_name.items() if it]) or columns.any():
+        raise BadWeights(
+            f"nothing was published: a rank's Replicated stream has other bits than rank 0's in"
+            f" {some_of(names) if names else 'some tensor'}. Keep the replicas equal, or give"
+            " each tensor on one rank without Replicated"
         )
 
 

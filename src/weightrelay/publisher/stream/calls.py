@@ -13,7 +13,7 @@ from weightrelay.publisher.share import Share
 from weightrelay.publisher.snapshot import Copier
 from weightrelay.publisher.stream.intake import Expected, Intake
 from weightrelay.publisher.stream.kept import Kept
-from weightrelay.publisher.stream.pairs import Pairs
+from weightrelay.publisher.stream.pairs import Pairs, Replicated
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.logging import logger
@@ -43,8 +43,13 @@ class Streams:
         """The head may now have another layout, or the ranks other shares, than the last stream."""
         self._expected = None
 
+    def pairs_of(self, weights: object) -> Pairs:
+        if isinstance(weights, Replicated):
+            return Pairs(self._ranks, is_replicated=True, compares=weights.compare)
+        return Pairs(self._ranks, is_replicated=False)
+
     async def begin(
-        self, meeting: int, dtype: object, *, is_replicated: bool, may_expect: bool, snapshots: bool
+        self, meeting: int, dtype: object, pairs: Pairs, *, may_expect: bool, snapshots: bool
     ) -> Intake:
         """Meet the other ranks before any begins its stream, which may have collectives.
 
@@ -60,7 +65,6 @@ class Streams:
             if not heard:
                 expected = None
                 await group.call(meeting + 1, group.meet)
-        pairs = Pairs(self._ranks, is_replicated=is_replicated)
         return Intake(pairs, expected, self._copier, snapshots=snapshots)
 
     async def finish(
@@ -80,8 +84,9 @@ class Streams:
         self, meeting: int, intake: Intake, dtype: object, work: Callable[[Tensors], Awaitable[V]]
     ) -> V:
         await self._group.take_part(intake.await_end())
-        tensors = await in_thread(None, lambda: Kept(intake.take_all(), dtype))
-        about = await in_thread(None, describe_kinds, intake.kinds, rules_of(dtype))
+        scales = await in_thread(None, intake.pairs.scales)
+        tensors = await in_thread(None, lambda: Kept(intake.take_all(), dtype, scales))
+        about = await in_thread(None, describe_kinds, intake.kinds, rules_of(dtype), scales)
         last, self._expected = self._expected, None
         for wanted, held in zip(about.holdings, tensors.holdings, strict=True):
             if wanted.dtype != held.dtype:

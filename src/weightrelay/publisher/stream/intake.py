@@ -1,17 +1,20 @@
-"""Copies a stream's tensors as they arrive, so that the trainer may free each one at once.
+"""Takes a stream's tensors as they arrive, so that the trainer may free each one at once.
 
-A tensor that was expected goes into a few blocks of memory, which the publisher's loop codes and
-hands back. Any other tensor is kept whole until the stream ends.
+A tensor that was expected is copied into a few blocks of memory, which the publisher's loop codes
+and hands back. Most of a large one in host memory is lent instead, and coded where it lies, unless
+a snapshot is wanted. Any other tensor is kept whole until the stream ends.
 """
 
 import asyncio
 import contextlib
 import math
 import queue
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import wait
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,13 +29,25 @@ from weightrelay.publisher.description import Description, Kind
 from weightrelay.publisher.extents import Extents
 from weightrelay.publisher.snapshot import Copier
 from weightrelay.publisher.stream.pairs import Pairs, Part, Stream, items_of
-from weightrelay.publisher.tensors import InMemory, Read, Rows, Tensors, read_elements
+from weightrelay.publisher.tensors import (
+    InMemory,
+    Read,
+    Rows,
+    Tensors,
+    bits_in_place,
+    read_elements,
+)
 from weightrelay.runtime.clock import now_s
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import CHUNK_BYTES, Column
 
 _BLOCK_BYTES = 8 * CHUNK_BYTES  # One thread codes a block in one call of the kernel.
-_SLICE_BYTES = 4 * CHUNK_BYTES  # One thread copies so much at a time.
+_SLICE_BYTES = 2 * CHUNK_BYTES  # One thread copies so much at a time.
+# Of a lent tensor, so much for each thread is copied, to be coded while the next item is made.
+_TAIL_BYTES = 2 * CHUNK_BYTES
+_LENT_BLOCK_BYTES = 16 * CHUNK_BYTES
+# The coder would slow a snapshot's copies, so it waits while they take this share of the time.
+_BUSY_SHARE, _LOOK_EVERY_S = 1 / 3, 0.02
 _CACHE_LINE_BYTES = 64
 # A rank may get no tensor for most of a stream. So a wait for the next item counts as a hang only
 # after this many times as long as a read does.
@@ -58,6 +73,7 @@ class Block:
     # Each run of whole chunks has its tensor, its offset there, its size, and its place in `bits`.
     names: list[str] = field(default_factory=list)
     runs_bytes: list[tuple[int, int, int]] = field(default_factory=list)
+    is_lent: bool = False  # `bits` is the trainer's own memory.
 
 
 class Intake(Tensors):
@@ -82,12 +98,15 @@ class Intake(Tensors):
         self._filling: Block | None = None
         self._full: list[Block] = []
         self._ready = asyncio.Queue[Block | None]()
-        self._most_full = math.ceil(copier.threads * _SLICE_BYTES / _BLOCK_BYTES)
+        self._most_full = math.ceil(copier.threads / 2)
+        self._lent_count, self._returned = 0, queue.SimpleQueue[bool]()  # False ends all loans.
+        self._is_snapshot, self._began_at_s, self._copying_s = False, now_s(), 0.0
         if expected:
             count = copier.threads + 2 * self._most_full + 2
             all_count = count + expected.size_bytes // (_BLOCK_BYTES - CHUNK_BYTES)
             if snapshots and copier.has_room(all_count * _BLOCK_BYTES):
-                count = all_count
+                count = self._most_full = all_count
+                self._is_snapshot = True
             for bits in np.split(copier.memory(count * _BLOCK_BYTES), count):
                 self._free.put(bits)
 
@@ -135,29 +154,55 @@ class Intake(Tensors):
         finally:
             self._asked_at_s = math.inf
         try:
-            for part in self.pairs.parts_of(item):
+            parts, self._copies = self.pairs.parts_of(item)
+            for part in parts:
                 if not self._is_dropped:
                     self._take(part)
             self._flush()
         except Exception as error:
             self._copies, self._full = [], []
             self.end(error if isinstance(error, WeightRelayError) else _stopped(error, self.pairs))
+        while self._lent_count:
+            self._lent_count = self._lent_count - 1 if self._returned.get() else 0
         return True
 
     def _take(self, part: Part) -> None:
         self.kinds[part.name] = part.kind
         if self.expected and self.expected.kinds.get(part.name) == part.kind:
-            self._put_in_blocks(part, self.expected.about)
+            self._take_expected(part, self.expected.about)
         else:
             dtype = dtype_of(part.name, part.kind[0])
             bits = _room_for(part.size * carrier_of(dtype).itemsize)
             self._plan_copies(part, dtype, 0, bits)
             self._kept[part.name] = _as_given(part.kind, part.kind[0], bits)
 
-    def _put_in_blocks(self, part: Part, about: Description) -> None:
-        number = about.numbers[part.name]
+    def _take_expected(self, part: Part, about: Description) -> None:
+        number, threads = about.numbers[part.name], self._copier.threads
         dtype, start_bytes = DTYPES[about.holdings[number].dtype], about.starts_bytes.item(number)
-        done_bytes, all_bytes = 0, part.size * carrier_of(dtype).itemsize
+        all_bytes = part.size * (itemsize := carrier_of(dtype).itemsize)
+        chunks = (all_bytes - threads * _TAIL_BYTES) // CHUNK_BYTES  # that may be lent
+        may_lend = chunks > 0 and not self._is_snapshot and dtype.array_name == part.kind[0]
+        if not may_lend or (bits := bits_in_place(part.source)) is None:
+            self._put_in_blocks(part, dtype, start_bytes, 0, all_bytes)
+            return
+        bits = bits[part.first * itemsize :]
+        count = threads * math.ceil(chunks * CHUNK_BYTES / (threads * _LENT_BLOCK_BYTES))
+        edges = sorted({it * chunks // count * CHUNK_BYTES for it in range(count + 1)})
+        for start, stop in pairwise(edges):
+            run = start_bytes + start, stop - start, 0
+            block = Block(bits[start:stop], stop - start, [part.name], [run], is_lent=True)
+            self._lent_count += 1
+            self._on_the_loop(self._ready.put_nowait, block)
+        for start in range(chunks * CHUNK_BYTES, all_bytes, _TAIL_BYTES):
+            self._put_in_blocks(
+                part, dtype, start_bytes, start, min(start + _TAIL_BYTES, all_bytes)
+            )
+            self._close_block()
+
+    def _put_in_blocks(
+        self, part: Part, dtype: DType, start_bytes: int, done_bytes: int, all_bytes: int
+    ) -> None:
+        """Copy from `done_bytes` to `all_bytes` of a part at `start_bytes` in its tensor."""
         while done_bytes < all_bytes and (block := self._open_block()):
             at_bytes, size_bytes = block.used_bytes, all_bytes - done_bytes
             if size_bytes > _BLOCK_BYTES - at_bytes:
@@ -177,6 +222,8 @@ class Intake(Tensors):
     def _open_block(self) -> Block | None:
         """Wait for a free block if one is needed. There is none once the call has ended."""
         if self._filling is None and not self._is_dropped:
+            if self._free.empty():
+                self._flush()
             bits = self._free.get()
             self._filling = None if bits is None else Block(bits)
         return self._filling
@@ -196,15 +243,16 @@ class Intake(Tensors):
     def _flush(self) -> None:
         """Make the planned copies, and hand the full blocks to the loop."""
         copies, full, self._copies, self._full = self._copies, self._full, [], []
-        threads = min(self._copier.threads, len(copies))
+        left = deque(() if self._is_dropped else copies)
         helping, self._read_at_s = [], now_s()
         try:
-            for number in range(1, 1 if self._is_dropped else threads):
-                helping.append(self._copier.pool.submit(_run_all, copies[number::threads]))
-            if threads and not self._is_dropped:
-                _run_all(copies[::threads])
+            for _ in range(1, min(self._copier.threads, len(left))):
+                helping.append(self._copier.pool.submit(_run_all, left))
+            _run_all(left)
         finally:  # The caller may free the tensors next, whatever was raised.
+            left.clear()
             wait(helping)
+            self._copying_s += now_s() - self._read_at_s
             self._read_at_s = math.inf
         for helper in helping:
             helper.result()
@@ -220,6 +268,9 @@ class Intake(Tensors):
     async def next_block(self) -> Block | None:
         """Return None after the last block, and raise the stream's failure at once."""
         block = await self._ready.get()
+        while self._is_snapshot and self._is_busy_copying():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._ended.wait(), _LOOK_EVERY_S)
         if block is None:
             self._ready.put_nowait(None)  # for the other callers
         if self._error:
@@ -227,7 +278,10 @@ class Intake(Tensors):
         return block
 
     def give_back(self, block: Block) -> None:
-        self._free.put(block.bits)
+        if block.is_lent:
+            self._returned.put(True)
+        else:
+            self._free.put(block.bits)
 
     async def await_end(self) -> None:
         await self._ended.wait()
@@ -238,6 +292,7 @@ class Intake(Tensors):
         """The call has ended, so the rest of the stream is read and thrown away."""
         self._is_dropped, self.base, self._kept = True, None, {}
         self._free.put(None)
+        self._returned.put(False)
 
     def take_all(self) -> dict[str, object]:
         """Return every part of a stream that has ended. Those that were coded are copied out of
@@ -256,6 +311,11 @@ class Intake(Tensors):
             kept[name] = _as_given(self.kinds[name], dtype.array_name or array_name, bits)
         return {name: kept[name] for name in self.kinds}
 
+    def _is_busy_copying(self) -> bool:
+        copying_s = self._copying_s + max(now_s() - self._read_at_s, 0)
+        is_busy = copying_s > _BUSY_SHARE * (now_s() - self._began_at_s)
+        return is_busy and not (self._ended.is_set() or self._free.empty())
+
     def _end(self, error: WeightRelayError | None) -> None:
         if not self._ended.is_set():
             self._error = error
@@ -263,10 +323,15 @@ class Intake(Tensors):
             self._ready.put_nowait(None)
 
 
-def _run_all(copies: list[Read]) -> None:
-    """It empties the list, since a pool's thread may keep its last job for a moment."""
-    while copies:
-        copies.pop()()
+def _run_all(copies: deque[Read]) -> None:
+    """Several threads take from the same copies. They leave none in the queue, since a pool's
+    thread may keep its last job for a moment."""
+    while True:
+        try:
+            copy = copies.popleft()
+        except IndexError:
+            return
+        copy()
 
 
 def _room_for(size_bytes: int) -> Bits:

@@ -11,8 +11,10 @@ _NOTHING = np.empty(0, np.uint8)
 
 
 class Kept(Arrays):
-    def __init__(self, tensors: Mapping[str, object], dtype: object) -> None:
-        super().__init__(tensors, dtype)
+    def __init__(
+        self, tensors: Mapping[str, object], dtype: object, scales: frozenset[str]
+    ) -> None:
+        super().__init__(tensors, dtype, scales)
         self._sizes_bytes = [it.size_bytes for it in self.holdings]
         self._left_bytes = list(self._sizes_bytes)
 

@@ -5,7 +5,7 @@ import sys
 import zlib
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass
 from itertools import chain
 from typing import Any, NamedTuple
 
@@ -13,12 +13,13 @@ import numpy as np
 from blake3 import blake3
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.casting import FP4_PAIRS, carrier_of, dtype_of
+from weightrelay.publisher.casting import FP4_PAIRS, carrier_of, dtype_of, find_scales
 from weightrelay.publisher.description import Kind
 from weightrelay.publisher.ranks.ownership import Sampled
-from weightrelay.publisher.ranks.place import Ranks
-from weightrelay.publisher.tensors import Source, read_elements, source_of
-from weightrelay.weights.layout import CHUNK_BYTES
+from weightrelay.publisher.ranks.place import LEADER, Ranks
+from weightrelay.publisher.stream.comparison import Checksums
+from weightrelay.publisher.tensors import Read, Source, read_elements, source_of
+from weightrelay.weights.layout import CHUNK_BYTES, Tensor
 
 Pair = tuple[str, Any]
 Stream = Iterable[Pair | Iterable[Pair] | Mapping[str, Any]]
@@ -30,10 +31,15 @@ _SAMPLED_ELEMENTS = 64  # at each end of a tensor
 
 @dataclass(frozen=True, slots=True)
 class Replicated:
-    """Marks a stream that brings every tensor to every rank. Each rank then reads only its share,
-    and the ranks compare only the first and last elements of each tensor."""
+    """Marks a stream that brings every tensor to every rank. Each rank then publishes only its
+    share. The call raises BadWeights unless those shares have the bits that rank 0 was given."""
 
     stream: Stream
+    _: KW_ONLY
+    # The comparison has rank 0 read the whole model where it lies. Without it, only the ends of
+    # each tensor are compared, so ranks that differ elsewhere publish a mixture. Turn it off only
+    # if the tensors are equal by construction. See journal/streams.md.
+    compare: bool = True
 
 
 class Part(NamedTuple):
@@ -89,23 +95,34 @@ def _one_by_one(item: Any) -> Iterator[Any]:
 class Pairs:
     """Checks the items of one stream, and remembers what came."""
 
-    def __init__(self, ranks: Ranks, *, is_replicated: bool) -> None:
+    def __init__(self, ranks: Ranks, *, is_replicated: bool, compares: bool = False) -> None:
         self._ranks, self._is_shared = ranks, is_replicated and ranks.count > 1
+        self._checksums = Checksums() if compares else None
+        self._wholes: dict[str, Kind] = {}  # of a replicated stream
         self.names: dict[str, None] = {}  # in the order in which they came
         self._samples = 0  # the XOR of a digest of each tensor, so their order doesn't count
 
     @property
     def sampled(self) -> Sampled | None:
-        return Sampled(len(self.names), self._samples) if self._is_shared else None
+        if not self._is_shared:
+            return None
+        sums = self._checksums
+        compared = (sums.columns.tobytes(), sums.by_name) if sums else (b"", {})
+        return Sampled(len(self.names), self._samples, *compared)
 
-    def parts_of(self, item: Any) -> list[Part]:
-        """An item is a pair, or a bucket of pairs."""
+    def scales(self) -> frozenset[str]:
+        """Return the scales of a replicated stream, which a rank's share alone may not show."""
+        wholes = self._wholes.items()
+        return frozenset(find_scales([Tensor(n, dtype_of(n, it[0]), it[1]) for n, it in wholes]))
+
+    def parts_of(self, item: Any) -> tuple[list[Part], list[Read]]:
+        """Return this rank's parts of a pair or a bucket, and the calls that take its checksums."""
         pairs = _pairs_in(item)
         if "torch" in sys.modules:  # Otherwise these are not its tensors.
             from weightrelay.publisher.torch.state import readable_pairs
 
             pairs = readable_pairs(pairs)
-        parts = []
+        parts, reads = list[Part](), list[Read]()
         for name, value in pairs:
             if name in self.names:
                 raise BadWeights(
@@ -115,10 +132,22 @@ class Pairs:
             part = Part(name, *source_of(name, value))
             if self._is_shared and part.kind[2] is None:  # Rows are a rank's own already.
                 self._samples ^= _sample(part)
-                parts += share_of(part, self._ranks)
+                self._wholes[name] = part.kind
+                parts += (own := share_of(part, self._ranks))
+                for elements in self._compared(part, own):
+                    assert self._checksums
+                    reads += self._checksums.reads(name, part.source, part.kind[0], elements)
             else:
                 parts.append(part)
-        return parts
+        return parts, reads
+
+    def _compared(self, whole: Part, own: list[Part]) -> list[range]:
+        """Rank 0 takes checksums of all but its share, and every other rank of its share."""
+        start, stop = (own[0].first, own[0].first + own[0].size) if own else (0, 0)
+        if not self._checksums:
+            return []
+        is_first = self._ranks.rank == LEADER
+        return [range(start), range(stop, whole.size)] if is_first else [range(start, stop)]
 
 
 def share_of(whole: Part, ranks: Ranks) -> list[Part]:

@@ -9,11 +9,13 @@ import numpy as np
 import numpy.typing as npt
 import torch
 
+from weightrelay.codec.torch_sums import sums_of
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.casting import FP4_PAIRS, carrier_of, dtype_of
 from weightrelay.publisher.tensors import Box, InMemory, Lazy
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DTYPES, DType
+from weightrelay.weights.layout import Column
 
 T = TypeVar("T")
 
@@ -35,6 +37,12 @@ class Computed(Lazy):
         self._name = name
         # Torch can do next to nothing with pairs of FP4.
         self._tensor = tensor.view(torch.uint8) if self.array_name == FP4_PAIRS else tensor
+        self.has_sums = type(self) is Computed and type(tensor) in PLAIN and tensor.is_contiguous()
+
+    def sums(self, elements: range) -> Column:
+        run = self._tensor.view(-1)[elements.start : elements.stop]
+        sums: Column = sums_of(run.resolve_conj().resolve_neg()).cpu().numpy()
+        return sums
 
     def part(self, box: Box) -> Any:
         return self._tensor[box]
