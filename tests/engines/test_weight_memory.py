@@ -8,13 +8,12 @@ from typing import Any
 import pytest
 import torch
 
+from weightrelay.codec.torch_sums import ROW_WORDS, sums_of
 from weightrelay.integrations.weight_memory import (
-    ROW_WORDS,
     Listing,
     checksum,
     layer_of,
     storages_of,
-    sums_of,
 )
 
 

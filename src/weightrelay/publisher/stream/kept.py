@@ -1,6 +1,6 @@
 """A stream that was kept until it ended. Each tensor is freed as soon as it is in the base."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import numpy as np
 
@@ -12,7 +12,7 @@ _NOTHING = np.empty(0, np.uint8)
 
 class Kept(Arrays):
     def __init__(
-        self, tensors: Mapping[str, object], dtype: object, scales: frozenset[str]
+        self, tensors: Mapping[str, object], dtype: object, scales: Collection[str] = ()
     ) -> None:
         super().__init__(tensors, dtype, scales)
         self._sizes_bytes = [it.size_bytes for it in self.holdings]
