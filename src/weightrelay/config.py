@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import shlex
 import tomllib
 import zlib
 from collections import Counter
@@ -133,6 +134,26 @@ class EngineSettings(_Section, frozen=True):
     worker_options: dict[Name, dict[str, Any]] = {}
 
 
+class RegionSettings(_Section, frozen=True):
+    # A stock sglang-router or vllm-router, which gives the region one address for rollouts. Workers
+    # list themselves there. It is off because you must run it, and it speaks plain HTTP to them.
+    # Set it if clients can't reach each worker, or need one address. See journal/routers.md.
+    router: Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s@/?#]+/?\Z")] | None = None
+    # The arguments with which `ssh` logs in at the router's host, for workers with no inbound port.
+    tunnel: Annotated[str, msgspec.Meta(pattern=r"^[^\x00]*\S\Z")] | None = None
+    # Where workers take rollouts without TLS. With a `router` the default is any free port.
+    plain_port: Annotated[int, msgspec.Meta(gt=0, lt=65536)] | None = None
+
+    def check(self, has_engine: bool) -> None:
+        if self.router and not has_engine:
+            raise BadConfig("a router needs an [engine]")
+        if self.router and urlsplit(self.router).port == 0:  # Its ValueError names a bad port.
+            raise BadConfig(f"the port of {self.router} is out of range")
+        if self.tunnel and not (self.router or "").startswith("http://"):
+            raise BadConfig('a tunnel needs router = "http://HOST:PORT"')
+        shlex.split(self.tunnel or "")  # Its ValueError names an open quote.
+
+
 class Node(_Section, frozen=True, kw_only=True):
     name: Name
     address: Address  # where others reach it
@@ -222,6 +243,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
     # A bucket next door cost 0.16 s (4.5%) of time-to-fleet, and a cloud's was not measured. Set it
     # if you trust a bucket more than the stores' disks. See journal/bucket.md.
     bucket: BucketSettings | None = None
+    regions: dict[Name, RegionSettings] = {}
     stores: list[StoreNode]
     relays: list[RegionNode] = []
     workers: list[WorkerNode] = []
@@ -256,6 +278,9 @@ class Cluster(_Section, frozen=True, kw_only=True):
 
     def relays_of(self, region: str) -> list[RegionNode]:
         return [relay for relay in self.relays if relay.region == region]
+
+    def region(self, name: str) -> RegionSettings:
+        return self.regions.get(name, RegionSettings())
 
     def path_of(self, setting: str) -> Path:
         return _path_from(Path(self.root_dir), setting)
@@ -377,6 +402,13 @@ def _check(cluster: Cluster) -> None:
     for region in cluster.settings.link_limit_mbit_per_s:
         if not cluster.relays_of(region):
             raise BadConfig(f"link_limit_mbit_per_s names {region!r}, but no relay is there")
+    for region, settings in cluster.regions.items():
+        try:
+            if not cluster.relays_of(region):
+                raise BadConfig("no relay is there")
+            settings.check(has_engine=cluster.engine is not None)
+        except (BadConfig, ValueError) as error:
+            raise BadConfig(f"[regions.{region}]: {error}") from None
     for name in cluster.engine.worker_options if cluster.engine else ():
         if all(worker.name != name for worker in cluster.workers):
             raise BadConfig(f"engine.worker_options names {name!r}, which is no worker")

@@ -12,6 +12,8 @@ from tests.cluster.kit import cli
 from weightrelay import Unavailable
 from weightrelay.cli import doctor, init
 from weightrelay.rollouts import workers
+from weightrelay.rollouts.finder import Finder
+from weightrelay.rollouts.gateway import Credentials
 
 
 @pytest.fixture(scope="module")
@@ -60,7 +62,7 @@ def test_a_batch_that_waits_says_why_once_for_all_its_prompts() -> None:
         patch.object(workers, "logger") as logger,
         pytest.raises(Unavailable),
     ):
-        client = MagicMock(cluster=MagicMock(keys_dir=None))
-        asyncio.run(workers._Batch(client, MagicMock(), {}, 100).run(["a", "b", "c", "d"]))
+        finder = Finder(MagicMock(), Credentials(None), MagicMock())
+        asyncio.run(workers._Batch(finder, {}, 100).run(["a", "b", "c", "d"]))
     assert logger.warning.call_count == 3
     assert "know of no worker that serves" in logger.warning.call_args.args[1]

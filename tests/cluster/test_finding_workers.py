@@ -20,7 +20,8 @@ from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import OBSERVER_IP, Namespaces, can_make_namespaces
 from weightrelay.rollouts.balancer import Balancer
-from weightrelay.rollouts.gateway import Gateway
+from weightrelay.rollouts.finder import Finder
+from weightrelay.rollouts.gateway import Credentials, Gateway
 from weightrelay.rollouts.workers import _Batch
 from weightrelay.segments import Rollout
 
@@ -188,15 +189,15 @@ def test_a_finished_rollout_waits_for_no_worker_to_divide_its_text() -> None:
     choice = {"text": "ab", "token_ids": [1, 2], "finish_reason": "length", "weights_spans": spans}
     reply = {"prompt_token_ids": [0], "choices": [choice]}
     post = AsyncMock(side_effect=[reply, *[Unavailable("it is draining")] * 3])
-    client = MagicMock(cluster=MagicMock(keys_dir=None))
+    finder = Finder(MagicMock(), Credentials(None), MagicMock())
     with patch.object(Gateway, "post", post), patch.object(Balancer, "choose", return_value="w:1"):
-        [made] = asyncio.run(_Batch(client, MagicMock(), {"max_tokens": 2}, 900).run(["a"]))
+        [made] = asyncio.run(_Batch(finder, {"max_tokens": 2}, 900).run(["a"]))
     assert (made.text, post.call_count) == ("ab", 2)
 
 
 def test_a_long_run_between_two_failures_leaves_some_patience() -> None:
     choice = {"text": "a", "finish_reason": "length"}
-    client, tries = MagicMock(cluster=MagicMock(keys_dir=None)), list[object]()
+    finder, tries = Finder(MagicMock(), Credentials(None), MagicMock()), list[object]()
 
     def generate(failure_count: int) -> list[Rollout]:
         async def post(*asked: object) -> object:
@@ -210,7 +211,7 @@ def test_a_long_run_between_two_failures_leaves_some_patience() -> None:
             patch.object(Balancer, "choose", return_value="w:1"),
             patch("weightrelay.rollouts.workers.now_s", lambda: 1000.0 * len(tries)),
         ):
-            return asyncio.run(_Batch(client, MagicMock(), {"max_tokens": 1}, 900).run(["a"]))
+            return asyncio.run(_Batch(finder, {"max_tokens": 1}, 900).run(["a"]))
 
     assert generate(failure_count=3)[0].text == "a"
     with pytest.raises(Unavailable, match="within 900 s"):

@@ -8,14 +8,15 @@ import pytest
 from weightrelay import Unavailable
 from weightrelay.client.progress import Progress, Tokens
 from weightrelay.rollouts.balancer import Balancer
-from weightrelay.rollouts.gateway import Gateway
+from weightrelay.rollouts.finder import Finder
+from weightrelay.rollouts.gateway import Credentials, Gateway
 from weightrelay.rollouts.workers import _Batch, _Requests
 
 
 def outages_outlasted(gained: list[int], is_drained: bool, has_worker: bool = False) -> int:
     """Of ten that take 240 s each, with the default patience of 900 s. If the rollout `has_worker`,
     that time is a run on one, and otherwise a wait for one."""
-    batch = _Batch(MagicMock(cluster=MagicMock(keys_dir=None)), MagicMock(), {}, 900)
+    batch = _Batch(Finder(MagicMock(), Credentials(None), MagicMock()), {}, 900)
     tries = list[Progress]()
 
     async def post(_: Gateway, __: str, ___: object, progress: Progress) -> object:

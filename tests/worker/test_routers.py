@@ -4,7 +4,7 @@ import asyncio
 import json
 import math
 from typing import Any
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -25,8 +25,8 @@ def understood(
     """Returns the first and last version that the gateway allows, and `across_versions`."""
     engine, http = EngineSettings("standin", **settings), Mock(headers=headers or {})
     door = gateway.Gateway(Mock(), Mock(read_head=AsyncMock(return_value=HEAD)), engine)
-    with patch.object(gateway, "read", AsyncMock(return_value=json.dumps(body).encode())):
-        for_engine, asked = asyncio.run(door._take_body(http, Mock(), is_rollout))
+    sent = json.dumps(body).encode()
+    for_engine, asked = asyncio.run(door._take_body(http, sent, Mock(), is_rollout))
     assert for_engine.get("model", engine.model) == engine.model
     wanted = versions_of(http, asked)
     return wanted.least, wanted.most, bool(asked.across_versions)

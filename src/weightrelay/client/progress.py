@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 LINES = "application/vnd.weightrelay.progress+jsonl"
+LINE_START = b'{"type":'  # No plain reply begins so.
 
 _Json = dict[str, Any]
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from rich.filesize import decimal
 
 from weightrelay.config import Cluster, Node, RegionNode, StoreNode, WorkerNode
-from weightrelay.doctor import etcd, host, network, start
+from weightrelay.doctor import etcd, host, network, router, start
 from weightrelay.doctor.findings import Finding
 from weightrelay.doctor.keys import check_keys
 from weightrelay.errors import BadConfig, BadLog, Corrupt, WeightRelayError
@@ -60,6 +60,8 @@ class Doctor:
             yield finding
         if self._node:
             yield start.check_start(self._cluster, self._node)
+        if isinstance(self._node, WorkerNode) and self._cluster.region(self._node.region).router:
+            yield await router.check_router(self._cluster, self._node.region)
         if isinstance(self._node, WorkerNode) and self._cluster.engine:
             yield await start.check_engine(self._cluster, self._node, self._find_engine)
 

@@ -11,7 +11,7 @@ import prometheus_client
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from weightrelay.config import Cluster, Node, is_loopback, split_address
+from weightrelay.config import Cluster, Node, is_loopback, join_address, split_address
 from weightrelay.errors import BadConfig, Corrupt, Stale, WeightRelayError
 from weightrelay.net.access import ANYONE, API_KEY, WATCHERS, Handler, Routes, guarded
 from weightrelay.net.compatibility import add_number, for_this_cluster, for_this_protocol
@@ -53,10 +53,14 @@ def _is_our_fault(record: logging.LogRecord) -> bool:
 
 @contextlib.asynccontextmanager
 async def serving(
-    cluster: Cluster, node: Node, keys: Keyring, service: Service
+    cluster: Cluster, node: Node, keys: Keyring, service: Service, plain_address: str | None = None
 ) -> AsyncIterator[int]:
-    """Gives the port, for a node that asked for any."""
-    address = node.listen or node.address
+    """Gives the port, for a node that asked for any.
+
+    With a `plain_address` it listens there instead, without TLS. No caller can then show a
+    certificate, so only the routes for anyone and for an API key answer.
+    """
+    address = plain_address or node.listen or node.address
     check_may_listen(cluster, address)
     if keys.role is not Role.TRAINER:
         FORMAT.version = lambda: service.status(ready=True).get("version")
@@ -79,9 +83,11 @@ async def serving(
         return Caller(runner.server())
 
     channels = Acceptor(keys, service.routes())
+    is_plain = plain_address is not None
     try:
-        async with listening(address, keys, make_protocol, channels.serve) as port:
-            logger.info("listening on %s", address)
+        async with listening(address, keys, make_protocol, channels.serve, is_plain) as port:
+            shown = join_address(split_address(address)[0], port)
+            logger.info("listening on %s%s", shown, ", for rollouts without TLS" * is_plain)
             yield port
     finally:
         await runner.cleanup()

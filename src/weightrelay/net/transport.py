@@ -66,6 +66,7 @@ async def listening(
     keys: Keyring,
     make_protocol: Callable[[], asyncio.Protocol],
     serve_channel: Callable[[socket.socket, str, float], Awaitable[None]] = _hang_up,
+    is_plain: bool = False,
 ) -> AsyncIterator[int]:
     """Gives the port, for an address that left it to the kernel.
 
@@ -93,7 +94,7 @@ async def listening(
             if is_channel:
                 await serve_channel(connection, host, left_s)
             else:
-                tls = keys.server_context()
+                tls = None if is_plain else keys.server_context()
                 await loop.connect_accepted_socket(
                     make_protocol,
                     connection,

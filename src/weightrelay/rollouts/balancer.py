@@ -13,7 +13,8 @@ _REST_S = 2.0  # after a failure, which the worker's relay may not know of yet
 
 
 class Balancer:
-    """Workers are known by their addresses."""
+    """Workers are known by their addresses. A router counts as one worker of several times the
+    capacity, and is known by its URL."""
 
     def __init__(self, excluded: Mapping[str, str] | None = None) -> None:
         """`excluded` has the workers that get no rollouts, each with the reason. It may change."""
@@ -21,6 +22,7 @@ class Balancer:
         self._random = random.Random()  # The trainer's own random numbers are left alone.
         self.running = Counter[str]()
         self._conditions: dict[str, Condition] = {}
+        self._behind: dict[str, int] = {}  # how many workers each router has
         self._heard_at_s: dict[str, float] = {}
         self._answered_at_s: dict[str, float] = {}
         self._rested_at_s: dict[str, float] = {}
@@ -33,6 +35,12 @@ class Balancer:
             if heard_at_s >= self._heard_at_s.get(row.address, now_s - LOST_S):
                 self._heard_at_s[row.address] = heard_at_s
                 self._conditions[row.address] = row.condition
+
+    def hear_router(self, url: str, worker_count: int, now_s: float) -> None:
+        reason = None if worker_count else "no worker is listed there"
+        state = "serving" if worker_count else "starting"
+        self._conditions[url] = Condition(url, 0, None, state, reason, False, 0)
+        self._heard_at_s[url], self._behind[url] = now_s, max(worker_count, 1)
 
     def unheard_of(self, now_s: float) -> list[str]:
         """The silence may be only their relays'."""
@@ -62,7 +70,11 @@ class Balancer:
         """The least busy. Other ranks are choosing too, so ties are broken at random."""
         rested_at_s = self._rested_at_s
         willing = [it for it in self.serving(now_s) if now_s >= rested_at_s.get(it, -math.inf)]
-        return min(willing, key=lambda it: (self.running[it], self._random.random()), default=None)
+
+        def load(worker: str) -> tuple[float, float]:
+            return self.running[worker] / self._behind.get(worker, 1), self._random.random()
+
+        return min(willing, key=load, default=None)
 
     def why_none(self, now_s: float) -> str:
         for worker, said in self._conditions.items():

@@ -12,7 +12,8 @@ import aiohappyeyeballs
 import aiohttp
 import msgspec
 
-from weightrelay.client.progress import LINES, End, Line, Progress
+from weightrelay.client.envelope import Listed, wrap
+from weightrelay.client.progress import LINE_START, LINES, End, Line, Progress
 from weightrelay.client.trust import worker_tls
 from weightrelay.errors import BadConfig, Rejected, Unavailable
 from weightrelay.net.compatibility import CLUSTER_HEADER, CLUSTER_ID_HEADER
@@ -36,11 +37,11 @@ class _BadRequest(Rejected):
 class Credentials:
     """The API key, and the authorities of the workers' certificates."""
 
-    def __init__(self, keys_dir: Path | None) -> None:
+    def __init__(self, keys_dir: Path | None, api_key: str | None = None) -> None:
         self._keys_dir = keys_dir
         self._authorities: bytes | None = None
         self.tls: ssl.SSLContext | bool = True
-        self.headers: dict[str, str] = {}
+        self.headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
         self._load()
 
     async def follow(self) -> NoReturn:
@@ -70,11 +71,11 @@ class Credentials:
             raise BadConfig(f"can't load {trust_path} ({error}): {advice}") from None
 
 
-def open_session(cluster_name: str, cluster_id: str | None = None) -> aiohttp.ClientSession:
-    by_id = {CLUSTER_ID_HEADER: cluster_id} if cluster_id else {}
+def open_session(cluster_name: str | None, cluster_id: str | None = None) -> aiohttp.ClientSession:
+    named = {CLUSTER_HEADER: cluster_name, CLUSTER_ID_HEADER: cluster_id}
     raise_open_files_limit()  # Each running rollout has a connection of its own.
     return aiohttp.ClientSession(
-        headers={CLUSTER_HEADER: cluster_name} | by_id,
+        headers={header: value for header, value in named.items() if value},
         connector=aiohttp.TCPConnector(limit=0, socket_factory=_make_socket),
         timeout=aiohttp.ClientTimeout(connect=LOST_S),
     )
@@ -126,21 +127,62 @@ class Gateway:
     async def _request(
         self, method: str, path: str, body: object = None, progress: Progress | None = None
     ) -> tuple[int, str]:
-        keys = self._credentials
-        headers = keys.headers | ({"Accept": LINES} if progress else {})
+        headers = self._credentials.headers | ({"Accept": LINES} if progress else {})
         try:
             async with self._session.request(
-                method, self._url + path, json=body, headers=headers, ssl=keys.tls
+                method, self._url + path, json=body, headers=headers, ssl=self._tls
             ) as reply:
-                if progress and reply.content_type == LINES:
-                    return await _read_lines(reply, progress)
-                return reply.status, await reply.text(errors="replace")
+                return await self._read(reply, progress)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise Unavailable(str(error)) from None
 
+    @property
+    def _tls(self) -> ssl.SSLContext | bool:
+        return self._credentials.tls
 
-async def _read_lines(reply: aiohttp.ClientResponse, progress: Progress) -> tuple[int, str]:
-    unread, end = bytearray(), None
+    async def _read(
+        self, reply: aiohttp.ClientResponse, progress: Progress | None
+    ) -> tuple[int, str]:
+        if progress and reply.content_type == LINES:
+            return await _read_lines(reply, progress)
+        return reply.status, await reply.text(errors="replace")
+
+
+class RouterGateway(Gateway):
+    """The workers behind a router. Each request travels in an envelope: see `client.envelope`."""
+
+    async def post(self, route: str, body: Any, progress: Progress | None = None) -> object:
+        return await super().post("/completions", wrap(route, body, bool(progress)), progress)
+
+    async def count_workers(self) -> int:
+        """Returns how many workers the router would use. One that has no list counts as one."""
+        async with asyncio.timeout(LOST_S / 2):
+            status, text = await self._request("GET", "/workers")
+        with contextlib.suppress(msgspec.DecodeError):
+            return sum(it.is_healthy for it in msgspec.json.decode(text, type=Listed).workers)
+        return int(status < 500)
+
+    @property
+    def _tls(self) -> bool:
+        return True  # Its certificate is the lab's own, so the system's authorities judge it.
+
+    async def _read(
+        self, reply: aiohttp.ClientResponse, progress: Progress | None
+    ) -> tuple[int, str]:
+        """A router gives every stream the same content type, so its first bytes must tell."""
+        try:
+            start = await reply.content.readexactly(len(LINE_START))
+        except asyncio.IncompleteReadError as error:
+            start = error.partial
+        if progress and start == LINE_START:
+            return await _read_lines(reply, progress, start)
+        return reply.status, (start + await reply.content.read()).decode(errors="replace")
+
+
+async def _read_lines(
+    reply: aiohttp.ClientResponse, progress: Progress, start: bytes = b""
+) -> tuple[int, str]:
+    unread, end = bytearray(start), None
     async for data in reply.content.iter_any():
         whole, newline, rest = data.rpartition(b"\n")
         if newline:

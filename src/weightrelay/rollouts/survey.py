@@ -2,20 +2,15 @@
 caches."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 
-from weightrelay.config import load_cluster
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.net.client import Client
-from weightrelay.net.keyring import Keyring, Role
-from weightrelay.rollouts.balancer import Balancer
-from weightrelay.rollouts.gateway import Credentials, Gateway, open_session
-from weightrelay.rollouts.workers import Workers, workers_known_to
+from weightrelay.rollouts.workers import Workers
 from weightrelay.runtime.clock import now_s
 
 _TIMEOUT_S = 120.0  # for one worker to load the version and to score every sequence
@@ -39,20 +34,21 @@ async def survey(
 ) -> Survey:
     """Ask the workers that `choose` picks among those that serve. An answer counts only if it came
     from weights with that hash, which a worker waits for if it is not yet at version `number`."""
-    cluster, found = load_cluster(workers.config), Survey()
-    body = {"model": cluster.engine.model if cluster.engine else "policy", "return_text": False}
+    found, body = Survey(), dict[str, Any](return_text=False)
     # SGLang scores a prompt only for a request that also asks for the likeliest token.
     body |= {"echo": True, "logprobs": 1, "max_tokens": 1, "min_weights_version": number}
 
     async def ask(worker: str) -> None:
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                reply = await gateway_of(worker).post("/completions", body | {"prompt": sequences})
+                asked = body | {"model": finder.model, "prompt": sequences}
+                reply = await finder.gateway(worker).post("/completions", asked)
             found.logprobs[worker] = _read(reply, sequences, version_hash)
         except (WeightRelayError, TimeoutError) as error:
             found.failure = f"{worker}: {str(error) or 'it did not answer in time'}"
 
-    async with _reaching(workers) as (balancer, gateway_of):
+    async with workers.finding() as finder:
+        balancer = await finder.look_once()
         found.present = balancer.present(now_s())
         if not (serving := balancer.serving(now_s())):
             found.failure = balancer.why_none(now_s())
@@ -69,31 +65,13 @@ async def plain_caches(
     async def ask(worker: str) -> bool:
         with suppress(WeightRelayError, TimeoutError, LookupError, TypeError, ValueError):
             async with asyncio.timeout(_CACHE_TIMEOUT_S):
-                return (await gateway_of(worker).model())["has_plain_cache"] is True
+                return (await finder.gateway(worker).model())["has_plain_cache"] is True
         return False
 
-    async with _reaching(workers) as (balancer, gateway_of):
+    async with workers.finding() as finder:
+        balancer = await finder.look_once()
         asked = choose(balancer.present(now_s()))
         return dict(zip(asked, await asyncio.gather(*map(ask, asked)), strict=True))
-
-
-@asynccontextmanager
-async def _reaching(workers: Workers) -> AsyncIterator[tuple[Balancer, Callable[[str], Gateway]]]:
-    """Give what the relays know of the workers, and a way to reach each."""
-    cluster, balancer = load_cluster(workers.config), Balancer(workers.excluded)
-    credentials = Credentials(cluster.keys_dir)
-
-    async def hear_from(relay: str) -> None:
-        with suppress(WeightRelayError):
-            balancer.hear(await workers_known_to(client, relay), now_s())
-
-    keys = Keyring.any_of(cluster, Role.TRAINER, Role.OPERATOR)
-    async with (
-        Client(cluster, keys) as client,
-        open_session(cluster.cluster, cluster.id) as session,
-    ):
-        await asyncio.gather(*(hear_from(it.address) for it in cluster.relays))
-        yield balancer, lambda worker: Gateway(session, credentials, client.url(worker))
 
 
 def _read(reply: Any, sequences: Sequence[list[int]], version_hash: str) -> list[list[float]]:

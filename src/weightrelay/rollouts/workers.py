@@ -1,28 +1,21 @@
-"""Finds the workers through their relays, spreads rollouts over them, and asks again after a
-failure. See journal/task-pages.md."""
+"""Spreads rollouts over the workers, and asks again after a failure. See journal/task-pages.md."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
-
-import aiohttp
 
 from weightrelay.client import segments
 from weightrelay.client.latest import latest_number
 from weightrelay.client.progress import Progress
 from weightrelay.client.segments import Rollout
-from weightrelay.codec import packing
 from weightrelay.config import load_cluster
-from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
-from weightrelay.net.client import Client
-from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol import messages
-from weightrelay.protocol.reports import MAX_REPORT_BYTES, RegistryReport, Row
-from weightrelay.rollouts.balancer import LOST_S, Balancer
-from weightrelay.rollouts.gateway import Credentials, Gateway, Misconfigured, open_session
+from weightrelay.errors import BadConfig, Unavailable
+from weightrelay.rollouts.balancer import LOST_S
+from weightrelay.rollouts.finder import LOOK_EVERY_S, Finder, finding_at, finding_in, routers_in
+from weightrelay.rollouts.gateway import Credentials, Misconfigured
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of, map_bounded
@@ -30,7 +23,6 @@ from weightrelay.runtime.threads import run_apart
 
 Prompt = str | list[int] | list[dict[str, Any]]  # text, token ids, or a chat's messages
 
-_LOOK_EVERY_S = 3.0
 _RETRY_S = 0.25
 _WARN_EVERY_S = 30.0
 _RUN_SHARE = 0.1
@@ -38,15 +30,37 @@ _AT_ONCE = 512  # Each is a connection, and a process may often have only 1,024 
 
 
 class Workers:
-    """All of a cluster's workers, listed or not. It needs the trainer's keys and the API key."""
+    """All of a cluster's workers, listed or not."""
 
-    def __init__(self, config: str | Path, *, patience_s: float = 900.0) -> None:
-        """`patience_s` is for how long a rollout is tried again. Engines take minutes to start."""
-        self.config, self._patience_s = Path(config).absolute(), patience_s
-        self._published_to = self.config.resolve()  # A link may lead elsewhere later.
+    def __init__(
+        self,
+        config: str | Path | Sequence[str],
+        *,
+        api_key: str | None = None,
+        patience_s: float = 900.0,
+    ) -> None:
+        """`config` is the path of cluster.toml, which needs the trainer's keys and the API key
+        beside it. Or it is the URL of a router, or a list of those, which need only `api_key`.
+
+        `patience_s` is for how long a rollout is tried again. Engines take minutes to start.
+        """
+        self._routers, self._api_key = routers_in(config), api_key
+        self._patience_s = patience_s
+        self.config = self._published_to = None
         # These workers get no more rollouts. Each address has the reason. `LogprobCheck` adds them.
         self.excluded: dict[str, str] = {}
-        Credentials(load_cluster(config).keys_dir)
+        if isinstance(config, str | Path) and not self._routers:
+            if api_key:
+                raise BadConfig("api_key goes with a router's URL: cluster.toml has keys/client")
+            self.config = Path(config).absolute()
+            self._published_to = self.config.resolve()  # A link may lead elsewhere later.
+            Credentials(load_cluster(config).keys_dir)
+
+    def finding(self) -> AbstractAsyncContextManager[Finder]:
+        """Opens the connections to the relays, the routers and the workers."""
+        if self.config is None:
+            return finding_at(self._routers, self._api_key, self.excluded)
+        return finding_in(load_cluster(self.config), self.excluded)
 
     def generate(
         self,
@@ -80,18 +94,15 @@ class Workers:
         minimums = min_version, *(it.get("min_weights_version") for it in (extra, options))
         min_version = max((it for it in minimums if it is not None), default=None)
         if min_version is None:
+            if self._published_to is None:
+                raise BadConfig(
+                    "a router's URL names no cluster's newest version: give min_version"
+                )
             min_version = await latest_number(self._published_to)
-        cluster = load_cluster(self.config)
-        options = extra | options
-        options.setdefault("model", cluster.engine.model if cluster.engine else "policy")
-        options |= {"min_weights_version": min_version, "max_tokens": max_tokens}
-        keys = Keyring.any_of(cluster, Role.TRAINER, Role.OPERATOR)
-        async with (
-            Client(cluster, keys) as client,
-            open_session(cluster.cluster, cluster.id) as session,
-        ):
-            batch = _Batch(client, session, options, self._patience_s, self.excluded)
-            return await batch.run(list(prompts))
+        async with self.finding() as finder:
+            options = {"model": finder.model} | extra | options
+            options |= {"min_weights_version": min_version, "max_tokens": max_tokens}
+            return await _Batch(finder, options, self._patience_s).run(list(prompts))
 
 
 class _Requests:
@@ -133,19 +144,9 @@ class _Requests:
 
 
 class _Batch:
-    def __init__(
-        self,
-        client: Client,
-        session: aiohttp.ClientSession,
-        options: dict[str, Any],
-        patience_s: float,
-        excluded: Mapping[str, str] | None = None,
-    ) -> None:
-        self._client, self._session = client, session
+    def __init__(self, finder: Finder, options: dict[str, Any], patience_s: float) -> None:
+        self._finder, self._balancer = finder, finder.balancer
         self._options, self._patience_s = options, patience_s
-        self._balancer = Balancer(excluded)
-        self._credentials = Credentials(client.cluster.keys_dir)
-        self._relay_errors: dict[str, str | None] = {}  # of those that have been asked
         self._warn_at_s = now_s() + _WARN_EVERY_S
 
     async def run(self, prompts: list[Prompt]) -> list[Rollout]:
@@ -156,30 +157,8 @@ class _Batch:
             options = self._options | ({} if seed is None else {"seed": seed + number})
             made[number] = await self._finish(prompts[number], options)
 
-        watches = (
-            _keep_asking(self._relays, self._ask_relay),
-            _keep_asking(lambda: self._balancer.unheard_of(now_s()), self._probe),
-            self._credentials.follow(),
-        )
-        await first_of(map_bounded(range(len(prompts)), make, width=_AT_ONCE), *watches)
+        await first_of(map_bounded(range(len(prompts)), make, width=_AT_ONCE), self._finder.watch())
         return [made[number] for number in range(len(prompts))]
-
-    def _relays(self) -> list[str]:
-        return [relay.address for relay in self._client.cluster.relays]
-
-    def _gateway(self, worker: str) -> Gateway:
-        return Gateway(self._session, self._credentials, self._client.url(worker))
-
-    async def _ask_relay(self, relay: str) -> None:
-        try:
-            self._balancer.hear(await workers_known_to(self._client, relay), now_s())
-            self._relay_errors[relay] = None
-        except WeightRelayError as error:
-            self._relay_errors[relay] = str(error)
-
-    async def _probe(self, worker: str) -> None:
-        if await self._gateway(worker).is_running():
-            self._balancer.note_running(worker, now_s())
 
     async def _finish(self, prompt: Prompt, options: dict[str, Any]) -> Rollout:
         given: Any = prompt
@@ -203,7 +182,9 @@ class _Batch:
             worker, progress = await self._worker_for(requests), Progress()
             balancer.running[worker] += 1
             try:
-                reply = self._gateway(worker).post(route, body, progress if can_go_on else None)
+                reply = self._finder.gateway(worker).post(
+                    route, body, progress if can_go_on else None
+                )
                 made = await first_of(reply, self._loss_of(worker))
                 if not route.endswith("/decode"):
                     requests.count_tokens_in(made)
@@ -243,40 +224,18 @@ class _Batch:
 
     def _is_hopeless(self) -> bool:
         """If no worker of any region knows the key or the model, the fault is the trainer's."""
-        knows_all = self._relay_errors.keys() >= set(self._relays())
-        return knows_all and self._balancer.all_are_misconfigured(now_s())
+        return self._finder.has_asked_all and self._balancer.all_are_misconfigured(now_s())
 
     def _why(self, failure: str) -> str:
-        errors = filter(None, map(self._relay_errors.get, self._relays()))
-        reasons = [failure or self._balancer.why_none(now_s()), *errors]
+        reasons = [failure or self._balancer.why_none(now_s()), *self._finder.errors]
         return f"({'; '.join(reasons[:3])}): see `weightrelay status --all`"
 
     async def _loss_of(self, worker: str) -> NoReturn:
         while True:
-            await asyncio.sleep(_LOOK_EVERY_S)
+            await asyncio.sleep(LOOK_EVERY_S)
             if self._balancer.is_lost(worker, now_s()):
                 raise Unavailable(f"neither it nor a relay has told of it for {LOST_S:g} s")
 
 
-async def workers_known_to(client: Client, relay: str) -> Iterable[Row]:
-    """Ask a relay for its region's workers. That includes those that use another relay, which may
-    be out of the trainer's reach."""
-    reply = await client.request(relay, "GET", "/report?all", timeout_s=LOST_S / 2)
-    report = packing.unpack(memoryview(reply), MAX_REPORT_BYTES, "a relay's report")
-    return messages.decode(report, RegistryReport).rows
-
-
 def _made_by(worker: str, reply: object) -> object:
     return reply | {segments.MADE_BY: [worker]} if isinstance(reply, dict) else reply
-
-
-async def _keep_asking(
-    addresses: Callable[[], Iterable[str]], ask: Callable[[str], Coroutine[Any, Any, None]]
-) -> NoReturn:
-    """One that is slow to answer holds up no other."""
-    asks: dict[str, asyncio.Task[None]] = {}
-    async with asyncio.TaskGroup() as group:
-        while True:
-            asks = {address: task for address, task in asks.items() if not task.done()}
-            asks |= {it: group.create_task(ask(it)) for it in addresses() if it not in asks}
-            await asyncio.sleep(_LOOK_EVERY_S)

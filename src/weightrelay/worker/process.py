@@ -20,6 +20,7 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import run_and_drain
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.worker.leftovers import empty
+from weightrelay.worker.listing import Listing, behind_router
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S
 from weightrelay.worker.node import Worker
 from weightrelay.worker.room import lack_for_engine
@@ -59,9 +60,11 @@ async def run_worker(
                 # Freeing buffers that are of no use takes long, so the server starts first.
                 await worker.take_up_leftovers()
                 readers = serving_readers(shm_dir, worker.admission, lambda: client.cluster)
-                async with readers as restore_socket:
+                routed = behind_router(cluster, node, client.keys, worker, is_live=not version)
+                async with readers as restore_socket, routed as listing:
                     try:
-                        await run_and_drain(_OnHost(worker, restore_folder, restore_socket))
+                        on_host = _OnHost(worker, restore_folder, restore_socket, listing)
+                        await run_and_drain(on_host)
                     finally:
                         await worker.close()
 
@@ -73,11 +76,18 @@ class _OnHost:
     worker: Worker
     restore_folder: Callable[[], None]
     restore_socket: Callable[[], Awaitable[None]]
+    listing: Listing | None = None  # at the region's router
 
     async def run(self) -> None:
-        await gather_or_cancel(self.worker.run(), forever("restore deleted files", self._restore))
+        await gather_or_cancel(
+            self.worker.run(),
+            forever("restore deleted files", self._restore),
+            *([self.listing.run()] if self.listing else []),
+        )
 
     async def drain(self) -> None:
+        if self.listing:
+            await self.listing.leave()
         await self.worker.drain()
 
     async def _restore(self) -> None:

@@ -18,7 +18,6 @@ from typing import Any, NoReturn, get_args
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.client.progress import LINES
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Cut, Missing, Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.runtime import limits
@@ -54,7 +53,12 @@ from weightrelay.worker.serving.asked import (
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.replies import Passed, Progressing, Reply, Stream, Whole, tag_of
 from weightrelay.worker.serving.resuming import without_resumed
-from weightrelay.worker.serving.routers import may_have_lost_fields, with_fields_in_name
+from weightrelay.worker.serving.routers import (
+    accepts_progress,
+    may_have_lost_fields,
+    unwrap,
+    with_fields_in_name,
+)
 from weightrelay.worker.serving.turns import LEAST_CUT_S, UNBOUNDED, Demand, Turn
 from weightrelay.worker.serving.wanted import names_a_version
 
@@ -137,7 +141,8 @@ class Gateway:
 
     async def _complete(self, route: Route, suffix: str, http: web.Request) -> web.StreamResponse:
         with self._room() as take_room:
-            body, asked = await self._take_body(http, take_room, is_rollout=suffix != "/decode")
+            route, suffix, sent = unwrap(http, route, suffix, await read(http, take_room))
+            body, asked = await self._take_body(http, sent, take_room, suffix != "/decode")
             decoding = take_decoding(route, body) if suffix == "/decode" else None
             resumed = take_resumed(route, body, asked) if suffix == "/resume" else ()
             reply, failure = await self._answer(http, route, body, asked, decoding, resumed)
@@ -148,7 +153,8 @@ class Gateway:
         assert passing is not None
         with self._room() as take_room:
             is_rollout, can_end_early = kind != "reading", kind != "uncuttable"
-            body, asked = await self._take_body(http, take_room, is_rollout)
+            sent = await read(http, take_room)
+            body, asked = await self._take_body(http, sent, take_room, is_rollout)
             if asked.across_versions:
                 raise Rejected("across_versions is for /v1/completions and /v1/chat/completions")
             count_own_choices(body, asked)
@@ -173,9 +179,8 @@ class Gateway:
             return await self._loader.admit(versions_of(http, asked), demand)
 
     async def _take_body(
-        self, http: web.Request, take_room: Callable[[int], None], is_rollout: bool
+        self, http: web.Request, sent: bytes, take_room: Callable[[int], None], is_rollout: bool
     ) -> tuple[Json, Asked]:
-        sent = await read(http, take_room)
         take_room(parsing_bytes(sent))
         body, asked = parse(sent)
         asked = with_fields_in_name(asked, self._settings.model)
@@ -204,7 +209,7 @@ class Gateway:
         choice_count = count_choices(route, body, asked)
         body["model"] = self._settings.model
         is_one_whole = choice_count == 1 and not (asked.stream or decoding)
-        wants_progress = is_one_whole and http.headers.get("Accept") == LINES
+        wants_progress = is_one_whole and accepts_progress(http)
 
         demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
         with await self._admit(http, asked, demand) as turn:

@@ -1,21 +1,53 @@
 """What the gateway does so that a router can't silently lose a request's bound on the version.
 
 A bound in the model's name gets through (see `client.bounds`). One that a router has dropped leaves
-no trace, so the worker can only be careful with requests that have none. See journal/routers.md.
+no trace, so the worker can only be careful with requests that have none. `Workers` wraps each
+whole request (see `client.envelope`). See journal/routers.md.
 """
 
 import math
 from collections.abc import Mapping
+from typing import get_args
 
+import msgspec
+from aiohttp import web
 from msgspec.structs import asdict, replace
 
 from weightrelay.client.bounds import NAME_SYNTAX, fields_in, range_of
+from weightrelay.client.envelope import FIELD, Envelope
+from weightrelay.client.progress import LINES
 from weightrelay.errors import Missing, Rejected
-from weightrelay.worker.engine import Json
+from weightrelay.worker.engine import Json, Route
 from weightrelay.worker.serving.asked import Asked
 
 # sglang-router adds the first to a chat, a completion or a `/generate`, and the rest to a response.
 _ADDED_FIELDS = ({"return_hidden_states"}, {"priority", "top_k", "min_p"})
+_WRAPPED_ROUTES = {
+    f"/{route}{suffix}": (route, suffix)
+    for route in get_args(Route)
+    for suffix in ("", "/decode", "/resume")
+}
+_WANTS_PROGRESS = web.RequestKey("wants_progress", bool)
+
+
+def unwrap(http: web.Request, route: Route, suffix: str, sent: bytes) -> tuple[Route, str, bytes]:
+    """Returns the route and the body of the request that this one wraps, or else its own."""
+    if f'"{FIELD}"'.encode() not in sent:
+        return route, suffix, sent
+    try:
+        envelope = msgspec.json.decode(sent, type=Envelope)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Rejected(f"send a JSON object, as OpenAI's API has it: {error}") from None
+    if (inner := envelope.wrapped) is None:
+        return route, suffix, sent
+    if inner.route not in _WRAPPED_ROUTES:
+        raise Rejected(f"the route in {FIELD} must be one of {', '.join(_WRAPPED_ROUTES)}")
+    http[_WANTS_PROGRESS] = inner.wants_progress
+    return *_WRAPPED_ROUTES[inner.route], inner.body.encode()
+
+
+def accepts_progress(http: web.Request) -> bool:
+    return bool(http.get(_WANTS_PROGRESS, http.headers.get("Accept") == LINES))
 
 
 def with_fields_in_name(asked: Asked, served_name: str) -> Asked:
