@@ -33,8 +33,7 @@ _BLOCK_WORDS = 1 << 18
 
 
 def _build() -> ctypes.CDLL:
-    apart = "module.c", "module_cells.c", "records.c"
-    sources = [it for it in _KERNEL.glob("*.c") if it.name not in apart]
+    sources = [it for it in _KERNEL.glob("*.c") if not it.name.startswith(("module", "records"))]
     sources.append(Path(__file__).with_suffix(".c"))
     flags = ["-O3", "-fno-tree-slp-vectorize", "-shared", "-fPIC", "-Wl,-Bsymbolic", f"-I{_KERNEL}"]
     with tempfile.TemporaryDirectory() as folder:

@@ -178,7 +178,7 @@ def capture_rows(source: Places, kept: Places, dtypes: Column, checks: ByteRows 
     return Captured(body, made["coded_bytes"].copy(), hashes, short, made["changed_bytes"].copy())
 
 
-# These three are as in kernel/module.c.
+# These three are as in kernel/module_tables.c.
 _Verb = IntEnum("_Verb", "HASH CHECK DIGEST DECODE ENCODE CAPTURE PROVE APPLY", start=0)
 _WIDTHS = np.array(
     [

@@ -1,10 +1,10 @@
 /* The Python functions for cells.h. Like the rest of the module, each releases the GIL once. */
 
-#include "module_cells.h"
+#include "module.h"
 
 #include "cells.h"
 
-static PyObject *refuse(const char *reason) { return PyErr_SetString(PyExc_ValueError, reason), NULL; }
+static PyObject *refusal(const char *reason) { return refuse(reason), NULL; }
 
 static Memory memory_of(const Py_buffer *buffer) { return (Memory){buffer->buf, buffer->len}; }
 
@@ -39,7 +39,7 @@ PyObject *py_stage_blocks(PyObject *Py_UNUSED(module), PyObject *args) {
         Py_END_ALLOW_THREADS
     }
     for (int i = 0; i < ARGUMENT_COUNT; i++) PyBuffer_Release(it + i);
-    if (staged == MALFORMED) return refuse("a table is malformed, or leads outside its storage");
+    if (staged == MALFORMED) return refusal("a table is malformed, or leads outside its storage");
     return staged == NO_MEMORY ? PyErr_NoMemory() : PyLong_FromLong(staged);
 }
 
@@ -52,7 +52,7 @@ typedef struct {
 
 static bool hold(Storages *it, PyObject *storages, const Py_buffer *table, size_t row_bytes,
                  int flags) {
-    if (!is_table(table, row_bytes)) return refuse("a table is malformed");
+    if (!is_table(table, row_bytes)) return refusal("a table is malformed");
     it->row_count = table->len / row_bytes;
     it->of_rows = PyMem_Calloc(it->row_count, sizeof(Memory));
     it->held = PyMem_Calloc(it->row_count, sizeof(Py_buffer));
@@ -60,7 +60,7 @@ static bool hold(Storages *it, PyObject *storages, const Py_buffer *table, size_
     for (uint64_t i = 0, last = 0; i < it->row_count; i++) {
         uint64_t number = *(const uint64_t *)((const byte *)table->buf + i * row_bytes);
         if (i == 0 || number != last) {
-            if (number >= (uint64_t)PyTuple_Size(storages)) return refuse("a storage is not there");
+            if (number >= (uint64_t)PyTuple_Size(storages)) return refusal("a storage is not there");
             PyObject *storage = PyTuple_GetItem(storages, last = number);
             if (PyObject_GetBuffer(storage, it->held + it->held_count, flags)) return false;
             it->held_count++;
@@ -90,7 +90,7 @@ PyObject *py_exchange_blocks(PyObject *Py_UNUSED(module), PyObject *args) {
             if (blocks[i].is_exchanged != (uint64_t)wanted)
                 is_sound = exchange_block(blocks + i, memory_of(&room), storages.of_rows[i]);
         Py_END_ALLOW_THREADS
-        result = is_sound ? Py_NewRef(Py_None) : refuse("a block is malformed");
+        result = is_sound ? Py_NewRef(Py_None) : refusal("a block is malformed");
     }
     release(&storages), PyBuffer_Release(&table), PyBuffer_Release(&room);
     return result;
@@ -120,7 +120,7 @@ PyObject *py_add_spans(PyObject *Py_UNUSED(module), PyObject *args) {
         for (size_t i = 0; is_sound && i < storages.row_count; i++)
             is_sound = add_span(((const Span *)table.buf)[i], storages.of_rows[i], &sums);
         Py_END_ALLOW_THREADS
-        result = is_sound ? Py_NewRef(Py_None) : refuse("a span lies outside its storage or sums");
+        result = is_sound ? Py_NewRef(Py_None) : refusal("a span lies outside its storage or sums");
     }
     release(&storages), PyBuffer_Release(&table), PyBuffer_Release(&sums);
     return result;
