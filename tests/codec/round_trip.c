@@ -27,9 +27,12 @@ static bool patch(const Chunk *chunk, const byte *new, Reader coding, const Dige
     Collector collector = {.element_bytes = each, .limit_bytes = sizeof sealed, .label = 7};
     Digest proved;
     Record record;
-    if (!prove_chunk(chunk, &coding, 1, &collector, &proved)) return false;
+    byte found[SHORT_CHECK_BYTES], check[CHECK_BYTES];
+    if (!prove_chunk(chunk, &coding, 1, &collector, &proved, found)) return false;
     if (memcmp(&proved, expected, sizeof proved)) return false;
     if (!chunk->base) return collector.is_left_out;
+    check_chunk(chunk->base, size_bytes, check);
+    if (memcmp(found, check, sizeof found)) return false;
     size_t size = size_of_record(&collector);
     write_record(&collector, &scratch, sealed), memcpy(copy, input, size_bytes);
     if (!read_record((Reader){sealed, sealed + size}, 7, each, size_bytes, &scratch, &record))

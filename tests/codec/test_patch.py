@@ -19,6 +19,7 @@ from tests.codec.test_portability import updates
 from weightrelay.codec.chunk import Coding, coding_of
 from weightrelay.codec.patch import Patch, PatchWriter, State, least_bytes
 from weightrelay.codec.tables import (
+    SHORT_CHECK_BYTES,
     Buffer,
     ByteRows,
     Places,
@@ -70,6 +71,8 @@ class Model:
         writer = PatchWriter(memory, self.layout, record_limit_bytes)
         proved = writer.prove(self.chunks, self.links, self.places(self.base))
         self.assert_proves(proved)
+        of_base = check_rows(self.places(self.base))[:, :SHORT_CHECK_BYTES]
+        assert np.array_equal(proved.base_checks, of_base)
         writer.publish(self.chunks, proved)
         return writer
 

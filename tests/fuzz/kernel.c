@@ -186,8 +186,11 @@ static void prove_on_each(Chunk chunk, Reader coding, const byte *new) {
         chunk.scratch = scratches[isa];
         Collector collector = {.element_bytes = each, .limit_bytes = limit_bytes, .label = 7};
         Digest digest;
-        assert(prove_chunk(&chunk, &coding, 1, &collector, &digest) == (new != NULL));
+        byte found[SHORT_CHECK_BYTES], check[CHECK_BYTES];
+        assert(prove_chunk(&chunk, &coding, 1, &collector, &digest, found) == (new != NULL));
         if (!new) continue;
+        if (chunk.base) check_chunk(chunk.base, size_bytes, check);
+        assert(!chunk.base || !memcmp(found, check, sizeof found));
         size_t size = collector.is_left_out ? 0 : size_of_record(&collector);
         byte *from = place(record_room, size);
         if (size) write_record(&collector, chunk.scratch, from), memcpy(sealed, from, size);

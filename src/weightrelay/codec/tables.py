@@ -71,6 +71,7 @@ class Proved(NamedTuple):
     hashes: ByteRows
     checks: ByteRows
     record_starts: Sizes  # in the patch's memory, or NO_CHANGES, or LEFT_OUT
+    base_checks: ByteRows  # short, or zeros where the row failed or had no base
 
 
 class RecordSpace(NamedTuple):
@@ -141,7 +142,8 @@ def prove_rows(
     columns = [shapes, base or _absent(shapes), *links]
     room = space.memory, space.used_bytes.data, space.record_limit_bytes
     _, made = _run(_Verb.PROVE, columns, dtypes, _packed(labels), *room)
-    return Proved(*(made[field].copy() for field in ("is_ok", "hash", "check", "record_start")))
+    fields = "is_ok", "hash", "check", "record_start", "base_check"
+    return Proved(*(made[field].copy() for field in fields))
 
 
 def apply_rows(records: Places, out: Places, dtypes: Column, labels: Column) -> ByteRows:
@@ -193,6 +195,7 @@ _RESULT = np.dtype(
         ("check", np.uint8, CHECK_BYTES),
         ("coded_bytes", np.int64),
         (("record_start", "changed_bytes"), np.int64),  # one field, with a name for each verb
+        ("base_check", np.uint8, SHORT_CHECK_BYTES),
         ("is_ok", np.bool_),
     ],
     align=True,

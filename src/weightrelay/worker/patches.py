@@ -13,7 +13,7 @@ import numpy as np
 
 from weightrelay.codec.patch import PatchWriter, least_bytes
 from weightrelay.codec.piece import Attempt
-from weightrelay.codec.tables import CHECK_BYTES, LEFT_OUT, Places
+from weightrelay.codec.tables import CHECK_BYTES, LEFT_OUT, SHORT_CHECK_BYTES, Places
 from weightrelay.errors import NoSpace
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.logging import logger
@@ -71,13 +71,17 @@ class Proof:
         """Proves these rows and shows them to the engine. It blocks, so call it on a thread.
 
         The right result doesn't show that the base was sound, since a coding may replace elements
-        without reading them. The patch would then lack a change, so the base is checked too.
+        without reading them. The patch would then lack a change, so the kernel checks the base in
+        the same pass. Only the rows that it could not vouch for are read again.
         """
-        proved = self._writer.prove(rows, links, base)
-        if len(self.buffer.contents.changed(as_column(rows))):
-            self.has_rotten_base = True
-        self._writer.publish(rows, proved)
+        proved, contents = self._writer.prove(rows, links, base), self.buffer.contents
         own = slice(rows.start, rows.stop) if isinstance(rows, range) else rows
+        held = contents.checks[own, :SHORT_CHECK_BYTES]
+        if held.tobytes() != proved.base_checks.tobytes():
+            doubtful = as_column(rows)[(held != proved.base_checks).any(axis=1)]
+            if len(contents.changed(doubtful)):
+                self.has_rotten_base = True
+        self._writer.publish(rows, proved)
         self._checks[own], self._hashes[own] = proved.checks, proved.hashes
         if LEFT_OUT in proved.record_starts.tolist():
             is_left_out = proved.record_starts == LEFT_OUT

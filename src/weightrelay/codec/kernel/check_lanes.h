@@ -73,7 +73,8 @@ INLINE void add_blocks(int passes, Check *check, const byte *bytes, size_t size,
 }
 
 TARGET static void check(Check *check, const byte *bytes, size_t size, byte *copy) {
-    if (!copy) add_blocks(4, check, bytes, size, NULL, NULL);
+    if (!copy && check->is_short) add_blocks(2, check, bytes, size, NULL, NULL);
+    else if (!copy) add_blocks(4, check, bytes, size, NULL, NULL);
     else if (check->is_short) add_blocks(2, check, bytes, size, copy, NULL);
     else add_blocks(4, check, bytes, size, copy, NULL);
 }

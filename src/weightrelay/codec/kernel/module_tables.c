@@ -22,6 +22,7 @@ typedef struct {
     union {
         int64_t changed_bytes, record_start; /* of CAPTURE, and of PROVE */
     };
+    byte base_check[SHORT_CHECK_BYTES]; /* of PROVE */
     bool is_ok;
 } Result;
 
@@ -169,7 +170,8 @@ static void prove_row(Table *table, size_t i, const Chunk *chunk, Result *result
                            .limit_bytes = left < limit ? left : limit,
                            .label = label_of(table, i)};
     size_t link_count = table->column_count - 2;
-    result->is_ok = prove_chunk(chunk, table->row + 2, link_count, &collector, &result->digest);
+    result->is_ok = prove_chunk(chunk, table->row + 2, link_count, &collector, &result->digest,
+                                result->base_check);
     result->record_start = result->is_ok ? keep_record(table, &collector) : LEFT_OUT;
 }
 

@@ -23,14 +23,16 @@ typedef struct {
     byte *out;            /* The result goes here, */
     Collector *collector; /* or else it is compared with `old`, the base of the first coding. */
     const byte *old;
-    Check check;
+    Check check, of_old;
 } Rebuild;
 
 static const byte *deliver(Rebuild *it, const byte *stretch, size_t start, size_t size) {
     if (!it->collector)
         return digests()->check_and_stream(&it->check, stretch, size, it->out + start), stretch;
-    if (it->old)
+    if (it->old) {
         collect_changes(it->collector, it->chunk.scratch, it->old + start, stretch, start, size);
+        digests()->check(&it->of_old, it->old + start, size, NULL);
+    }
     return digests()->check(&it->check, stretch, size, NULL), stretch;
 }
 
@@ -73,41 +75,45 @@ void digest_chunk(const byte *bytes, size_t size, Scratch *scratch, Digest *dige
     digest_stretches(read_stretch, &it, bytes, digest);
 }
 
-static bool rebuild(Rebuild it, const Reader *codings, size_t count, Digest *digest) {
-    Scratch *scratch = it.chunk.scratch;
+static bool rebuild(Rebuild *it, const Reader *codings, size_t count, Digest *digest) {
+    Scratch *scratch = it->chunk.scratch;
     while (count && codings[count - 1].at == codings[count - 1].end) count--;
     for (size_t i = 0; i < count; i++) {
         Reader rest = codings[i];
         const byte *first = take(&rest, 1);
         if (!first) continue;
         if ((*first == BY_CLASS || *first == BY_BAND) && i == count - 1) {
-            if (*first == BY_CLASS && !read_by_class(&it.chunk, rest, NULL)) return false;
-            if (*first == BY_BAND && !read_by_band(&it.chunk, rest)) return false;
-            if (it.collector && *first == BY_CLASS && it.chunk.base == it.old)
-                it.collector->masks = scratch->classes.masks;
+            if (*first == BY_CLASS && !read_by_class(&it->chunk, rest, NULL)) return false;
+            if (*first == BY_BAND && !read_by_band(&it->chunk, rest)) return false;
+            if (it->collector && *first == BY_CLASS && it->chunk.base == it->old)
+                it->collector->masks = scratch->classes.masks;
             /* Decoding is quicker than memory, and the next chunk's base usually follows. */
-            const byte *next = (const byte *)it.chunk.base + it.chunk.size_bytes;
-            return digest_stretches(step_stretch, &it, next, digest), true;
+            const byte *next = (const byte *)it->chunk.base + it->chunk.size_bytes;
+            return digest_stretches(step_stretch, it, next, digest), true;
         }
-        if (!decode_chunk(&it.chunk, codings[i], scratch->chunk)) return false;
-        it.chunk.base = scratch->chunk;
+        if (!decode_chunk(&it->chunk, codings[i], scratch->chunk)) return false;
+        it->chunk.base = scratch->chunk;
     }
-    if (!it.chunk.base) return false;
-    const byte *from = it.chunk.base;
-    bool is_unchanged = from == (it.collector ? it.old : it.out);
-    return digest_stretches(is_unchanged ? read_stretch : copy_stretch, &it, from, digest), true;
+    if (!it->chunk.base) return false;
+    const byte *from = it->chunk.base;
+    bool is_unchanged = from == (it->collector ? it->old : it->out);
+    return digest_stretches(is_unchanged ? read_stretch : copy_stretch, it, from, digest), true;
 }
 
 bool rebuild_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte *out,
                    Digest *digest) {
-    return rebuild((Rebuild){.chunk = *chunk, .out = out}, codings, count, digest);
+    return rebuild(&(Rebuild){.chunk = *chunk, .out = out}, codings, count, digest);
 }
 
 bool prove_chunk(const Chunk *chunk, const Reader *codings, size_t count, Collector *collector,
-                 Digest *digest) {
+                 Digest *digest, byte base_check[SHORT_CHECK_BYTES]) {
     collector->is_left_out = !chunk->base;
-    Rebuild it = {.chunk = *chunk, .collector = collector, .old = chunk->base};
-    return rebuild(it, codings, count, digest);
+    Rebuild it = {*chunk, .collector = collector, .old = chunk->base, .of_old.is_short = true};
+    if (!rebuild(&it, codings, count, digest)) return false;
+    bool is_unchanged = it.of_old.size < chunk->size_bytes;
+    if (it.old && is_unchanged) memcpy(base_check, digest->check, SHORT_CHECK_BYTES);
+    else if (it.old) finish_check(&it.of_old, base_check);
+    return true;
 }
 
 /* ---- The publisher's pass ---- */

@@ -23,8 +23,10 @@ void digest_chunk(const byte *bytes, size_t size, Scratch *, Digest *);
 bool rebuild_chunk(const Chunk *, const Reader *codings, size_t count, byte *out, Digest *);
 
 /* Decodes and digests as `rebuild_chunk` does, but writes only the scratch, where it collects how
- * the result differs from the base. `write_record` may follow. */
-bool prove_chunk(const Chunk *, const Reader *codings, size_t count, Collector *, Digest *);
+ * the result differs from the base. `write_record` may follow. If it succeeds and there is a base,
+ * it also gives the base's short check, which is cheap while the base is in the cache. */
+bool prove_chunk(const Chunk *, const Reader *codings, size_t count, Collector *, Digest *,
+                 byte base_check[SHORT_CHECK_BYTES]);
 
 typedef struct {
     size_t coded_bytes, changed_bytes;
