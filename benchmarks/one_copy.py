@@ -22,7 +22,7 @@ import numpy as np
 
 import weightrelay
 from benchmarks.command import run
-from benchmarks.process import memory_status, process_cpu_s
+from benchmarks.process import ThreadClock, memory_status, process_cpu_s
 from benchmarks.worker import WORKER, BareKernel, Model, publish, wait
 from weightrelay.codec.patch import Patch, State
 from weightrelay.config import EngineSettings, Settings
@@ -102,9 +102,11 @@ def _time_version(
     local.resume(WORKER)
     time.sleep(2 * TIMING.tick_s)  # A node that finds it was frozen asks for nothing for one tick.
     began_s, began_cpu_s = time.monotonic(), process_cpu_s(local.pid(WORKER))
+    clock = ThreadClock(local.pid(WORKER))
     for relay in relays:
         local.resume(relay)
     wait((folder / "written").exists)
+    print(f"version {version}: {clock.read()}", flush=True)
     cpu_s = process_cpu_s(local.pid(WORKER)) - began_cpu_s
     assert _check(local, model, version) == "patch"
     ends_s = (float((folder / it).read_text()) for it in ("proved", "loaded", "written"))

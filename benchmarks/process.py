@@ -1,6 +1,7 @@
 """The processor time and the memory that a process has used, as the kernel counts them."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 
@@ -13,6 +14,35 @@ def process_cpu_s(pid: int) -> float:
 def loop_cpu_s(pid: int) -> float:
     """Of its first thread alone, which runs a node's event loop, to the nanosecond."""
     return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+
+
+class ThreadClock:
+    """Measures where a process's processor time goes, from the moment when it is made."""
+
+    def __init__(self, pid: int) -> None:
+        self._pid, self._before = pid, _times_s(pid)
+
+    def read(self) -> str:
+        """Returns the seconds of the first thread, of the busiest other, and of all the rest."""
+        used = {key: it - self._before.get(key, 0) for key, it in _times_s(self._pid).items()}
+        first_s, kernel_s = used.pop(str(self._pid), 0), used.pop("kernel", 0)
+        busiest_s = max(used.values(), default=0)
+        return (
+            f"first thread {first_s:.2f}, busiest {busiest_s:.2f},"
+            f" others {sum(used.values()) - busiest_s:.2f} (kernel {kernel_s:.2f})"
+        )
+
+
+def _times_s(pid: int) -> dict[str, float]:
+    """Returns each thread's processor time by its id, and the kernel's share of them all."""
+    times_s = {}
+    with suppress(OSError):
+        after_name = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        times_s["kernel"] = int(after_name[12]) / os.sysconf("SC_CLK_TCK")
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                times_s[task.name] = int((task / "schedstat").read_text().split()[0]) / 1e9
+    return times_s
 
 
 def memory_status(pid: int) -> dict[str, int]:

@@ -22,6 +22,7 @@ from benchmarks.fleet.registry import Absence, WorkerRegistry
 from benchmarks.fleet.trainer import Published, Trainer
 from benchmarks.fleet.usage import Meter, Usage
 from benchmarks.fleet.weights import Replay, Synthetic
+from benchmarks.process import ThreadClock
 from weightrelay.errors import BadConfig, Stale, Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
@@ -34,6 +35,7 @@ POLL_S = 0.05
 THREADS = 8
 MIN_IDLE_S = 2.0
 SWAPS_ASKED = 30  # Each costs a handshake, and a large fleet's swaps are much alike.
+WORKERS_CLOCKED = 9  # The slowest of these has its threads' processor time printed.
 
 
 @dataclass(frozen=True)
@@ -155,10 +157,14 @@ class Run:
         Without `wait` the fleet is nobody, so only the answers from this version are checked.
         """
         number, changed, before = self.head + 1, self._changed, self.read_counters()
+        clocked = ["trainer", *self.registry.workers[:WORKERS_CLOCKED]]
+        clocks = {name: ThreadClock(self.usage.meters[name].pid) for name in clocked}
         with during or nullcontext():
             published = self.trainer.publish()
             fleet = self._wait_for_fleet(published, workers) if wait else []
         serving_since = {name: self.registry.serving_since(name, number) for name in fleet}
+        slowest = sorted(clocks.keys() & fleet, key=serving_since.__getitem__)[-1:]
+        used = [f"  {name}: {clocks[name].read()}" for name in ("trainer", *slowest)]
         inexact, pause_s = self._inexact(fleet, number), self._swap_pause_s(fleet)
         if (published.number, published.hash) != (number, self.load.truths[number].hash):
             inexact.append("trainer")
@@ -177,7 +183,7 @@ class Run:
             published, event, changed, serving_since, pause_s, inexact, before, spent, log, load
         )
         self.rounds.append(done)
-        print(_describe(done), flush=True)
+        print(_describe(done), *used, sep="\n", flush=True)
         return done
 
     def publish_until(self, condition: Callable[[], bool], event: str | None = None) -> list[Round]:

@@ -106,7 +106,7 @@ bool rebuild_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte
 }
 
 bool prove_chunk(const Chunk *chunk, const Reader *codings, size_t count, Collector *collector,
-                 Digest *digest, byte base_check[SHORT_CHECK_BYTES]) {
+                 Digest *digest, byte *base_check) {
     collector->is_left_out = !chunk->base;
     Rebuild it = {*chunk, .collector = collector, .old = chunk->base, .of_old.is_short = true};
     if (!rebuild(&it, codings, count, digest)) return false;

@@ -26,7 +26,7 @@ bool rebuild_chunk(const Chunk *, const Reader *codings, size_t count, byte *out
  * the result differs from the base. `write_record` may follow. If it succeeds and there is a base,
  * it also gives the base's short check, which is cheap while the base is in the cache. */
 bool prove_chunk(const Chunk *, const Reader *codings, size_t count, Collector *, Digest *,
-                 byte base_check[SHORT_CHECK_BYTES]);
+                 byte *base_check);
 
 typedef struct {
     size_t coded_bytes, changed_bytes;
