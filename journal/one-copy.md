@@ -18,7 +18,7 @@ While there is no active buffer, `manifest` still names the overwritten version,
 | When a replica overwrites | Each later host proves the version and says that it is ready. The first host then begins, and the others follow its order. | With no agreement, one starved host would cost the replica its only whole version, so a restarted engine could load nothing. If the first host swapped before the others began, the writes would take twice as long. |
 | A delta that is too dense | The proof stops once an eighth of the weights is left out. What it has proved is still applied, and the rest is decoded in place. | Proving all of it would keep the buffer whole until every piece had come, but would fetch and decode a dense delta twice. |
 | A chain | It is proved like one delta, and is a patch if it fits. | Decoding it in place is simpler by ten lines, but an engine that skipped one version would need a full load. |
-| Deleted files | The bytes move to a new file 32 MB at a time, and the old pages are freed behind them. | Fetching the model again would have every host of a region do so at once after one cleaner's run. |
+| Deleted files | The bytes move to a new file through 32 MB of private memory, and the old pages are freed before the new ones are taken. | Fetching the model again would have every host of a region do so at once after one cleaner's run. We first copied directly and freed behind, which needed up to 36 MB of room. A worker of 10 MB with the advised room then failed with ENOSPC for ever. |
 
 **A patch keeps whatever damage its base has.** So it is offered only if the engine's last load succeeded with that base, and the worker has seen no rot and no failure since.
 Rot must also be found before it is overwritten, or nothing could tell that the engine had loaded it. So each chunk is read against its check: right after its proof, or else before the write,

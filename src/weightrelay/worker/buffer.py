@@ -6,7 +6,7 @@ import errno
 import secrets
 import shutil
 import sys
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -28,7 +28,7 @@ from weightrelay.worker.room import advice, header_of
 if TYPE_CHECKING:
     from weightrelay.worker.buffers import Pin
 
-_COPIED_BYTES = 32 << 20  # at a time
+_COPIED_BYTES = 32 << 20  # at a time. It is a multiple of what `take_pages` takes at once.
 
 
 class Buffer:
@@ -212,20 +212,33 @@ class Buffer:
         for move in moves:
             self._weights_file.move(*move)
 
-    def take_chunks_from(self, old: "Buffer") -> None:
-        """Copies a buffer of the same layout, and frees that one's memory as it goes."""
-        assert old._weights_file and old.layout == self.layout
-        contents, files = self.contents, self.layout.weights.chunk_count
-        hashes, checks = old.contents.hashes.copy(), old.contents.checks
-        old.contents.forget(contents.all_rows)
-        self.write_small_files(list(old.read_small_files().values()))
-        contents.note(slice(files, None), hashes[files:], checks[files:])
-        for rows in contents.share_out(slice(0, files), len(self.data) // _COPIED_BYTES):
-            start, stop = self._in_file(rows)
-            self.take_pages(rows)
-            np.asarray(self._file)[start:stop] = np.asarray(old._file)[start:stop]
-            old._weights_file.free_pages(start, stop)
-            contents.note(rows, hashes[rows], checks[rows])
+    def move_to_new_files(self, own: Callable[["Buffer"], None]) -> None:
+        """Replaces this buffer with a copy, which it hands to `own` as soon as that exists.
+
+        Each part passes through private memory, and its pages are freed before the copy takes any.
+        So the move needs no room in shared memory. This buffer is removed even if the move fails.
+        """
+        assert self._weights_file is not None
+        old, hashes, new = self._weights_file, self.contents.hashes.copy(), None
+        try:
+            files = list(self.read_small_files().values())
+            self._forget_and_remove_folder()
+            for start in range(0, len(old.view), _COPIED_BYTES):
+                stop = min(start + _COPIED_BYTES, len(old.view))
+                old.take_pages(start, stop)
+                part = np.array(old.view[start:stop])
+                old.free_pages(start, stop)
+                if new is None:
+                    own(new := Buffer(self.folder.parent, self.selection, is_single=True))
+                assert new._weights_file is not None
+                new._weights_file.take_pages(start, stop)
+                np.asarray(new._file)[start:stop] = part
+        finally:
+            self.remove()
+        assert new is not None
+        new.write_header()
+        new.write_small_files(files)
+        new.contents.note(new.contents.all_rows, hashes, self.contents.checks)
 
     def write_header(self) -> None:
         self._file[: len(self.header)] = self.header

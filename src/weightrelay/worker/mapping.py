@@ -180,9 +180,8 @@ class MappedFile:
         ctypes.memmove(self._address + to_bytes, self._address + from_bytes, size_bytes)
 
     def free_pages(self, start_bytes: int, stop_bytes: int) -> None:
-        """Frees the file's memory from the page of the first byte up to that of the second."""
-        start, stop = (it - it % mmap.PAGESIZE for it in (start_bytes, stop_bytes))
-        _libc.madvise(self._address + start, stop - start, mmap.MADV_REMOVE)
+        """Frees the memory of every page that has any of these bytes. They must start a page."""
+        _libc.madvise(self._address + start_bytes, stop_bytes - start_bytes, mmap.MADV_REMOVE)
 
     def uncopied(self, places: Iterable[range]) -> list[range]:
         """The runs of whole blocks, under these bytes, that still show the file."""

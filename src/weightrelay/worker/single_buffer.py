@@ -11,6 +11,7 @@ The hosts of a replica overwrite a version together: see `Agreement.may_overwrit
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 from weightrelay.config import Settings
@@ -18,7 +19,7 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import Layout
 from weightrelay.weights.parts import WHOLE, Part, Selection
-from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffer import Buffer, as_no_space
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.patches import Patches
 from weightrelay.worker.room import footprint_bytes
@@ -103,15 +104,9 @@ class SingleBuffer(Buffers):
                 await self.patches.free("the version has another layout")
             if not old.can_be_reused():
                 await self.patches.free("the buffer's files were deleted")
-                await in_thread(None, self._move_to_new_files, old)
-
-    def _move_to_new_files(self, old: Buffer) -> None:
-        """Replaces a buffer whose files were deleted or edited, without the room for a second."""
-        new = self._standby = Buffer(self._folder, old.selection, is_single=True)
-        try:
-            new.take_chunks_from(old)
-        finally:
-            old.remove()
+                self._standby = None
+                with as_no_space(self._folder, old.layout, is_single=True):
+                    await in_thread(None, old.move_to_new_files, partial(setattr, self, "_standby"))
 
     async def _make_second(self, selection: Selection) -> None:
         """Does nothing, since there is none."""
