@@ -199,7 +199,9 @@ def test_a_release_of_etcd_is_judged_by_its_series(verdict: str, versions: list[
 
 def test_the_manifests_pin_a_sound_etcd_and_every_way_to_run_it_compacts() -> None:
     deploy = Path(__file__).parents[2] / "deploy"
-    manifest = (deploy / "kubernetes/trainer-region/etcd.yaml").read_text()
+    manifest = "".join(
+        (deploy / "helm" / it).read_text() for it in ("values.yaml", "templates/etcd.yaml")
+    )
     [version] = set(re.findall(r"etcd:v?(3\S+)", manifest + (deploy / "Dockerfile").read_text()))
     assert judge_release("etcd:1", version).verdict == "ok"
     assert "--auto-compaction-retention=1h" in manifest

@@ -1,4 +1,4 @@
-"""The image and the manifests. Nothing here is Kubernetes: a few lines stand in for a kubelet."""
+"""The image and the chart's pods. A few lines stand in for a kubelet."""
 
 import os
 import re
@@ -10,11 +10,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-import yaml
 
 import weightrelay
 from tests.cluster.kit import cli, send, set_machines
 from tests.deploy.box import DEPLOY, ROOT, USER, Box, needs_root, owned_folder
+from tests.deploy.chart import WHOLE_CLUSTER, objects, render, workloads
 from tests.deploy.documents import snippets
 from tests.deploy.programs import program
 from tests.waiting import wait_until
@@ -23,10 +23,7 @@ from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Host, Placement
 from weightrelay.machine.probe import Probe
 
-MANIFESTS = sorted(DEPLOY.glob("kubernetes/*/*.yaml"))
-OBJECTS = [each for path in MANIFESTS for each in yaml.safe_load_all(path.read_text())]
-[VLLM] = [it for it in OBJECTS if "template" in it["spec"] and it["metadata"]["name"] == "eu-vllm"]
-WORKLOADS = [each for each in OBJECTS if "template" in each["spec"] and each is not VLLM]
+BESIDE_VLLM = f"{WHOLE_CLUSTER},vllm.replicas=1"
 PAGE = "docs/kubernetes.md"
 ENTRYPOINT = ["tini", "--", "weightrelay"]
 
@@ -39,13 +36,17 @@ def test_the_dockerfile_passes_its_linter_and_copies_what_is_there() -> None:
             assert (ROOT / source).exists() and f"!{source}" in sent
 
 
-def test_the_manifests_fit_the_schema() -> None:
-    subprocess.run([program("kubernetes-validate"), "--strict", *MANIFESTS], check=True)
+def test_the_manifests_fit_the_schema(tmp_path: Path) -> None:
+    manifests = tmp_path / "manifests.yaml"
+    manifests.write_text(render(WHOLE_CLUSTER).stdout + render(BESIDE_VLLM).stdout)
+    subprocess.run([program("kubernetes-validate"), "--strict", manifests], check=True)
 
 
 def test_no_name_waits_for_readiness_and_no_drain_is_cut_short() -> None:
-    services = {each["metadata"]["name"]: each for each in OBJECTS if each["kind"] == "Service"}
-    for workload in [*WORKLOADS, VLLM]:
+    services = {
+        it["metadata"]["name"]: it for it in objects(BESIDE_VLLM) if it["kind"] == "Service"
+    }
+    for workload in (workloads() | workloads(BESIDE_VLLM)).values():
         if name := workload["spec"].get("serviceName"):
             assert services[name]["spec"]["publishNotReadyAddresses"]
         if workload["metadata"]["name"] not in ("etcd", "monitor"):
@@ -54,21 +55,19 @@ def test_no_name_waits_for_readiness_and_no_drain_is_cut_short() -> None:
 
 
 def test_workers_are_placed_on_tainted_gpu_nodes() -> None:
-    [workers] = [it for it in WORKLOADS if it["kind"] == "DaemonSet"]
-    for workload in workers, VLLM:
+    for workload in workloads()["eu-worker"], workloads(BESIDE_VLLM)["eu-vllm"]:
         tolerations = workload["spec"]["template"]["spec"]["tolerations"]
         assert {"key": "nvidia.com/gpu", "operator": "Exists"} in tolerations
 
 
 def test_a_member_of_etcd_may_wait_for_the_others_for_years() -> None:
     """A restart would delete its permit, and hide it from the others while it backs off."""
-    [members] = [it for it in WORKLOADS if it["metadata"]["name"] == "etcd"]
-    probe = members["spec"]["template"]["spec"]["containers"][0]["startupProbe"]
+    probe = workloads()["etcd"]["spec"]["template"]["spec"]["containers"][0]["startupProbe"]
     assert probe["periodSeconds"] * probe["failureThreshold"] > 1e8
 
 
 def test_vllm_has_the_workers_buffers_and_our_classes_and_outlasts_its_drain() -> None:
-    spec = VLLM["spec"]["template"]["spec"]
+    spec = workloads(BESIDE_VLLM)["eu-vllm"]["spec"]["template"]["spec"]
     for container in spec["containers"]:
         assert {"name": "buffers", "mountPath": Settings().shm_dir} in container["volumeMounts"]
     worker_s, vllm_s = (it["lifecycle"]["preStop"]["sleep"]["seconds"] for it in spec["containers"])
@@ -189,7 +188,7 @@ def test_the_pods_make_a_cluster_that_serves(
     for name in ("curl", "tini"):
         program(name)
     init_as_the_page_says(lab := tmp_path / "lab")
-    with network(lab, WORKLOADS) as (stack, places, pods):
+    with network(lab, list(workloads().values())) as (stack, places, pods):
         # Last of all etcd, without which nothing is ready: each must be seen alive all the same.
         members = [pod for name, pod in pods.items() if name.startswith("etcd")]
         for group in ([pod for pod in pods.values() if pod not in members], members):
@@ -202,7 +201,7 @@ def test_the_pods_make_a_cluster_that_serves(
             for pod in group:
                 pod.wait_for("startup")
                 assert pod.passes("liveness")
-        worker = pods["worker-1"]
+        worker = pods["eu-worker-1"]
         assert not worker.passes("readiness")
         assert not cli("synth", lab / "weights", "--size=2MB", "--versions=1").returncode
         publish(lab, places["store-1"], lab / "weights/v000.safetensors")
@@ -212,7 +211,7 @@ def test_the_pods_make_a_cluster_that_serves(
         api_key = {"Authorization": f"Bearer {(lab / 'keys/client/api-key').read_text().strip()}"}
         client = Probe(f"{worker.ip}:7402", weightrelay.worker_tls(lab / "keys/trust/ca.pem"))
         reply = send(client, "POST", "/rollout", b'{"prompt": "hi"}', api_key).json
-        assert (reply["worker"], reply["version"]) == ("host-of-worker-1", 1)
+        assert (reply["worker"], reply["version"]) == ("host-of-eu-worker-1", 1)
         doctor = worker.box.run(["weightrelay", "doctor", *worker.command[3:]])
         assert doctor.stdout.endswith("0 failed, 0 warned\n"), doctor.stdout
         for pod in pods.values():

@@ -1,4 +1,4 @@
-"""The pod of deploy/kubernetes/beside-vllm, against real vLLM on a CPU. It takes minutes, and root:
+"""The chart's pod with vLLM, against real vLLM on a CPU. It takes minutes, and root:
 
 python -m pytest tests/deploy/vllm_pod.py    # in the engines' environment
 """
@@ -17,11 +17,11 @@ from transformers import AutoModelForCausalLM
 
 import weightrelay
 from tests.cluster.kit import send
+from tests.deploy.chart import workloads
 from tests.deploy.documents import snippets
 from tests.deploy.test_kubernetes import (
+    BESIDE_VLLM,
     PAGE,
-    VLLM,
-    WORKLOADS,
     Container,
     init_as_the_page_says,
     network,
@@ -76,7 +76,8 @@ def test_the_pod_serves_each_version_through_a_restart_of_either_container(
     embedding = tensors["model.embed_tokens.weight"]
     embedding[[best, 1000]] = embedding[[1000, best]]
     save_file(tensors, second / "model.safetensors", {"format": "pt"})
-    server = VLLM["spec"]["template"]["spec"]["containers"][1]
+    made = workloads(BESIDE_VLLM)
+    server = (pod := made["eu-vllm"])["spec"]["template"]["spec"]["containers"][1]
     server["args"] += _ON_A_CPU
     # The command looks up its version under the name vllm, which the build for CPUs lacks.
     (alias := first.parent / "vllm-0.dist-info").mkdir()
@@ -84,9 +85,9 @@ def test_the_pod_serves_each_version_through_a_restart_of_either_container(
     variables = {**ENVIRONMENT, "GPUS": "1", "PYTHONPATH": "/models"}
     server["env"] += [{"name": k, "value": v} for k, v in variables.items()]
 
-    servers = [it for it in WORKLOADS if it["metadata"]["name"] not in ("worker", "monitor")]
-    with network(lab, [*servers, VLLM]) as (stack, places, pods):
-        worker, vllm = pods["eu-vllm-1"], Container("eu-vllm-1", VLLM, places["eu-vllm-1"], lab, 1)
+    del made["monitor"]
+    with network(lab, list(made.values())) as (stack, places, pods):
+        worker, vllm = pods["eu-vllm-1"], Container("eu-vllm-1", pod, places["eu-vllm-1"], lab, 1)
         for name, each in {"vllm": vllm, **pods}.items():
             each.box.start(each.command)
             stack.callback(each.box.close)
