@@ -121,8 +121,20 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Some workers are late or silent, or a region is short of a relay.
+          summary: Some workers are late or silent, or a region is short of workers or of a relay.
           action: "`weightrelay status` names them, and what each is waiting for. `forget` any that are gone."
+      # Silent workers leave the list of a region that expects a number, and so RegionStale ends.
+      - alert: WeightrelayRegionShort
+        expr: |
+          0.5 * weightrelay_fleet_expected_workers
+            > on (region) sum by (region) (weightrelay_fleet_nodes{role="worker", state=~"serving|starting"})
+            or on (region) weightrelay_fleet_expected_workers > 0
+            unless on (region) weightrelay_fleet_nodes{role="worker"}
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} has under half of the workers that it expects."
+          action: Start more hosts, or lower its expected_workers.
       - alert: WeightrelayVersionsSlow
         expr: weightrelay_fleet_time_to_fleet_seconds > 30
         for: 5m

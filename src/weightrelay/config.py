@@ -1,6 +1,7 @@
 """`cluster.toml`: one file that describes the whole cluster, and is the same on every machine."""
 
 import ipaddress
+import math
 import os
 import shlex
 import tomllib
@@ -26,6 +27,7 @@ Count = Annotated[int, msgspec.Meta(gt=0)]
 Folder = Annotated[str, msgspec.Meta(pattern=r"^[^\x00]+\Z")]
 
 PORTS = {"etcd": 2379, "store": 7400, "relay": 7401, "worker": 7402, "monitor": 7403}  # by default
+_FORGET_AFTER_S = 300.0
 
 
 class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -143,8 +145,22 @@ class RegionSettings(_Section, frozen=True):
     tunnel: Annotated[str, msgspec.Meta(pattern=r"^[^\x00]*\S\Z")] | None = None
     # Where workers take rollouts without TLS. With a `router` the default is any free port.
     plain_port: Annotated[int, msgspec.Meta(gt=0, lt=65536)] | None = None
+    # With a count, `status` and `wait` judge the region by it, and silent workers leave the list.
+    # It is off because a silent worker may be cut off and stale, which would then go unreported.
+    # Set it where hosts are preempted and come back under new names. See journal/preemption.md.
+    expected_workers: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    forget_after_s: Seconds | None = None
 
-    def check(self, has_engine: bool) -> None:
+    @property
+    def silence_limit_s(self) -> float:
+        """How long a silent worker stays on the list."""
+        return math.inf if self.expected_workers is None else self.forget_after_s or _FORGET_AFTER_S
+
+    def check(self, has_engine: bool, lease_s: float) -> None:
+        if self.forget_after_s and self.expected_workers is None:
+            raise BadConfig("forget_after_s needs expected_workers, or a loss would go unnoticed")
+        if self.silence_limit_s < 2 * lease_s:
+            raise BadConfig("set forget_after_s to at least twice lease_s")
         if self.router and not has_engine:
             raise BadConfig("a router needs an [engine]")
         if self.router and urlsplit(self.router).port == 0:  # Its ValueError names a bad port.
@@ -406,7 +422,7 @@ def _check(cluster: Cluster) -> None:
         try:
             if not cluster.relays_of(region):
                 raise BadConfig("no relay is there")
-            settings.check(has_engine=cluster.engine is not None)
+            settings.check(has_engine=cluster.engine is not None, lease_s=cluster.settings.lease_s)
         except (BadConfig, ValueError) as error:
             raise BadConfig(f"[regions.{region}]: {error}") from None
     for name in cluster.engine.worker_options if cluster.engine else ():

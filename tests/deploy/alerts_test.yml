@@ -127,6 +127,22 @@ tests:
         exp_samples: [{labels: '{alertname="WeightrelayRegionStale"}', value: 1}]
       - {eval_time: 25m, expr: *firing}
 
+  # `eu` loses most of its workers, and then all of them, whose series end.
+  - interval: 1m
+    input_series:
+      - {series: 'weightrelay_fleet_expected_workers{region="eu"}', values: 40x39}
+      - series: 'weightrelay_fleet_nodes{role="worker",region="eu",state="serving"}'
+        values: 30x9 10x9 stale _x9 40x9
+    promql_expr_test:
+      - {eval_time: 9m, expr: *firing}
+      - eval_time: 18m
+        expr: *firing
+        exp_samples: &short [{labels: '{alertname="WeightrelayRegionShort"}', value: 1}]
+      - eval_time: 28m
+        expr: *firing
+        exp_samples: *short
+      - {eval_time: 35m, expr: *firing}
+
   # Workers wait for the first version, and then never get started. Those of `us` keep crashing.
   - interval: 1m
     input_series:

@@ -74,6 +74,7 @@ def test_prometheus_finds_every_node_and_all_that_the_rules_name(
     expressions = " ".join(rule["expr"] for rule in RULES)
     selectors = set(re.findall(r"\b(?:weightrelay_\w+|up(?={))(?:{.*?})?", expressions))
     # A healthy cluster has none of these, which are named for the error.
+    selectors.remove("weightrelay_fleet_expected_workers")  # See test_expected_workers.py.
     for failure in [each for each in selectors if each.startswith("weightrelay_failures_total")]:
         assert hasattr(errors, failure.split('"')[1])
         selectors.remove(failure)

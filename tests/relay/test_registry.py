@@ -1,4 +1,5 @@
 import asyncio
+import math
 from collections.abc import Iterator
 from pathlib import Path
 from random import Random
@@ -132,11 +133,13 @@ class Relays:
         self.running: dict[str, WorkerRegistry] = {}
         self.start("a", "b")
 
-    def start(self, *names: str) -> None:
+    def start(self, *names: str, silence_limit_s: float = math.inf) -> None:
         watcher = SimpleNamespace(committed_at_s={}, state=SimpleNamespace(version=3))
         for name in names:
             (self._folder / name).mkdir(exist_ok=True)
-            self.running[name] = WorkerRegistry(self._folder / name, cast(Any, watcher), Traffic())
+            self.running[name] = WorkerRegistry(
+                self._folder / name, cast(Any, watcher), Traffic(), silence_limit_s
+            )
 
     def hear(self, worker: str, address: str = "w:1") -> None:
         with self.running["a"].attending(address, served(worker, 3, 0)):
@@ -188,6 +191,36 @@ def test_a_worker_that_is_cut_off_is_shown_for_good(relays: Relays) -> None:
         assert {it.name: it.state for it in relays.shown()}["w"] == "unreachable"
         assert relays.shown(stale)[0].state == "stale"
     assert not any(it.is_hearsay for it in relays.shown())
+
+
+@pytest.mark.parametrize("restarted", ["", "a", "b", "ab"])
+def test_with_a_limit_a_silent_worker_leaves_the_list_until_it_is_heard(
+    relays: Relays, restarted: str
+) -> None:
+    relays.start("a", "b", silence_limit_s=300)
+    relays.hear("w")
+    relays.let_pass(250)
+    relays.start(*restarted, silence_limit_s=300)
+    relays.let_pass(1)
+    assert [it.state for it in relays.shown()] == ["unreachable"]
+    relays.let_pass(300)
+    assert not relays.shown() and not any(it.saved for it in relays.running.values())
+    relays.hear("w")
+    assert [it.state for it in relays.shown()] == ["serving"]
+
+
+def test_a_replicas_silent_first_host_outlasts_the_limit(tmp_path: Path) -> None:
+    watcher = SimpleNamespace(committed_at_s={}, state=SimpleNamespace(version=3, lease_s=15))
+    with patch("weightrelay.relay.registry.now_s", return_value=100.0) as clock:
+        registry = WorkerRegistry(tmp_path, cast(Any, watcher), Traffic(), 300)
+        for name, part in ("first", "1/2"), ("second", "2/2"):
+            said = Condition(name, 3, None, "serving", None, False, 0, replica="r", part=part)
+            with registry.attending(f"{name}:1", Report(replace(said, is_first=name == "first"))):
+                pass
+        clock.return_value += 1000
+        with patch("weightrelay.relay.registry._COPY_EVERY_S", 0):
+            asyncio.run(registry.copy_from(Mock(), []))
+    assert [row.condition.name for row in registry.saved] == ["first"]
 
 
 @pytest.mark.parametrize("how", ["goodbye", "operator"])

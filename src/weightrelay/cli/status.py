@@ -107,7 +107,10 @@ def _summary(found: FleetStatus) -> Table:
     groups = ("etcd", found.etcd), ("stores", found.stores), ("relays", found.relays)
     counts = (f"{kind} {sum(n.state == 'up' for n in its)}/{len(its)}" for kind, its in groups)
     rows.add_row("up", ", ".join(counts))
-    if short := [region for region in found.regions if region.missing]:
+    if counted := [it for it in found.regions if it.expected is not None and it.is_known]:
+        counts = (f"{it.name} {it.present}/{it.expected} ({it.missing} missing)" for it in counted)
+        rows.add_row("expected", ", ".join(counts))
+    if short := [it for it in found.regions if it.missing and it.expected is None]:
         counts = (f"{it.name} {it.missing}/{it.workers} ({it.may_miss} allowed)" for it in short)
         rows.add_row("missing", f"{', '.join(counts)}, by missing_workers_share")
     for region in (it for it in found.regions if it.without_inbound):

@@ -10,7 +10,7 @@ from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Unavailable
 from weightrelay.monitor.collector import open_collector
-from weightrelay.monitor.settling import Awaited, unaware, unsettled, with_other_keys
+from weightrelay.monitor.settling import Awaited, unaware, understaffed, unsettled, with_other_keys
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
 
@@ -58,6 +58,7 @@ async def _settle(
                 recent = [] if has_closed else records  # They tell what a running trainer goes by.
                 reasons += unaware(fleet_status, recent, cluster.members_tag, lost_workers)
             reasons += with_other_keys(fleet_status, collector.keys_tag, await collector.monitors())
+            reasons += understaffed(fleet_status, lost_workers)
             reasons += awaited.reasons(fleet_status, now_s() - began_at_s)
             if not reasons:
                 return version or 0

@@ -78,7 +78,8 @@ class StatusCollector:
         if bucket := cluster.bucket:
             fleet_status.bucket = fleet.BucketReport(bucket.url, bucket.place)
         fleet_status.regions = [
-            RegionReport(name=name) for name in dict.fromkeys(r.region for r in cluster.relays)
+            RegionReport(name=name, expected=cluster.region(name).expected_workers)
+            for name in dict.fromkeys(r.region for r in cluster.relays)
         ]
         await gather_or_cancel(
             self._collect_log(fleet_status, ages_s),

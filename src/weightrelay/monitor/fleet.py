@@ -152,11 +152,18 @@ class RegionReport(msgspec.Struct, kw_only=True):
     fed_by_relays: int = 0  # those of them that have no peer
     just_stopped: int = 0  # so lately that they may be about to start again
     may_miss: int = 0  # by `missing_workers_share`
+    expected: int | None = None  # by `expected_workers`
+    present: int = 0  # that serve, or are starting and not yet late
     # Of the worker that is furthest behind, among those that are heard from and have a version.
     lag_versions: int = 0
     lag_s: float = 0.0
     link_bytes_per_s: float = 0.0  # of pieces and manifests, over the last three minutes
     head_link_bytes: int = 0  # what the head has cost the link
+
+    @property
+    def shortfall(self) -> int:
+        """How many more workers it must have, if it expects a number."""
+        return max((self.expected or 0) - self.may_miss - self.present, 0)
 
 
 class BucketReport(msgspec.Struct):
@@ -204,7 +211,7 @@ def refusing_hosts(fleet_status: FleetStatus) -> list[WorkerReport]:
 
 def is_unserved(fleet_status: FleetStatus) -> bool:
     """Whether there is a version, and there are workers, but none that serves."""
-    states = {worker.state for worker in fleet_status.workers} - {"stopped"}
+    states = {it.state for it in fleet_status.workers if not it.is_excused} - {"stopped"}
     has_version = fleet_status.head is not None and fleet_status.head.version > 0
     return has_version and bool(states) and "serving" not in states
 
@@ -222,8 +229,7 @@ def conclude(
     for region in fleet_status.regions:
         workers = [worker for worker in fleet_status.workers if worker.region == region.name]
         _sum_up_region(region, workers, head)
-        is_gone = head > 0 and not region.serving
-        _excuse_missing(region, workers, 0.0 if is_gone else missing_share)
+        _excuse_missing(region, workers, missing_share, is_gone=head > 0 and not region.serving)
     untimed = min(ages_s, default=head + 1) - 1  # It is from before the stores started.
     settled = max((v for v, age_s in ages_s.items() if age_s > _SETTLING_S), default=untimed)
     fleet_status.copies = _copies(
@@ -261,6 +267,8 @@ def _sum_up_region(region: RegionReport, workers: list[WorkerReport], head: int)
     following = [worker for worker in workers if worker.is_following]
     region.workers = sum(worker.state != "stopped" for worker in workers)
     region.serving = sum(worker.state == "serving" for worker in workers)
+    starting = (it for it in workers if it.state == "starting" and not it.is_late)
+    region.present = region.serving + len(list(starting))
     heard = [it for it in workers if it.state not in ("stopped", "unreachable")]
     region.without_inbound = sum(worker.is_unreachable for worker in heard)
     region.fed_by_relays = sum(worker.is_alone for worker in heard)
@@ -269,12 +277,19 @@ def _sum_up_region(region: RegionReport, workers: list[WorkerReport], head: int)
     region.lag_s = max((worker.lag_s for worker in following), default=0.0)
 
 
-def _excuse_missing(region: RegionReport, workers: list[WorkerReport], share: float) -> None:
-    """The verdict, the page and the alerts all go by this. Beyond the share, nobody is excused."""
+def _excuse_missing(
+    region: RegionReport, workers: list[WorkerReport], share: float, is_gone: bool
+) -> None:
+    """The verdict, the page and the alerts all go by this. A region that expects a number excuses
+    its missing workers while it has enough others. Any other does so up to the share."""
     region.missing = sum(worker.is_missing for worker in workers)
-    region.may_miss = int(round(share * region.workers, 6))  # In floats, 0.29 * 100 is under 29.
+    whole = region.workers if region.expected is None else region.expected
+    region.may_miss = 0 if is_gone else int(round(share * whole, 6))  # 0.29 * 100 is under 29.
+    has_enough = not (region.shortfall or (is_gone and region.expected))
+    if region.expected is None:
+        has_enough = region.missing <= region.may_miss
     for worker in workers:
-        worker.is_excused = worker.is_missing and region.missing <= region.may_miss
+        worker.is_excused = worker.is_missing and has_enough
 
 
 def _copies(stores: list[StoreReport], versions: range) -> int:
@@ -365,6 +380,9 @@ def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
             yield Risk("timely", f"{region.name} is short of a relay: {_names(down)}")
         if not region.is_known and len(down) < len(relays):
             yield Risk("timely", f"no relay of {region.name} says how its workers stand")
+        if region.is_known and region.shortfall:
+            count = f"{region.present} of the {region.expected} workers"
+            yield Risk("timely", f"{region.name} has {count} that it expects")
     head, age_s = fleet_status.head, fleet_status.head_age_s
     is_first_spreading = head and head.version == 1 and age_s is not None and age_s <= LATE_S
     if is_unserved(fleet_status) and not is_first_spreading:

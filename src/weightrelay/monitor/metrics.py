@@ -30,6 +30,10 @@ def gauges(fleet_status: FleetStatus, history: Sequence[VersionRecord]) -> Itera
         "promise",
     )
     yield _gauge("nodes", "By their state.", _census(fleet_status), "role", "region", "state")
+    expected: dict[tuple[str, ...], float | None] = {
+        (region.name,): region.expected for region in fleet_status.regions
+    }
+    yield _gauge("expected_workers", "Of a region that is given a number.", expected, "region")
     yield _gauge("able_stores", "That could take a version.", {(): _able_stores(fleet_status)})
     refusing = {(it.region, it.replica) for it in refusing_hosts(fleet_status)}
     yield _gauge("replicas_refusing", "Of those that span hosts.", {(): len(refusing)})

@@ -102,6 +102,18 @@ def _is_on_its_way(worker: WorkerReport, has_version: bool) -> bool:
     return worker.state in ("stale", "draining")
 
 
+def understaffed(fleet_status: FleetStatus, lost_workers: int) -> Iterator[str]:
+    """The regions that lack workers they expect. Once there is a version, those must serve."""
+    has_version = fleet_status.head and fleet_status.head.version
+    for region in fleet_status.regions:
+        count = region.serving if has_version else region.present
+        if count < (region.expected or 0) - region.may_miss - lost_workers:
+            yield (
+                f"{region.name} has {count} of the {region.expected} workers that it expects: start"
+                " more, or give --lost-workers"
+            )
+
+
 def unaware(
     fleet_status: FleetStatus,
     records: list[VersionRecord],

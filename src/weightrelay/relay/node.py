@@ -108,7 +108,12 @@ class Relay:
             self._for_siblings,
         )
         self._link.scheduler.is_keyframe = self._is_keyframe
-        self._registry = WorkerRegistry(cluster.data_dir(node), self._watcher, self._link.traffic)
+        self._registry = WorkerRegistry(
+            cluster.data_dir(node),
+            self._watcher,
+            self._link.traffic,
+            cluster.region(node.region).silence_limit_s,
+        )
         self._backup = RegistryBackup(
             self._registry, node.region, client, self._link.fetcher.connection_to
         )

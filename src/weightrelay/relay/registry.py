@@ -2,7 +2,8 @@
 long each version took to reach them.
 
 A worker that has fallen silent may be cut off and still running. So it is remembered, across
-restarts too, until it says goodbye, comes back at another address, or an operator forgets it.
+restarts too, until it says goodbye, comes back at another address, or an operator forgets it. Only
+a region that is judged by its number of workers has a limit on that silence.
 
 A worker asks only one relay at a time, and a silent one can't ask another. So each relay keeps a
 copy of the others' rows, or stopping a relay would erase all trace of its silent workers. No report
@@ -106,8 +107,14 @@ class _Entry:
 
 
 class WorkerRegistry:
-    def __init__(self, folder: Path, watcher: HeadWatcher, traffic: Traffic) -> None:
-        self._watcher = watcher
+    def __init__(
+        self,
+        folder: Path,
+        watcher: HeadWatcher,
+        traffic: Traffic,
+        silence_limit_s: float = math.inf,
+    ) -> None:
+        self._watcher, self._silence_limit_s = watcher, silence_limit_s
         self._traffic = traffic
         self._began_at_s = now_s()
         # By name and address, since either may be reused. The longest silent come first.
@@ -357,7 +364,7 @@ class WorkerRegistry:
         return entry
 
     def _drop_those_that_left(self) -> None:
-        """Those whose name's newest row is a goodbye, or is from another address."""
+        """Drops rows whose name's newest is a goodbye or from another address, or that expire."""
         now = now_s()
         known = self._newest_rows()
         self._note_namesakes(known)
@@ -367,6 +374,7 @@ class WorkerRegistry:
             last, last_at_s = last_of[self._identity(row)]
             if not _has_left(last.condition):
                 is_over = row is not last and now - heard_at_s > _LINGER_S
+                is_over = is_over or self._has_expired(row, heard_at_s)
             elif row is not last:
                 is_over = now - heard_at_s > _VOUCHED_S
             else:  # A relay that is out of reach must still learn of it, when it comes back.
@@ -379,6 +387,13 @@ class WorkerRegistry:
                 self._entries.pop(key, None)
             if is_over:
                 self._copies.pop(key, None)
+
+    def _has_expired(self, row: Row, heard_at_s: float) -> bool:
+        """A saved row may be newer than it seems, so silence counts from this relay's start at the
+        earliest. A replica's first host never expires, since its row keeps out a second one."""
+        silent_s = now_s() - max(heard_at_s, self._began_at_s)
+        is_first_host = row.condition.part and row.condition.is_first
+        return silent_s > self._silence_limit_s and not is_first_host
 
     def _note_successions(self) -> None:
         """A first host that was killed never says that it no longer is, and each later one would
