@@ -136,6 +136,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [preemption](preemption.md): who may be missing, ranks under Slurm, and a worker beside vLLM's pod
 - [silent-workers](silent-workers.md): remembering workers that fall silent, and hearsay
 - [protocol-number](protocol-number.md): how two releases refuse each other
+- [plan](plan.md): predicting a cluster's machines and time-to-fleet
 - [metrics](metrics.md): metrics, alerts and logs
 - [page](page.md): the monitor's page
 - [one-command](one-command.md): a folder for each machine, `run`, and when a member of etcd may start

@@ -19,7 +19,7 @@ VERBS = (
     *("up", "demo", "run", "store", "relay", "worker", "monitor", "guard"),
     *("publish", "export", "status", "log", "explain", "wait", "forget"),
     *("rollback", "unhold", "keep", "prune", "restore", "branches"),
-    *("init", "rotate", "doctor", "rehearse"),
+    *("plan", "init", "rotate", "doctor", "rehearse"),
     *("diff", "patch", "hash", "inspect", "synth"),
 )
 

@@ -19,7 +19,7 @@ from weightrelay.storage.disk_files import ETCD_BYTES
 from weightrelay.worker import room
 
 _LARGEST_PROCESS_BYTES = 1_000_000_000
-_MODELS_ON_DISK = 5
+MODELS_ON_DISK = 5
 _LEAST_OPEN_FILES = 4096  # A relay has a few connections for each of its region's workers.
 _TCP_BUFFER_BYTES = 128 << 20
 
@@ -80,7 +80,7 @@ def check_disk(cluster: Cluster, role: Role, node: Node, size_bytes: int) -> Fin
         return refusal
     if role is Role.WORKER:
         return Finding("disk", "ok", f"{folder} can be written")
-    if limit_bytes < (need_bytes := _MODELS_ON_DISK * size_bytes):
+    if limit_bytes < (need_bytes := MODELS_ON_DISK * size_bytes):
         return _room("disk", limit_bytes, need_bytes, "raise disk_limit_bytes under [settings]")
     free_bytes = shutil.disk_usage(_nearest(folder)).free + bytes_under(folder)
     host, *members = (split_address(it)[0] for it in (node.address, *cluster.etcd))

@@ -72,6 +72,7 @@ async def listening(
 
     The loop's `create_server` would keep one TLS context for good. Callers are accepted here
     instead, each with the certificates of the moment, so that those can be rotated.
+    A port that `is_plain` takes only HTTP, without TLS.
     """
     loop = asyncio.get_running_loop()
     tasks: set[asyncio.Task[None]] = set()
@@ -92,7 +93,7 @@ async def listening(
                 on_failure.pop_all()
             left_s = max(deadline_s - loop.time(), 0.001)  # TLS takes no limit of 0.
             if is_channel:
-                await serve_channel(connection, host, left_s)
+                await (_hang_up if is_plain else serve_channel)(connection, host, left_s)
             else:
                 tls = None if is_plain else keys.server_context()
                 await loop.connect_accepted_socket(

@@ -116,12 +116,17 @@ def least_shared_bytes(buffer_bytes: int, *, is_single: bool) -> int:
 
 def least_memory_bytes(folder: Path, buffer_bytes: int, *, is_single: bool) -> int:
     """Returns the memory that a worker needs. Buffers on a disk need none that can't be dropped."""
+    if not is_in_memory(folder):
+        return _PROCESS_BYTES
+    return least_resident_bytes(buffer_bytes, is_single=is_single)
+
+
+def least_resident_bytes(buffer_bytes: int, *, is_single: bool) -> int:
+    """Returns the memory that a worker needs with its buffers in shared memory."""
     # The worker and one reader each have page tables for all of it.
-    mapped_bytes = least_shared_bytes(buffer_bytes, is_single=is_single) * (
-        1 + 2 * PAGE_TABLE_SHARE
-    )
-    all_bytes = mapped_bytes + _CACHE_SHARE * buffer_bytes
-    return math.ceil(all_bytes * is_in_memory(folder)) + _PROCESS_BYTES
+    shared_bytes = least_shared_bytes(buffer_bytes, is_single=is_single)
+    mapped_bytes = shared_bytes * (1 + 2 * PAGE_TABLE_SHARE)
+    return math.ceil(mapped_bytes + _CACHE_SHARE * buffer_bytes) + _PROCESS_BYTES
 
 
 def lack_for_engine(cluster: Cluster, name: str, folder: Path, coming_bytes: int) -> str | None:

@@ -1,0 +1,35 @@
+"""The measured rates by which `weightrelay plan` predicts, each with its source.
+
+They are from AMD EPYC machines (Zen 3, AVX2), with 3% of BF16 weights changed unless a row says
+otherwise. A dict is a curve, which is interpolated between its points and flat beyond them.
+"""
+
+# GB of weights a second, by the number of cores.
+# docs/benchmarks.md: "Where the time goes" (1), "Publishing" (16). journal/full-size.md (8).
+CODING_GB_PER_S = {1: 1.8, 8: 9.0, 16: 13.2}
+# docs/benchmarks.md: "Where the time goes" (1), "Patched swaps" (16).
+BUILDING_GB_PER_S = {1: 2.0, 16: 14.5}
+# How much longer both take, by the share that changes. journal/last-figures.md: "The codec".
+SLOWDOWN = {0.03: 1.0, 0.1: 1.3, 0.8: 3.5}
+
+# By the share that changes. docs/benchmarks.md: "The codec".
+BITS_PER_CHANGE = {0.005: 7.12, 0.015: 6.56, 0.03: 6.11, 0.1: 5.16, 0.3: 4.46, 0.8: 4.94}
+KEYFRAME_SHARE = 0.667  # of the weights. The same section.
+FP8_BITS_PER_CHANGE = 8.4  # with 1% changed. journal/packs-and-patches-timed.md: "One terabyte".
+
+LINK_COPIES = 1.06  # with packet headers. docs/benchmarks.md: "Time-to-fleet".
+LINK_ROUND_TRIPS = 2.5  # beyond the bytes' time. docs/benchmarks.md: "A delta of 1.6 GB".
+RELAY_COPIES = 2.1  # that each relay sends. docs/benchmarks.md: "900 workers on one machine".
+SPREAD_S_PER_DOUBLING = 0.2  # of the peers. journal/separate-machines.md: 300 workers against 10.
+RELAY_S_PER_PIECE = 1.3e-3  # journal/packs-and-patches-timed.md: "One terabyte".
+
+# The stages overlap, and each but the slowest adds this share of its own time. It is fitted to the
+# stand-in alone. journal/plan.md.
+UNHIDDEN_SHARE = 0.4
+
+JOINING_GB_PER_S = 1.66  # from peers, on 16 cores. docs/benchmarks.md: "Starting a worker".
+KEYFRAME_OVER_LINK = 1.21  # times its bytes' time. docs/benchmarks.md: "A first keyframe".
+
+# Beyond this size, `plan` prints this warning. journal/packs-and-patches-timed.md: "One terabyte".
+LARGEST_CHECKED_GB = 142
+BEYOND_CHECKED = "1 TB of experts took 66 s in its one run, with all nodes on one machine"
