@@ -60,9 +60,11 @@ def write_at(fd: int, data: bytes | memoryview, start_bytes: int) -> None:
 
 def write_file(path: Path, *parts: bytes | bytearray | memoryview, durable: bool) -> None:
     with WRITES.watched(), path.open("wb", buffering=0) as file:
-        start_bytes = 0
+        # Each call gives up the GIL, so one call takes all the parts, unless it stops short.
+        done_bytes, start_bytes = os.writev(file.fileno(), parts), 0
         for part in parts:
-            write_at(file.fileno(), memoryview(part), start_bytes)
+            skipped_bytes = max(done_bytes - start_bytes, 0)
+            write_at(file.fileno(), memoryview(part)[skipped_bytes:], start_bytes + skipped_bytes)
             start_bytes += len(part)
         if durable:
             os.fsync(file.fileno())

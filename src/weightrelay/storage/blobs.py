@@ -73,13 +73,15 @@ class BlobStore(ABC):
 
     def missing_items(self, step: Step) -> list[Item]:
         """Its manifest too."""
-        attempt = step.manifest.attempt
-        held = set(self._leaves(attempt))
-        prefix = step.piece(0).leaf.removesuffix("0")  # A name for each would cost ten times more.
-        pieces = [
-            step.piece(index) for index in step.piece_chunks if f"{prefix}{index}" not in held
-        ]
-        return [*([] if MANIFEST in held else [attempt]), *pieces]
+        return missing_among(step, step.piece_chunks, self._leaves(step.manifest.attempt))
+
+
+def missing_among(step: Step, indexes: Iterable[int], leaves: list[str]) -> list[Item]:
+    """Returns the step's manifest and those of these pieces that no leaf is named for."""
+    held = set(leaves)
+    prefix = step.piece(0).leaf.removesuffix("0")  # A name for each would cost ten times more.
+    pieces = [step.piece(index) for index in indexes if f"{prefix}{index}" not in held]
+    return [*([] if MANIFEST in held else [step.manifest.attempt]), *pieces]
 
 
 def key_of(item: Item) -> str:

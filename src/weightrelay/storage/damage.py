@@ -78,7 +78,9 @@ class Damage:
             self._files.move(self._files.path(item), self._aside(item))
 
     def set_aside(self, attempt: Attempt) -> list[Item]:
-        leaves = (leaf for leaf in self._files.leaves(attempt) if leaf.startswith(SET_ASIDE))
+        leaves = dict.fromkeys(
+            it for it in self._files.listing(attempt)[0] if it.startswith(SET_ASIDE)
+        )
         return items_named(attempt, [leaf.removeprefix(SET_ASIDE) for leaf in leaves])
 
     def is_set_aside(self, item: Item) -> bool:

@@ -8,6 +8,8 @@ import threading
 from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
 from pathlib import Path
 
+import numpy as np
+
 from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import (
     MAX_PIECE_BYTES,
@@ -21,7 +23,7 @@ from weightrelay.errors import Missing, NoSpace
 from weightrelay.protocol.catchup import Step
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder
-from weightrelay.storage.blobs import BlobStore
+from weightrelay.storage.blobs import BlobStore, missing_among
 from weightrelay.storage.damage import Damage, Unreadable
 from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.storage.reservations import Reservations
@@ -46,6 +48,12 @@ class DiskBlobStore(BlobStore):
 
     def size_bytes(self, step: Step) -> int:
         return sum(map(self.length, step.pieces()))
+
+    def missing_items(self, step: Step) -> list[Item]:
+        others, packed = self.files.listing(step.manifest.attempt)
+        indexes = np.fromiter(step.piece_chunks, np.int64)
+        unpacked = indexes if step.compacted else indexes[~np.isin(indexes, packed, kind="table")]
+        return missing_among(step, unpacked.tolist(), others)
 
     def put(self, item: Item, data: bytes | bytearray | memoryview) -> None:
         """A required write. Raises NoSpace only when nothing is left that can give way to it."""

@@ -18,6 +18,8 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
+import numpy as np
+from numpy.typing import NDArray
 from rich.filesize import decimal
 
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
@@ -26,7 +28,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.disk_calls import WRITES
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder, write_file
-from weightrelay.storage.blobs import indexes_in, key_of, pack_leaf
+from weightrelay.storage.blobs import indexes_in, items_named, key_of, pack_leaf
 from weightrelay.storage.pack_files import PackFile, PackTable
 from weightrelay.storage.rot import Rot
 
@@ -136,25 +138,39 @@ class DiskFiles:
 
     def leaves(self, attempt: Attempt) -> list[str]:
         """Lists an attempt's folder as if each packed piece were a file of its own."""
-        listed = self._list(attempt)
-        if any(leaf.startswith(SET_ASIDE) for leaf in listed):
-            self.with_damage.add(attempt)
-        packs = {leaf: indexes for leaf in listed if (indexes := indexes_in(leaf))}
-        if not packs:
-            return listed
-        self._note_packs(attempt, packs)
-        leaves = dict.fromkeys(leaf for leaf in listed if leaf not in packs)
-        leaves |= {SET_ASIDE + it.leaf: None for it in [*self.unmarked] if it.attempt == attempt}
-        pieces = (f"p{index}" for indexes in packs.values() for index in indexes)
-        return list(leaves | {it: None for it in pieces if SET_ASIDE + it not in leaves})
+        others, packed = self.listing(attempt)
+        return list(dict.fromkeys([*others, *(f"p{index}" for index in packed.tolist())]))
 
-    def _note_packs(self, attempt: Attempt, listed: Mapping[str, object]) -> None:
+    def listing(self, attempt: Attempt) -> tuple[list[str], NDArray[np.uint32]]:
+        """Lists an attempt's folder. Returns the names that are not those of packs, and the indexes
+        of the packed pieces that are not set aside.
+
+        Each commit and each repair lists a whole chain, which at 1 TB has 500,000 pieces. So this
+        makes no object for a packed piece, and parses a pack's name only once.
+        """
+        listed = self._list(attempt)
+        known = table.packs.copy() if (table := self._packs.get(attempt)) else {}
+        new = {it: PackFile(attempt, it) for it in listed if it not in known and indexes_in(it)}
+        packs = {leaf: known[leaf] for leaf in listed if leaf in known} | new
+        others = [leaf for leaf in listed if leaf not in packs]
+        if aside := [it.removeprefix(SET_ASIDE) for it in others if it.startswith(SET_ASIDE)]:
+            self.with_damage.add(attempt)
+        packed = np.frombuffer(b"".join(pack.indexes for pack in packs.values()), np.uint32)
+        if not packs:
+            return others, packed
+        self._note_packs(attempt, known.keys() - packs.keys(), new)
+        unmarked = [it.leaf for it in [*self.unmarked] if it.attempt == attempt]
+        hidden = [it for it in items_named(attempt, aside + unmarked) if isinstance(it, PieceName)]
+        is_hidden = np.isin(packed, [it.index for it in hidden if not it.compacted])
+        return others + [SET_ASIDE + leaf for leaf in unmarked], packed[~is_hidden]
+
+    def _note_packs(self, attempt: Attempt, unlisted: set[str], new: dict[str, PackFile]) -> None:
         table = self._packs.setdefault(attempt, PackTable())
-        unlisted = (it for it in table.packs.copy() if it not in listed)  # It may just be new.
+        # One that was not listed may just be new.
         if gone := [it for it in unlisted if not os.access(self._name_in(attempt, it), os.F_OK)]:
             table.drop(gone)
-        for leaf in sorted(listed.keys() - table.packs.copy().keys()):
-            table.add(PackFile(attempt, leaf), is_new=False)
+        for leaf in sorted(new):
+            table.add(new[leaf], is_new=False)
 
     def _list(self, attempt: Attempt) -> list[str]:
         name = str(attempt)

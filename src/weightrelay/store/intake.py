@@ -10,7 +10,7 @@ from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import NoSpace
 from weightrelay.net.keyring import Keyring
-from weightrelay.protocol.announcements import locate
+from weightrelay.protocol.announcements import locate_all
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
@@ -83,8 +83,9 @@ class Intake:
             held = list(filter(blobs.holds, items))
             raise
         finally:
-            series = locate(next(iter(items)))[0]
-            self._cache.held[series] |= sum(1 << locate(item)[1] for item in held)
+            if held:
+                series, bits = locate_all(held)
+                self._cache.held[series] |= bits
 
     def _find_memory_for(self, body: NDArray[np.uint8]) -> bool:
         """Counts a pack for as long as any view of it lives, unless that would exceed the limit."""
