@@ -49,6 +49,9 @@ _THREADS_PER_SEALER = 4  # One seals a keyframe as fast as so many code it.
 _LEAST_JOB_BYTES, _MAX_JOB_BYTES = 4 * CHUNK_BYTES, 3 * MAX_SPAN_BYTES
 _JOBS_PER_THREAD = 12  # With fewer, those under way could code to over a tenth of the weights.
 _THREADS_PER_QUEUED_JOB = 4
+# Sending a pack costs as much as coding several megabytes. So the pieces of a delta wait for each
+# other, for a small share of the time that the coding usually takes. See journal/publisher-pass.md.
+_CODED_BYTES_PER_S, _GATHERING_SHARE, _LONGEST_GATHERING_S = 2e9, 0.04, 0.06
 
 
 class _Job(NamedTuple):
@@ -207,7 +210,10 @@ class Share:
 
         async def code() -> None:
             coding = stream.code(self._threads) if stream else self._code(jobs, tensors, outbox)
-            uploaded.changed_bytes = await coding
+            usual_s = self._base.extents.size_bytes / (self._threads * _CODED_BYTES_PER_S)
+            gathering_s = min(_GATHERING_SHARE * usual_s, _LONGEST_GATHERING_S)
+            with self._stores.gathering(gathering_s if delta else 0.0):
+                uploaded.changed_bytes = await coding
             await packer.has_sealed(sum(len(task.packs) for task in own))
             if sealed and not sealed.done():
                 sealed.set_result(uploaded)

@@ -3,10 +3,12 @@
 A pack closes when the next piece would not fit, or a moment after its first piece. While the stores
 still owe replies to several packs, it stays open until one of those replies comes. So packs are
 small and prompt when the stores keep up, and grow to their full size when the stores fall behind.
+A rank that will be coding for a long time lets each pack wait longer, to spare its own cores.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator
 
 from weightrelay.codec.pack import MAX_PACK_BYTES, MAX_PACK_PIECES, Pack
 from weightrelay.codec.piece import Item, PieceName
@@ -47,7 +49,19 @@ class PackQueue:
         self._send = send
         self._open: _Batch | None = None
         self._unconfirmed = 0
+        self._gathering_s = 0.0
         self._changes = Notifier()
+
+    @contextlib.contextmanager
+    def gathering(self, longest_s: float) -> Iterator[None]:
+        """Meanwhile a pack waits this long for more pieces, if that is longer than usual."""
+        self._gathering_s = max(longest_s - _LINGER_S, 0.0)
+        try:
+            yield
+        finally:
+            if self._gathering_s:
+                self._gathering_s = 0.0
+                self._changes.announce()
 
     async def put(self, item: Item, data: bytes) -> None:
         """Returns once the item's pack has been sent, or raises what sending it raised.
@@ -81,6 +95,9 @@ class PackQueue:
         def is_closed() -> bool:
             return self._open is not batch
 
+        await self._changes.until(
+            lambda: is_closed() or not self._gathering_s, timeout_s=self._gathering_s
+        )
         await self._changes.until(is_closed, _LINGER_S)
         await self._changes.until(lambda: is_closed() or self._unconfirmed < _BUSY_PACKS)
         self._close(batch)

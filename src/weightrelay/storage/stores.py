@@ -93,6 +93,7 @@ class Stores:
         self._seconds = Sources(client, lambda now: addresses_of(now.stores))
         self._recording: asyncio.Future[None] | None = None
         self._packs = PackQueue(self._put_pack)
+        self.gathering = self._packs.gathering
         self.supply = Remote(self._sources)
 
     def announce(self, pending: PendingVersion) -> None:
