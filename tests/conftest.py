@@ -13,10 +13,14 @@ from hypothesis import HealthCheck
 from hypothesis import settings as hypothesis_settings
 
 from tests import unexpected
-from weightrelay.config import EngineSettings, Settings
+from tests.credentials import use_made_up_credentials
+from weightrelay.config import Cluster, EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Network
 from weightrelay.machine.processes import Processes
+from weightrelay.storage.bucket_client import Bucket
+
+use_made_up_credentials()
 
 # Tests share their cores with whole clusters, so how long an example takes says nothing.
 hypothesis_settings.register_profile(
@@ -70,6 +74,20 @@ def no_cluster_has_an_unexpected_error() -> Iterator[None]:
         unexpected.watching(ours.append),
         patch.multiple(Processes, __enter__=forget_and_enter, __exit__=leave_and_check),
     ):
+        yield
+
+
+@pytest.fixture(autouse=True, scope="session")
+def no_bucket_is_opened_without_credentials() -> Iterator[None]:
+    """A test may have deleted the made-up ones from the environment."""
+    opened = Bucket.__init__
+
+    def check_and_open(bucket: Bucket, cluster: Cluster) -> None:
+        has_both = os.environ.get("AWS_ACCESS_KEY_ID") and os.environ.get("AWS_SECRET_ACCESS_KEY")
+        assert has_both, "an S3 client would ask the metadata service for credentials"
+        opened(bucket, cluster)
+
+    with patch.object(Bucket, "__init__", check_and_open):
         yield
 
 

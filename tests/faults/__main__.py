@@ -16,6 +16,7 @@ from typing import Any
 
 import msgspec
 
+from tests.credentials import use_made_up_credentials
 from tests.faults import replica_kinds
 from tests.faults.calls import QUANTIZE_VARIABLE
 from tests.faults.campaign import Order, Outcome
@@ -31,7 +32,6 @@ from tests.faults.machines import (
 )
 from tests.faults.rig import CROWD_VARIABLE
 from tests.faults.schedule import KINDS
-from weightrelay.local import s3
 from weightrelay.runtime.logging import LEVEL_VARIABLE
 
 _CORES_PER_CLUSTER = 2
@@ -149,6 +149,7 @@ def _orders(
 
 def main() -> int:
     options, began_s = parse_arguments(), time.monotonic()
+    use_made_up_credentials()
     if options.gateway:
         os.environ[GATEWAY_VARIABLE] = "yes"
     if options.attach:
@@ -156,7 +157,7 @@ def main() -> int:
     if options.lasting:
         os.environ[LASTING_VARIABLE] = "yes"
     if options.bucket:
-        os.environ.update({BUCKET_VARIABLE: "yes", **s3.CREDENTIALS})
+        os.environ[BUCKET_VARIABLE] = "yes"
     if options.replicas:
         os.environ[REPLICAS_VARIABLE] = "yes"
     if options.quantize:

@@ -98,3 +98,10 @@ def test_a_variable_is_refused_where_the_configuration_is_silent(
     monkeypatch.setenv(name, value)
     with pytest.raises(BadConfig, match=f"^{name} is set.*{advice}"):
         bucket_with(endpoint=endpoint)
+
+
+def test_no_test_can_open_a_bucket_without_credentials(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("obstore.store.S3Store", None)  # No client is built, even if this fails.
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    with pytest.raises(AssertionError, match="metadata service"):
+        bucket_with(endpoint="http://127.0.0.1:9")

@@ -180,3 +180,18 @@ def test_a_failed_sync_leaves_no_file_and_frees_the_room(tmp_path: Path) -> None
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]
     assert (blobs.files.used_bytes, blobs.files.free_bytes()) == (0, 1000)
     assert blobs.files.write_trouble
+
+
+def test_a_long_pass_gathers_its_pieces_until_a_pack_is_full_or_the_pass_ends() -> None:
+    async def put_slowly() -> list[int]:
+        stores, puts = SlowStores(), []
+        with stores.queue.gathering(3600.0):
+            for name in NAMES[: MAX_PACK_PIECES + 3]:
+                puts += stores.put([name])
+                await asyncio.sleep(0.003)
+            await stores.has_been_sent(1)
+        await stores.has_been_sent(2)
+        await cancel(puts)
+        return [len(pack.contents) for pack in stores.packs]
+
+    assert asyncio.run(put_slowly()) == [MAX_PACK_PIECES, 3]
