@@ -35,7 +35,7 @@ import statistics
 import tempfile
 import time
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
-from itertools import chain
+from itertools import chain, islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -79,6 +79,7 @@ from weightrelay.weights.parts import Part
 _HOST, _RELAYS = "us-worker-1", ("us-relay-1", "us-relay-2")
 _STORES = "store-1", "store-2", "store-3"
 _NODES = *_STORES, *_RELAYS, _HOST
+_CORES = dict.fromkeys(_STORES, 4) | dict.fromkeys(_RELAYS, 5) | {_HOST: 3}
 _CHANGED = 0.01
 _ROUND_TRIP_S = 0.15
 _TOUCHED_BLOCK_BYTES = 256 << 20
@@ -327,12 +328,21 @@ def _check(local: _Cluster, manifest: Manifest) -> bool:
     return any(_model.is_at_the_end_of(np.memmap(it, np.uint8, "r")) for it in buffers)
 
 
-def _run(part: Part, options: argparse.Namespace) -> Figures:
+def _deal_cores() -> dict[str, list[int]]:
+    """Gives each node cores of its own, if there are enough. The trainer's ranks, etcd and the
+    link's delay lines may use any."""
+    cores = iter(available := sorted(os.sched_getaffinity(0)))
+    if len(available) < 32:
+        return {}
+    return {name: list(islice(cores, count)) for name, count in _CORES.items()}
+
+
+def _run(part: Part, cpus: dict[str, list[int]], options: argparse.Namespace) -> Figures:
     bits_per_s = options.gbit_per_s * 1e9
     nics = {role: links * bits_per_s for role, links in NIC_LINKS.items()}
     with tempfile.TemporaryDirectory(dir=options.folder) as folder:
         network = Namespaces(bits_per_s, [_ROUND_TRIP_S], nics)
-        local = _Cluster(folder, 1, 1, Settings(scrub_pause_s=3600.0), network)
+        local = _Cluster(folder, 1, 1, Settings(scrub_pause_s=3600.0), network, cpus)
         local.part = part
         with (
             local,
@@ -351,7 +361,8 @@ def _stages(ended_s: dict[str, float]) -> str:
 
 def _describe(run: Figures) -> str:
     first = "{pieces:,} pieces of {size_bytes:,} bytes, {copies:.2f} copies"
-    each = "{:11} loop {loop_s:4.1f} s, all {cpu_s:5.1f}, kernel {kernel_s:4.1f}, peak {:.1f} GB"
+    each = "{:11} loop {loop_s:4.1f} s, all {cpu_s:5.1f}, kernel {kernel_s:4.1f}"
+    each += ", queued {queued_s:4.1f}, {:.1f} GB"
     nodes = (each.format(name, it["peak_bytes"] / 1e9, **it) for name, it in run["nodes"].items())
     return "\n".join([first.format(**run), *nodes, *run["progress"], _stages(run["ended_s"])])
 
@@ -368,6 +379,7 @@ def main() -> None:
     add("--runs", type=int, default=3, help="each on a fresh cluster")
     add("--folder", default="/dev/shm", help="for the nodes' disks")
     add("--untouched", action="store_true", help="leave the disks' memory as the machine has it")
+    add("--unpinned", action="store_true", help="give no node cores of its own")
     add("--output", type=Path, default=Path("results/terabyte.json"))
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The disks must not stay in memory.
@@ -376,9 +388,9 @@ def main() -> None:
     _model = _Model(layout, part, options.others_changed)
     own_bytes = sum(it.size_bytes for it in part.tensors(layout))
     print(f"The host has {own_bytes / 1e9:.1f} GB of {layout.size_bytes / 1e9:.0f}.")
-    runs = []
+    runs, cpus = [], {} if options.unpinned else _deal_cores()
     for _ in range(options.runs):
-        runs.append(_run(part, options))
+        runs.append(_run(part, cpus, options))
         print(_describe(runs[-1]), flush=True)
     times_s = [run["time_to_fleet_s"] for run in runs]
     summary = {

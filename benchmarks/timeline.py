@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
@@ -116,7 +116,13 @@ class Timeline:
 
 
 def _used(pid: int) -> dict[str, float]:
-    """Returns the processor seconds of a process's loop, of all its threads, and in the kernel."""
+    """Returns the processor seconds of a process's loop, of all its threads, and in the kernel, and
+    how long its threads have been ready to run without a core."""
     kernel_ticks = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[12])
     kernel_s = kernel_ticks / os.sysconf("SC_CLK_TCK")
-    return {"loop_s": loop_cpu_s(pid), "cpu_s": process_cpu_s(pid), "kernel_s": kernel_s}
+    used = {"loop_s": loop_cpu_s(pid), "cpu_s": process_cpu_s(pid), "kernel_s": kernel_s}
+    queued_ns = 0
+    for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+        with suppress(OSError):  # The thread has just ended.
+            queued_ns += int(path.read_text().split()[1])
+    return used | {"queued_s": queued_ns / 1e9}

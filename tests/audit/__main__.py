@@ -29,6 +29,7 @@ from tests.audit import (  # noqa: F401 (they add scenarios)
 )
 from tests.audit.rig import Rig
 from tests.audit.scenarios import SCENARIOS
+from tests.credentials import use_made_up_credentials
 
 LONGEST_S = 720
 
@@ -155,6 +156,7 @@ def report(options, jobs):
 
 
 def main():
+    use_made_up_credentials()
     parser = argparse.ArgumentParser(prog="python -m tests.audit", description=__doc__)
     parser.add_argument(
         "scenarios", nargs="*", metavar="SCENARIO", help=f"by default all: {', '.join(SCENARIOS)}"
