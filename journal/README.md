@@ -33,6 +33,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [failure-domains](failure-domains.md): stores that share a hypervisor
 - [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
 - [ranks-at-scale](ranks-at-scale.md): a sharded publisher at 140 GB
+- [publisher-pass](publisher-pass.md): what a publisher on one core spends outside the kernel
 - [contradictions](contradictions.md): where the documents contradicted each other
 - [gpu](gpu.md): what is suspected of CUDA, on which nothing has run
 - [many-tensors](many-tensors.md): a version that costs what changed
