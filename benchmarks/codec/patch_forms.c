@@ -15,22 +15,11 @@ int choose_isa(int wanted) { return isa = (Isa)wanted < best_isa() ? (Isa)wanted
 
 static const Groups *groups(void) { return isa == AVX512 ? &avx512_groups : &avx2_groups; }
 
-FOR_AVX2 static size_t list_part_avx2(const uint64_t *masks, uint16_t *to) {
-    size_t count = 0;
-    for (size_t g = 0; g < PART_ELEMENTS / GROUP; g++)
-        list_avx2(masks[g], g * GROUP, to + count), count += __builtin_popcountll(masks[g]);
-    return count;
-}
-
-FOR_AVX512 static size_t list_part_avx512(const uint64_t *masks, uint16_t *to) {
-    size_t count = 0;
-    for (size_t g = 0; g < PART_ELEMENTS / GROUP; g++)
-        list_avx512(masks[g], g * GROUP, to + count), count += __builtin_popcountll(masks[g]);
-    return count;
-}
-
 static size_t list_part(const uint64_t *masks, uint16_t *to) {
-    return isa == AVX512 ? list_part_avx512(masks, to) : list_part_avx2(masks, to);
+    size_t count = 0;
+    for (size_t g = 0; g < PART_ELEMENTS / GROUP; g += LIST_GROUPS)
+        count += loops()->list(masks + g, LIST_GROUPS, g * GROUP, to + count);
+    return count;
 }
 
 FOR_AVX2 static void mark_part_avx2(const Word *old, const Word *new, uint64_t *masks) {

@@ -200,7 +200,7 @@ static void prove_on_each(Chunk chunk, Reader coding, const byte *new) {
         assert(size ? chunk.base != NULL : !chunk.base || limit_bytes < ROOM);
         if (!size) continue;
         size_t changes = count_changes(&chunk, new); /* Damage may give a step of zero. */
-        assert(collector.count == changes || (collector.masks && collector.count > changes));
+        assert(collector.count == changes || (collector.is_listed && collector.count > changes));
         assert(size <= limit_bytes || collector.count == 0);
         byte *out = memcpy(place(out_room, size_bytes), chunk.base, size_bytes);
         Record record;

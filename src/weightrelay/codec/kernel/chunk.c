@@ -160,9 +160,9 @@ static bool copy(const void *from, size_t size, void *out) {
     return true;
 }
 
-bool read_by_class(const Chunk *chunk, Reader coded, const void *wanted) {
+bool read_by_class(const Chunk *chunk, Reader coded, const void *wanted, bool is_listed) {
     return chunk->base && is_short_float(chunk) &&
-           read_classes(&chunk->scratch->classes, base_of(chunk), coded, wanted);
+           read_classes(&chunk->scratch->classes, base_of(chunk), coded, wanted, is_listed);
 }
 
 bool read_by_band(const Chunk *chunk, Reader coded) {
@@ -180,7 +180,7 @@ bool decode_chunk(const Chunk *chunk, Reader coded, void *out) {
     case PLANES: return decode_planes(&alone, coded, out);
     case STEPS: return chunk->base && decode_planes(chunk, coded, out);
     case BY_CLASS:
-        if (!read_by_class(chunk, coded, out == chunk->base ? NULL : out)) return false;
+        if (!read_by_class(chunk, coded, out == chunk->base ? NULL : out, false)) return false;
         step_words(&chunk->scratch->classes, base_of(chunk), 0, chunk->size_bytes / 2, out);
         return true;
     case KEYFRAME: return decode_keyframe(chunk, coded, out);

@@ -27,7 +27,7 @@ bool decode_chunk(const Chunk *chunk, Reader coded, void *out);
 
 /* The first part of decoding BY_CLASS, from what follows the first byte. `step_words` is the other.
  */
-bool read_by_class(const Chunk *chunk, Reader coded, const void *wanted);
+bool read_by_class(const Chunk *chunk, Reader coded, const void *wanted, bool is_listed);
 
 /* Likewise for BY_BAND, with `step_bytes`. */
 bool read_by_band(const Chunk *chunk, Reader coded);

@@ -5,13 +5,7 @@
 #define CLASSED_ROUNDS 5 /* Later ones have too few words to pay for a chance for each class. */
 #define CARRIED_BITS 15  /* of the extras, in each state's first value */
 #define BLOCK_GROUPS 256 /* Two loops over this many share one trip to memory. */
-
-static const Groups *loops(void) {
-#if HAS_X86
-    if (isa != PORTABLE) return isa == AVX512 ? &avx512_groups : &avx2_groups;
-#endif
-    return &portable_groups;
-}
+_Static_assert(LIST_GROUPS * GROUP == PART_WORDS, "a list's changes are counted as a part's");
 
 static size_t groups_in(size_t count) { return (count + GROUP - 1) / GROUP; }
 
@@ -341,6 +335,25 @@ static bool read_round(Coder *coder, Round *round, const Chances *chances, const
     return coder->at <= end;
 }
 
+/* Adds the changes of these groups, which begin a part, to the list and to round 1. */
+static void list_changes(Classes *work, Base base, size_t first_group, size_t groups) {
+    Round *changed = &work->rounds[1];
+    size_t first = changed->count, done = first, start = first_group * GROUP;
+    for (size_t g = first_group, end = g + groups; g < end; g += LIST_GROUPS) {
+        done += loops()->list(work->masks + g, end - g, g * GROUP, work->positions + done);
+        work->changes_before[g / LIST_GROUPS + 1] = done;
+    }
+    const Word *words = base.words + (start - (uint16_t)start);
+    size_t i = first;
+    for (; i + BATCH <= done; i += BATCH) {
+        uint16_t olds[BATCH];
+        EACH_OF_BATCH(k) olds[k] = words[work->positions[i + k]];
+        EACH_OF_BATCH(k) work->olds[i + k] = olds[k];
+    }
+    for (; i < done; i++) work->olds[i] = words[work->positions[i]];
+    changed->count = done;
+}
+
 /* The same for round 0, a block at a time. So its tags never leave the first cache, and the next
  * block of the base, and this one of `wanted`, arrive meanwhile. */
 static bool read_changes(Classes *work, Base base, Coder *coder, const Word *end,
@@ -351,20 +364,26 @@ static bool read_changes(Classes *work, Base base, Coder *coder, const Word *end
     Tag *tags = work->tags;
     Round *changed = &work->rounds[1];
     begin_rounds(work, base.count);
-    for (size_t g = 0; g < whole; g += BLOCK_GROUPS) {
+    work->changes_before[0] = 0;
+    for (size_t g = 0; g <= whole; g += BLOCK_GROUPS) {
         size_t groups = whole - g < BLOCK_GROUPS ? whole - g : BLOCK_GROUPS, i = g * GROUP;
         loops()->classify(base.words + i, groups, base.mantissa_bits, top, tags);
         coder->wanted[0] = base.words + i + groups * GROUP;
         coder->wanted[1] = wanted ? wanted + i : NULL;
         if (!pop_groups(coder, tags, groups, work->masks + g, &chances, end)) return false;
-        changed->count +=
-            loops()->keep(tags, groups, work->masks + g, changed->tags + changed->count);
+        if (groups < BLOCK_GROUPS) {
+            Tail tail = tail_of(base.words, base.count);
+            loops()->classify(tail.words, 1, base.mantissa_bits, top, tags + groups * GROUP);
+            work->masks[whole] = pop_tail(coder, tags + groups++ * GROUP, base.count, &chances);
+        }
+        Tag *kept = changed->tags + changed->count;
+        if (work->is_listed) list_changes(work, base, g, groups);
+        else changed->count += loops()->keep(tags, groups, work->masks + g, kept);
     }
     coder->wanted[0] = NULL;
-    Tail tail = tail_of(base.words, base.count);
-    loops()->classify(tail.words, 1, base.mantissa_bits, top, tags);
-    work->masks[whole] = pop_tail(coder, tags, base.count, &chances);
-    changed->count += loops()->keep(tags, 1, work->masks + whole, changed->tags + changed->count);
+    if (work->is_listed)
+        loops()->classify(work->olds, groups_in(changed->count), base.mantissa_bits, top,
+                          changed->tags);
     return coder->at <= end;
 }
 
@@ -398,16 +417,19 @@ static bool read_steps(Classes *work, const Coder *coder, Reader left) {
     BitReader extras = {work->extras, 0};
     describe_buckets(&work->model, &buckets);
     loops()->join(work->rounds[1].tags, work->rounds[1].count, &buckets, &extras, work->steps);
+    size_t listed = work->is_listed ? work->rounds[1].count : 0;
+    for (size_t i = 0; i < listed; i++) work->steps[i] += work->olds[i];
     const byte *end = work->extras + bytes_taken(&extras);
     return (end > carried.at ? end - carried.at : 0) == left.end - left.at;
 }
 
-bool read_classes(Classes *work, Base base, Reader coded, const Word *wanted) {
+bool read_classes(Classes *work, Base base, Reader coded, const Word *wanted, bool is_listed) {
     /* A copy can't change under us, and has room after it for the loops to overrun. */
     size_t size = coded.end - coded.at;
     if (size > base.count * sizeof(Word)) return false;
     byte *start = memcpy(work->spills, coded.at, size), *end = start + size;
     memset(end, 0, SLACK);
+    work->is_listed = is_listed;
 
     Coder coder = {0};
     BitReader header = {start, 0};
@@ -416,6 +438,20 @@ bool read_classes(Classes *work, Base base, Reader coded, const Word *wanted) {
     if (!read_changes(work, base, &coder, (const Word *)end, wanted)) return false;
     if (!read_depths(work, &coder, (const Word *)end)) return false;
     return read_steps(work, &coder, (Reader){(const byte *)coder.at, end});
+}
+
+void store_listed(const Classes *work, size_t start, size_t count, Word *out) {
+    for (size_t at = start, end = start + count, stop; at < end; at = stop) {
+        stop = (at | UINT16_MAX) + 1 < end ? (at | UINT16_MAX) + 1 : end;
+        size_t i = work->changes_before[at / PART_WORDS], high = at - (uint16_t)at - start;
+        size_t last = work->changes_before[(stop + PART_WORDS - 1) / PART_WORDS];
+        for (; i + BATCH <= last; i += BATCH) {
+            size_t positions[BATCH], words[BATCH];
+            EACH_OF_BATCH(k) positions[k] = work->positions[i + k], words[k] = work->steps[i + k];
+            EACH_OF_BATCH(k) out[high + positions[k]] = words[k];
+        }
+        for (; i < last; i++) out[high + work->positions[i]] = work->steps[i];
+    }
 }
 
 void step_words(Classes *work, Base base, size_t start, size_t count, Word *out) {

@@ -34,7 +34,12 @@ typedef struct {
     _Alignas(64) Tag tags[(MAX_DEPTH + 2) * (MAX_WORDS + 2 * GROUP)];
     uint64_t masks[(MAX_DEPTH + 2) * (MAX_WORDS / GROUP + 2)];
     Word steps[MAX_WORDS + GROUP];
-    uint32_t changes_before[MAX_WORDS / PART_WORDS]; /* each part */
+    uint32_t changes_before[MAX_WORDS / PART_WORDS + 2]; /* each part, and the end */
+    /* A proof has the decoder list the changes, and visits only those (journal/proof-speed.md).
+     * These are the low 16 bits of their positions, and their old bits. `steps` gets the new. */
+    bool is_listed;
+    uint16_t positions[MAX_WORDS + GROUP];
+    Word olds[MAX_WORDS + GROUP];
     byte extras[2 * MAX_WORDS + SLACK];
     Word spills[MAX_DEPTH * MAX_WORDS + SLACK];
     Round rounds[MAX_DEPTH + 2];
@@ -64,9 +69,13 @@ size_t plan_classes(Classes *, double *bytes);
 size_t write_classes(Classes *, byte *to, size_t room);
 
 /* Decoding has two. The first is false if `coded` is malformed. It fetches `wanted` into the cache
- * meanwhile, unless that is NULL. */
-bool read_classes(Classes *, Base, Reader coded, const Word *wanted);
+ * meanwhile, unless that is NULL. A list pays only if the caller needs the changes themselves. */
+bool read_classes(Classes *, Base, Reader coded, const Word *wanted, bool is_listed);
 
-/* The second can't fail. It takes stretches in order, and only the last may end within a group.
+/* The second can't fail. It takes stretches in order, and only the last may end within a part.
  * `out` is where this stretch goes, which may be where it lies in the base. */
 void step_words(Classes *, Base, size_t start, size_t count, Word *out);
+
+/* Takes its place if the changes are listed. `out` must already have a copy of the base's stretch.
+ */
+void store_listed(const Classes *, size_t start, size_t count, Word *out);

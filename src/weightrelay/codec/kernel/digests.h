@@ -68,7 +68,8 @@ static inline void fence_streams(void) {
 typedef struct {
     const byte *(*make)(void *context, size_t start, size_t size);
     void *context;
-    const byte *touches[TOUCHED]; /* at the same places; none is NULL */
+    /* These are fetched at the same places, the first into the nearest cache. None is NULL. */
+    const byte *touches[TOUCHED];
 } Stretches;
 
 /* In the last two, only the last call's size may be no multiple of CHECK_BLOCK_BYTES. */

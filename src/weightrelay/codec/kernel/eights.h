@@ -39,8 +39,6 @@ VECTOR_INLINE Bytes interleave_high(Bytes a, Bytes b) {
 
 TARGET static void mark_changed(const Word *new, const Word *base, size_t groups, uint64_t *masks);
 
-#define LIST_GROUPS 32 /* An eight's number must fit in a byte. */
-
 typedef struct {
     struct {
         byte mask, number;
@@ -110,4 +108,23 @@ TARGET static size_t differ(const Word *new, const Word *base, const Tag *tags, 
 
 TARGET static size_t keep(const Tag *tags, size_t groups, const uint64_t *masks, Tag *kept) {
     return pack_marked(false, NULL, NULL, tags, groups, masks, NULL, kept);
+}
+
+TARGET static size_t list(const uint64_t *masks, size_t groups, uint16_t first,
+                          uint16_t *positions) {
+    Eights marked;
+    list_marked(masks, groups, &marked);
+    size_t done = 0;
+    for (size_t i = 0; i < marked.count; i += BATCH) {
+        Shorts own[BATCH];
+        size_t counts[BATCH];
+        EACH_OF_BATCH(k) {
+            size_t mask = marked.of[i + k].mask;
+            Shorts number = (Shorts)((Bytes){0} + marked.of[i + k].number) >> 8;
+            own[k] = load(shuffles.places[mask]) + 8 * number + first;
+            counts[k] = COUNT_MARKS(mask);
+        }
+        EACH_OF_BATCH(k) store(positions + done, own[k]), done += counts[k];
+    }
+    return done;
 }

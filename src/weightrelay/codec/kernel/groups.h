@@ -7,6 +7,7 @@
 #include "isa.h"
 
 #define GROUP 64
+#define LIST_GROUPS 32 /* So many groups have 256 eights of items, which a byte can number. */
 #define CLASSES 16
 #define CHANCE_BITS 15
 #define CERTAIN (1u << CHANCE_BITS)
@@ -68,6 +69,8 @@ typedef struct {
     size_t (*keep)(const Tag *tags, size_t groups, const uint64_t *masks, Tag *kept);
     /* The reverse. The tags that are not marked get `depth`, which is already shifted. */
     void (*restore)(Tag *tags, size_t groups, const uint64_t *masks, const Tag *kept, Tag depth);
+    /* Lists the marks of the first LIST_GROUPS at most, counting from `first`. Returns how many. */
+    size_t (*list)(const uint64_t *masks, size_t groups, uint16_t first, uint16_t *positions);
     /* Codes the masks, last first. Here and in `pop`, the first group starts at lane 0. */
     void (*push)(Coder *, const Tag *tags, size_t groups, const uint64_t *masks, const Chances *);
     /* Decodes them. False once it has read past `end`, which it does by two groups at most. */
@@ -85,10 +88,18 @@ typedef struct {
 
 extern const Groups portable_groups, avx2_groups, avx512_groups;
 
+static inline const Groups *loops(void) {
+#if HAS_X86
+    if (isa != PORTABLE) return isa == AVX512 ? &avx512_groups : &avx2_groups;
+#endif
+    return &portable_groups;
+}
+
 /* For each mask of 8 items, how many it marks, and the byte shuffles that spread so many out to the
  * marks, or pack the marked ones together. Items are words, unless the name says bytes. */
 typedef struct {
     _Alignas(16) byte spread[256][16], pack[256][16], pack_last[256][16];
+    _Alignas(16) uint16_t places[256][8]; /* of the marks, in order */
     byte spread_bytes[256][8], pack_bytes[256][8], counts[256];
 } Shuffles;
 

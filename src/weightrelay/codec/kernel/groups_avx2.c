@@ -458,5 +458,6 @@ FOR_AVX2 static void join(const Tag *tags, size_t count, const Buckets *buckets,
 }
 
 const Groups avx2_groups = {
-    classify, differ, step, mark, keep, restore, push, pop, push_bundles, pop_bundles, split, join};
+    classify, differ, step, mark, keep, restore, list,
+    push, pop, push_bundles, pop_bundles, split, join};
 #endif

@@ -72,6 +72,29 @@ FOR_AVX512 static size_t keep(const Tag *tags, size_t groups, const uint64_t *ma
     return to - kept;
 }
 
+FOR_AVX512 static size_t list(const uint64_t *masks, size_t groups, uint16_t first,
+                              uint16_t *positions) {
+    const __m512i numbers = _mm512_setr_epi64(
+        0x0706050403020100, 0x0F0E0D0C0B0A0908, 0x1716151413121110, 0x1F1E1D1C1B1A1918,
+        0x2726252423222120, 0x2F2E2D2C2B2A2928, 0x3736353433323130, 0x3F3E3D3C3B3A3938);
+    __m512i start = ALL16(first);
+    uint16_t *to = positions;
+    if (groups > LIST_GROUPS) groups = LIST_GROUPS;
+    for (size_t g = 0; g < groups; g++, start = _mm512_add_epi16(start, ALL16(GROUP))) {
+        __m512i marked = _mm512_mask_compress_epi8(numbers, masks[g], numbers);
+        size_t count = _mm_popcnt_u64(masks[g]);
+        __m256i usual = _mm256_cvtepu8_epi16(_mm512_castsi512_si128(marked));
+        _mm256_storeu_si256((__m256i *)to, _mm256_add_epi16(usual, _mm512_castsi512_si256(start)));
+        if (count > 16) {
+            __m512i low = _mm512_cvtepu8_epi16(_mm512_castsi512_si256(marked));
+            __m512i high = _mm512_cvtepu8_epi16(_mm512_extracti64x4_epi64(marked, 1));
+            STORE(to, _mm512_add_epi16(low, start)), STORE(to + 32, _mm512_add_epi16(high, start));
+        }
+        to += count;
+    }
+    return to - positions;
+}
+
 FOR_AVX512 static void restore(Tag *tags, size_t groups, const uint64_t *masks, const Tag *kept,
                                Tag depth) {
     for (size_t g = 0; g < groups; g++, tags += GROUP) {
@@ -471,5 +494,6 @@ FOR_AVX512 static void join(const Tag *tags, size_t count, const Buckets *bucket
 }
 
 const Groups avx512_groups = {
-    classify, differ, step, mark, keep, restore, push, pop, push_bundles, pop_bundles, split, join};
+    classify, differ, step, mark, keep, restore, list,
+    push, pop, push_bundles, pop_bundles, split, join};
 #endif

@@ -20,6 +20,7 @@ __attribute__((constructor)) static void make_shuffles(void) {
         int before = 0, skipped = 8 - (shuffles.counts[mask] = __builtin_popcount(mask));
         EACH_MARKED(i, mask) {
             shuffles.spread_bytes[mask][i] = before, shuffles.pack_bytes[mask][before] = i;
+            shuffles.places[mask][before] = i;
             for (int half = 0; half < 2; half++) {
                 shuffles.spread[mask][2 * i + half] = 2 * before + half;
                 shuffles.pack[mask][2 * before + half] = 2 * i + half;
@@ -333,4 +334,5 @@ FOR_PORTABLE static void join(const Tag *tags, size_t count, const Buckets *buck
 }
 
 const Groups portable_groups = {
-    classify, differ, step, mark, keep, restore, push, pop, push_bundles, pop_bundles, split, join};
+    classify, differ, step, mark, keep, restore, list,
+    push, pop, push_bundles, pop_bundles, split, join};

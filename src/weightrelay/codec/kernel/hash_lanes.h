@@ -43,9 +43,8 @@ typedef Words Set[16];
 
 /* `compress` fetches as much as it hashes from each of `wanted`, a little in every round. */
 INLINE void fetch_line(const byte *const *wanted, size_t offset, int line) {
-    UNROLLED for (int i = 0; i < TOUCHED; i++) {
-        __builtin_prefetch(wanted[i] + offset + line * BLOCK_BYTES, 0, 2);
-    }
+    __builtin_prefetch(wanted[0] + offset + line * BLOCK_BYTES, 0, 3);
+    __builtin_prefetch(wanted[1] + offset + line * BLOCK_BYTES, 0, 2);
 }
 
 #ifdef ROUNDS

@@ -70,6 +70,15 @@ static const byte *step_stretch(void *context, size_t start, size_t size) {
     return deliver(it, scratch->stretch, start, size);
 }
 
+/* A proof whose changes are listed copies the base as it checks it, and has nothing to compare. */
+static const byte *prove_listed_stretch(void *context, size_t start, size_t size) {
+    Rebuild *it = context;
+    Scratch *scratch = it->chunk.scratch;
+    digests()->check(&it->of_old, it->old + start, size, scratch->stretch);
+    store_listed(&scratch->classes, start / 2, size / 2, (Word *)scratch->stretch);
+    return digests()->check(&it->check, scratch->stretch, size, NULL), scratch->stretch;
+}
+
 void digest_chunk(const byte *bytes, size_t size, Scratch *scratch, Digest *digest) {
     Rebuild it = {.chunk = {.size_bytes = size, .base = bytes, .scratch = scratch}};
     digest_stretches(read_stretch, &it, bytes, digest);
@@ -83,13 +92,15 @@ static bool rebuild(Rebuild *it, const Reader *codings, size_t count, Digest *di
         const byte *first = take(&rest, 1);
         if (!first) continue;
         if ((*first == BY_CLASS || *first == BY_BAND) && i == count - 1) {
-            if (*first == BY_CLASS && !read_by_class(&it->chunk, rest, NULL)) return false;
+            bool is_listed = it->collector && *first == BY_CLASS && it->chunk.base == it->old;
+            if (*first == BY_CLASS && !read_by_class(&it->chunk, rest, NULL, is_listed))
+                return false;
             if (*first == BY_BAND && !read_by_band(&it->chunk, rest)) return false;
-            if (it->collector && *first == BY_CLASS && it->chunk.base == it->old)
-                it->collector->masks = scratch->classes.masks;
+            if (is_listed) collect_listed(it->collector, scratch, it->chunk.size_bytes);
             /* Decoding is quicker than memory, and the next chunk's base usually follows. */
             const byte *next = (const byte *)it->chunk.base + it->chunk.size_bytes;
-            return digest_stretches(step_stretch, it, next, digest), true;
+            digest_stretches(is_listed ? prove_listed_stretch : step_stretch, it, next, digest);
+            return true;
         }
         if (!decode_chunk(&it->chunk, codings[i], scratch->chunk)) return false;
         it->chunk.base = scratch->chunk;

@@ -7,7 +7,6 @@
 #endif
 
 #define PART_ELEMENTS 4096 /* So many are compared at once, while they are in the L1 cache. */
-#define USUAL_MARKS 4      /* At 3% changed, 19 groups in 20 have no more than this. */
 #define STORES_AHEAD 64    /* A store that misses the cache holds up those after it. */
 #define LONG_GAP 255       /* This gap passes so many elements, and changes none. */
 
@@ -46,24 +45,6 @@ VECTOR_INLINE uint64_t mark_portable(const byte *old, const byte *new, size_t ea
     return ~same;
 }
 
-/* Each `list` writes the positions of the marks, and may write up to a group of rubbish after
- * them. A loop that ended at the last mark would be mispredicted once for each group. */
-ALWAYS_INLINE void list_portable(uint64_t mask, size_t first, uint16_t *to) {
-    do {
-        for (int i = 0; i < USUAL_MARKS; i++, mask &= mask - 1) {
-            size_t position = first + __builtin_ctzll(mask | 1ull << 63);
-            __asm__("" : "+r"(position)); /* Otherwise they are packed into a vector, slowly. */
-            *to++ = position;
-        }
-    } while (mask);
-}
-
-ALWAYS_INLINE size_t count_portable(uint64_t mask) {
-    mask -= mask >> 1 & 0x5555555555555555;
-    mask = (mask & 0x3333333333333333) + (mask >> 2 & 0x3333333333333333);
-    return ((mask + (mask >> 4)) & 0x0F0F0F0F0F0F0F0F) * 0x0101010101010101 >> 56;
-}
-
 #if HAS_X86
 #define LOAD_256(at) _mm256_loadu_si256((const __m256i *)(at))
 
@@ -82,16 +63,6 @@ FOR_AVX2 ALWAYS_INLINE uint64_t mark_avx2(const byte *old, const byte *new, size
     return ~same;
 }
 
-FOR_AVX2 ALWAYS_INLINE void list_avx2(uint64_t mask, size_t first, uint16_t *to) {
-    do {
-        for (int i = 0; i < USUAL_MARKS; i++, mask &= mask - 1) {
-            size_t position = first + _tzcnt_u64(mask);
-            __asm__("" : "+r"(position));
-            *to++ = position;
-        }
-    } while (mask);
-}
-
 FOR_AVX512 ALWAYS_INLINE uint64_t mark_avx512(const byte *old, const byte *new, size_t each) {
     uint64_t mask = 0;
     for (size_t i = 0; i < GROUP; i += 64 / each, old += 64, new += 64) {
@@ -104,40 +75,11 @@ FOR_AVX512 ALWAYS_INLINE uint64_t mark_avx512(const byte *old, const byte *new, 
     }
     return mask;
 }
-
-FOR_AVX512 ALWAYS_INLINE void list_avx512(uint64_t mask, size_t first, uint16_t *to) {
-    const __m512i numbers = _mm512_setr_epi64(
-        0x0706050403020100, 0x0F0E0D0C0B0A0908, 0x1716151413121110, 0x1F1E1D1C1B1A1918,
-        0x2726252423222120, 0x2F2E2D2C2B2A2928, 0x3736353433323130, 0x3F3E3D3C3B3A3938);
-    __m512i marked = _mm512_mask_compress_epi8(numbers, mask, numbers);
-    __m256i usual = _mm256_cvtepu8_epi16(_mm512_castsi512_si128(marked));
-    _mm256_storeu_si256((__m256i *)to, _mm256_add_epi16(usual, _mm256_set1_epi16(first)));
-    if (__builtin_popcountll(mask) <= 16) return;
-    __m512i start = _mm512_set1_epi16(first);
-    __m512i low = _mm512_cvtepu8_epi16(_mm512_castsi512_si256(marked));
-    __m512i high = _mm512_cvtepu8_epi16(_mm512_extracti64x4_epi64(marked, 1));
-    _mm512_storeu_si512(to, _mm512_add_epi16(low, start));
-    _mm512_storeu_si512(to + 32, _mm512_add_epi16(high, start));
-}
 #endif
 
-/* Appends the listed changes of a part that begins at element `first`. */
-ALWAYS_INLINE void append(Collector *it, Scratch *scratch, const byte *old, const byte *new,
-                          size_t each, size_t first, uint16_t *positions, size_t count) {
-    if (count == 0) return;
-    EACH_OF_BATCH(k) positions[count + k] = 0;
-    byte *olds = scratch->words + it->count * each, *news = scratch->packed + it->count * each;
-    /* A batch is loaded before any of it is stored, so that no load waits for a store. The last
-     * batch's rubbish fits, since a whole chunk's elements would. */
-    for (size_t i = 0; i < count; i += BATCH) {
-        uint64_t before[BATCH] = {0}, after[BATCH] = {0};
-        EACH_OF_BATCH(k) {
-            size_t at = positions[i + k] * each;
-            memcpy(before + k, old + at, each), memcpy(after + k, new + at, each);
-        }
-        EACH_OF_BATCH(k) memcpy(olds + (i + k) * each, before + k, each);
-        EACH_OF_BATCH(k) memcpy(news + (i + k) * each, after + k, each);
-    }
+/* Appends the gaps before some changes, whose positions count from `first`, and counts them. */
+ALWAYS_INLINE void append_gaps(Collector *it, Scratch *scratch, size_t first,
+                               const uint16_t *positions, size_t count) {
     byte *restrict gaps = scratch->gaps + it->gap_bytes;
     size_t gap = first + positions[0] - it->next;
     for (; gap >= LONG_GAP; gap -= LONG_GAP) *gaps++ = LONG_GAP;
@@ -158,24 +100,41 @@ ALWAYS_INLINE void append(Collector *it, Scratch *scratch, const byte *old, cons
     it->next = first + positions[count - 1] + 1;
 }
 
+/* Appends the listed changes of a part that begins at element `first`. */
+ALWAYS_INLINE void append(Collector *it, Scratch *scratch, const byte *old, const byte *new,
+                          size_t each, size_t first, uint16_t *positions, size_t count) {
+    if (count == 0) return;
+    EACH_OF_BATCH(k) positions[count + k] = 0;
+    byte *olds = scratch->words + it->count * each, *news = scratch->packed + it->count * each;
+    /* A batch is loaded before any of it is stored, so that no load waits for a store. The last
+     * batch's rubbish fits, since a whole chunk's elements would. */
+    for (size_t i = 0; i < count; i += BATCH) {
+        uint64_t before[BATCH] = {0}, after[BATCH] = {0};
+        EACH_OF_BATCH(k) {
+            size_t at = positions[i + k] * each;
+            memcpy(before + k, old + at, each), memcpy(after + k, new + at, each);
+        }
+        EACH_OF_BATCH(k) memcpy(olds + (i + k) * each, before + k, each);
+        EACH_OF_BATCH(k) memcpy(news + (i + k) * each, after + k, each);
+    }
+    append_gaps(it, scratch, first, positions, count);
+}
+
 /* Defines `collect_ISA`, which collects one part, with its loops compiled for each element size.
  * All masks are made first, so that no load waits behind a store whose address is known late. */
-#define DEFINE_COLLECT(ISA, TARGET, COUNT)                                                         \
+#define DEFINE_COLLECT(ISA, TARGET)                                                                \
     TARGET ALWAYS_INLINE void sized_##ISA(Collector *it, Scratch *scratch, const byte *old,        \
                                           const byte *new, size_t first, size_t count,             \
                                           size_t each) {                                           \
         uint64_t masks[PART_ELEMENTS / GROUP];                                                     \
         uint16_t positions[PART_ELEMENTS + GROUP];                                                 \
         size_t groups = count / GROUP, listed = 0, tail = groups * GROUP * each;                   \
-        if (it->masks) memcpy(masks, it->masks + first / GROUP, groups * sizeof *masks);           \
-        for (size_t g = 0; !it->masks && g < groups; g++)                                          \
+        for (size_t g = 0; g < groups; g++)                                                        \
             masks[g] = mark_##ISA(old + g * GROUP * each, new + g * GROUP * each, each);           \
         if (count % GROUP)                                                                         \
             masks[groups++] = mark_some(old + tail, new + tail, each, count % GROUP);              \
-        for (size_t g = 0; g < groups; g++) {                                                      \
-            uint64_t mask = masks[g];                                                              \
-            list_##ISA(mask, g * GROUP, positions + listed), listed += COUNT(mask);                \
-        }                                                                                          \
+        for (size_t g = 0; g < groups; g += LIST_GROUPS)                                           \
+            listed += loops()->list(masks + g, groups - g, g * GROUP, positions + listed);         \
         append(it, scratch, old, new, each, first, positions, listed);                             \
     }                                                                                              \
     TARGET static void collect_##ISA(Collector *it, Scratch *scratch, const byte *old,             \
@@ -188,10 +147,10 @@ ALWAYS_INLINE void append(Collector *it, Scratch *scratch, const byte *old, cons
         }                                                                                          \
     }
 
-DEFINE_COLLECT(portable, FOR_PORTABLE, count_portable)
+DEFINE_COLLECT(portable, FOR_PORTABLE)
 #if HAS_X86
-DEFINE_COLLECT(avx2, FOR_AVX2, __builtin_popcountll)
-DEFINE_COLLECT(avx512, FOR_AVX512, __builtin_popcountll)
+DEFINE_COLLECT(avx2, FOR_AVX2)
+DEFINE_COLLECT(avx512, FOR_AVX512)
 #endif
 
 static size_t record_bytes(size_t count, size_t each, size_t gap_bytes) {
@@ -206,6 +165,21 @@ void collect_changes(Collector *it, Scratch *scratch, const byte *old, const byt
         FOR_THIS_ISA(collect)(it, scratch, old + done * each, new + done * each, first + done, part);
         it->is_left_out = it->count && size_of_record(it) > it->limit_bytes;
     }
+}
+
+FOR_PORTABLE void collect_listed(Collector *it, Scratch *scratch, size_t size) {
+    const Classes *listed = &scratch->classes;
+    it->is_listed = true;
+    const uint32_t *before = listed->changes_before;
+    for (size_t first = 0, words = size / 2; first < words; first += PART_ELEMENTS) {
+        size_t end = first + PART_ELEMENTS < words ? first + PART_ELEMENTS : words;
+        size_t count = before[(end + PART_WORDS - 1) / PART_WORDS] - it->count;
+        if (count)
+            append_gaps(it, scratch, first - (uint16_t)first, listed->positions + it->count, count);
+    }
+    memcpy(scratch->words, listed->olds, 2 * it->count);
+    memcpy(scratch->packed, listed->steps, 2 * it->count);
+    it->is_left_out = it->count && size_of_record(it) > it->limit_bytes;
 }
 
 /* ---- Writing and reading a record ---- */

@@ -22,9 +22,9 @@ typedef struct {
     size_t element_bytes; /* 1, 2, 4 or 8 */
     size_t limit_bytes;   /* Collecting stops once the record is larger than this. */
     uint64_t label;
-    /* Where set, these mark the elements that the decoder steps, which spares comparing them. A
-     * coding that no encoder writes may step by zero, and its record then lists equal bits. */
-    const uint64_t *masks;
+    /* The changes are those that the decoder listed. A coding that no encoder writes may step by
+     * zero, and its record then has equal bits. */
+    bool is_listed;
     size_t count, gap_bytes, next; /* `next` is the element after the last changed one. */
     bool is_left_out;              /* The record passed its limit, or the chunk has no base. */
 } Collector;
@@ -32,6 +32,9 @@ typedef struct {
 /* Compares the next `size` bytes, which lie `start` bytes into the chunk. */
 void collect_changes(Collector *, Scratch *, const byte *old, const byte *new, size_t start,
                      size_t size);
+
+/* Takes all the changes of a chunk of `size` bytes from the decoder's list instead. */
+void collect_listed(Collector *, Scratch *, size_t size);
 
 size_t size_of_record(const Collector *);
 
