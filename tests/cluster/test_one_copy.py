@@ -37,6 +37,7 @@ def test_an_engine_is_patched_from_one_buffer(tmp_path_factory: pytest.TempPathF
         for _ in range(2):
             assert_serves(lab, lab.publish(), "patch")
             assert lab.status()["last_load"] == "patch"
+        assert "checking the whole buffer" not in lab.local.log_path(WORKER).read_text()
         files = [it for it in path.parent.iterdir() if it.is_file()]
         assert sum(it.stat().st_size for it in files) < 1.13 * len(data)
         with pytest.raises(weightrelay.Stale, match="allow_attach = true"):

@@ -1,6 +1,7 @@
 """A worker with one buffer finds rot before a new version hides it."""
 
 import asyncio
+import logging
 from pathlib import Path
 from unittest.mock import MagicMock, Mock
 
@@ -9,6 +10,7 @@ import pytest
 from tests.codec.test_patch import Model
 from weightrelay.codec.tables import hash_rows
 from weightrelay.config import Settings
+from weightrelay.runtime.logging import logger
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.building.in_place import InPlaceBuilder
 from weightrelay.worker.building.passes import Passes
@@ -69,7 +71,7 @@ def test_rot_is_found_before_a_keyframe_overwrites_it(tmp_path: Path, rots: bool
 @pytest.mark.parametrize("rots", [False, True])
 @pytest.mark.parametrize("is_delta", [False, True])
 def test_rot_that_a_load_reads_while_the_replica_waits_is_found(
-    tmp_path: Path, rots: bool, is_delta: bool
+    tmp_path: Path, rots: bool, is_delta: bool, caplog: pytest.LogCaptureFixture
 ) -> None:
     async def play() -> None:
         builder, single, buffer = await serve_base(tmp_path, rots=False)
@@ -92,4 +94,6 @@ def test_rot_that_a_load_reads_while_the_replica_waits_is_found(
         await claim
         assert (single.active, single.rot_count) == (None, int(rots))
 
-    asyncio.run(play())
+    with caplog.at_level(logging.INFO, logger.name):
+        asyncio.run(play())
+    assert caplog.text.count("checking the whole buffer") == 1

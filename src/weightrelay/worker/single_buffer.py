@@ -16,6 +16,7 @@ from pathlib import Path
 
 from weightrelay.config import Settings
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import Layout
 from weightrelay.weights.parts import WHOLE, Part, Selection
@@ -80,6 +81,7 @@ class SingleBuffer(Buffers):
                 active = self.active
                 if not (active and self.look_for_rot) or active.pins_checked == active.pins_taken:
                     return
+                logger.info("checking the whole buffer again, since a load has read it meanwhile")
                 await self.look_for_rot(active)
         except BaseException:
             self.is_ready_to_overwrite = False

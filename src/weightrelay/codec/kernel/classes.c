@@ -441,17 +441,14 @@ bool read_classes(Classes *work, Base base, Reader coded, const Word *wanted, bo
 }
 
 void store_listed(const Classes *work, size_t start, size_t count, Word *out) {
-    for (size_t at = start, end = start + count, stop; at < end; at = stop) {
-        stop = (at | UINT16_MAX) + 1 < end ? (at | UINT16_MAX) + 1 : end;
-        size_t i = work->changes_before[at / PART_WORDS], high = at - (uint16_t)at - start;
-        size_t last = work->changes_before[(stop + PART_WORDS - 1) / PART_WORDS];
-        for (; i + BATCH <= last; i += BATCH) {
-            size_t positions[BATCH], words[BATCH];
-            EACH_OF_BATCH(k) positions[k] = work->positions[i + k], words[k] = work->steps[i + k];
-            EACH_OF_BATCH(k) out[high + positions[k]] = words[k];
-        }
-        for (; i < last; i++) out[high + work->positions[i]] = work->steps[i];
+    size_t i = work->changes_before[start / PART_WORDS], first = (uint16_t)start;
+    size_t end = work->changes_before[(start + count + PART_WORDS - 1) / PART_WORDS];
+    for (; i + BATCH <= end; i += BATCH) {
+        size_t positions[BATCH], words[BATCH];
+        EACH_OF_BATCH(k) positions[k] = work->positions[i + k], words[k] = work->steps[i + k];
+        EACH_OF_BATCH(k) out[positions[k] - first] = words[k];
     }
+    for (; i < end; i++) out[work->positions[i] - first] = work->steps[i];
 }
 
 void step_words(Classes *work, Base base, size_t start, size_t count, Word *out) {

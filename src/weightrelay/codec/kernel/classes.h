@@ -76,6 +76,6 @@ bool read_classes(Classes *, Base, Reader coded, const Word *wanted, bool is_lis
  * `out` is where this stretch goes, which may be where it lies in the base. */
 void step_words(Classes *, Base, size_t start, size_t count, Word *out);
 
-/* Takes its place if the changes are listed. `out` must already have a copy of the base's stretch.
- */
+/* Takes its place if the changes are listed. `out` must already have a copy of the base's stretch,
+ * which must not cross a multiple of 65,536 words. */
 void store_listed(const Classes *, size_t start, size_t count, Word *out);

@@ -169,8 +169,8 @@ void collect_changes(Collector *it, Scratch *scratch, const byte *old, const byt
 
 FOR_PORTABLE void collect_listed(Collector *it, Scratch *scratch, size_t size) {
     const Classes *listed = &scratch->classes;
-    it->is_listed = true;
     const uint32_t *before = listed->changes_before;
+    it->is_listed = true;
     for (size_t first = 0, words = size / 2; first < words; first += PART_ELEMENTS) {
         size_t end = first + PART_ELEMENTS < words ? first + PART_ELEMENTS : words;
         size_t count = before[(end + PART_WORDS - 1) / PART_WORDS] - it->count;

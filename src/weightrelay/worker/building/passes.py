@@ -99,7 +99,7 @@ class Passes:
             wrong.append(contents.unlike(target, rows))
             wrong.append(contents.changed(np.arange(rows.start, rows.stop)))
 
-        await self._over_all_of(standby, check)
+        await self._over(self._shares_of(standby), check)
         return np.unique(np.concatenate(wrong))
 
     async def patch(self, proof: "Proof", target: Manifest) -> Column:
@@ -112,16 +112,13 @@ class Passes:
             if rows.stop > proof.row_count:
                 wrong.append(contents.changed(np.arange(proof.row_count, rows.stop)))
 
-        await self._over_all_of(proof.buffer, apply)
+        await self._over(self._shares_of(proof.buffer), apply)
         return np.unique(np.concatenate(wrong))
 
     async def find_changed(self, buffer: Buffer, rows: Column) -> Column:
         """Reads these rows, and returns those that have changed since they were hashed."""
         changed = [np.arange(0)]
-        if len(rows):
-            await self.over_rows(
-                buffer, rows, lambda it: changed.append(buffer.contents.changed(it))
-            )
+        await self.over_rows(buffer, rows, lambda it: changed.append(buffer.contents.changed(it)))
         return np.concatenate(changed)
 
     async def find_out(self, standby: Buffer, rows: Column) -> None:
@@ -131,12 +128,15 @@ class Passes:
     async def over_rows(self, buffer: Buffer, rows: Column, work: Callable[[Column], None]) -> None:
         """Shares out these rows, which are in order, once they have their pages."""
 
-        def work_on(share: slice) -> None:
-            if len(within := rows[slice(*rows.searchsorted((share.start, share.stop)))]):
-                buffer.take_pages(share)
-                work(within)
+        def within(share: slice) -> Column:
+            return rows[slice(*rows.searchsorted((share.start, share.stop)))]
 
-        await self._over_all_of(buffer, work_on)
+        def work_on(share: slice) -> None:
+            buffer.take_pages(share)
+            work(within(share))
+
+        if len(rows):
+            await self._over([it for it in self._shares_of(buffer) if len(within(it))], work_on)
 
     def _share_count(self, piece: Piece, standby: Buffer, rows: slice) -> int:
         """Each share needs the GIL, which is scarce while pieces arrive. So only a version's last
@@ -150,9 +150,11 @@ class Passes:
         even = math.ceil(2 * self.threads * size_bytes / left_bytes)
         return max(math.ceil(size_bytes / _DECODED_SHARE_BYTES), min(even, self.threads))
 
-    async def _over_all_of(self, buffer: Buffer, work: Callable[[slice], None]) -> None:
+    def _shares_of(self, buffer: Buffer) -> list[slice]:
         count = max(buffer.layout.size_bytes // _SHARE_BYTES, _SHARES_PER_THREAD * self.threads)
-        shares = buffer.contents.share_out(buffer.contents.all_rows, count)
+        return buffer.contents.share_out(buffer.contents.all_rows, count)
+
+    async def _over(self, shares: list[slice], work: Callable[[slice], None]) -> None:
         # With a share queued for each thread, none waits for the loop.
         width = min(len(shares), 2 * self.threads)
         await map_bounded(shares, partial(in_thread, self.pool, work), width=width)
