@@ -21,13 +21,13 @@ While there is no active buffer, `manifest` still names the overwritten version,
 | Deleted files | The bytes move to a new file through 32 MB of private memory, and the old pages are freed before the new ones are taken. | Fetching the model again would have every host of a region do so at once after one cleaner's run. We first copied directly and freed behind, which needed up to 36 MB of room. A worker of 10 MB with the advised room then failed with ENOSPC for ever. |
 
 **A patch keeps whatever damage its base has.** So it is offered only if the engine's last load succeeded with that base, and the worker has seen no rot and no failure since.
-Rot must also be found before it is overwritten, or nothing could tell that the engine had loaded it. So each chunk is read against its check: right after its proof, or else before the write,
+Rot must also be found before it is overwritten, or nothing could tell that the engine had loaded it. So each chunk is read against its check: in its proof, or else before the write,
 and any chunk that needs a repair during the write counts as rot too.
 
 We first guessed that a proof that matches the manifest shows that its base was sound. An independent test showed otherwise: raw chunks don't read their base, so the patch left out an element that rot had already set to its new value.
 The same test found that a keyframe overwrote the buffer unchecked, so `make_writable` now asks for the check. Checking the whole buffer after the commit would be simpler, but would put a whole pass on the critical path.
 A check shows nothing about a load that reads the buffer after it, as one may while the host waits for its replica. So the buffer counts its pins, and is checked again, whole, if any has ended since the first chunk was checked.
-The check beside the proof is one more read of each chunk, mostly before the commit. Its cost has not been measured.
+That second check is logged. Nine usual versions on a replica of three copying stand-ins needed none, since each load had ended before the next proof began. [The first is part of the proof's own pass](proof-speed.md).
 
 **The last pass is the patch.** Chunks without a record are decoded first. One pass then stores the new bits and reads every chunk back, so it replaces the second pass of a worker with two buffers.
 

@@ -1,0 +1,41 @@
+# A quicker proof
+
+## The problem
+
+A whole worker proved 12 GB at [69% of its bare kernel's speed](packs-and-patches-timed.md) on 16 threads, against a target of 85%. That projects to 9.7 s at 140 GB, where the aim is 7.
+The worker read each share of the base a second time to check it for rot. A share is 64 MiB, so that read came from memory.
+
+## How the kernel was timed
+
+The machine was a busy Zen 4 VM, on which two runs of one program differed by 10%. So a throwaway program loaded the old and the new kernel into one process, and gave them turns of six chunks each.
+The figures are the medians of the ratios of their processor time, on 120 MB of `synth` at 3% changed. They repeat within about 0.01. Every hash and check was compared.
+
+## What was kept
+
+**The base is checked in the same pass.** The kernel computes the base's short check while each stretch is in the first cache, and the worker compares it with the one that it has noted.
+The short check misses a change with a chance of 2^-63, as the publisher's does. A row that failed, had no base or has another check is read again in full, as all were before.
+We considered leaving the check out for codings that add steps to their base. But the decoder takes its chances from the base's exponents, so a right result is only very strong evidence of a sound base, and no proof.
+
+**The decoder lists the changes.** The proof used to visit every group of 64 words three times for its two changes: to pack their classes, to spread their steps, and to list them for the record.
+It now lists their positions once, and gathers their old bits. The classes, the new bits and the whole record follow from that list with vector instructions.
+A stretch is then the copy that the base's check makes anyway, with the new bits stored over it.
+
+| The proof's time with a list, as a share of that without | 0.5% changed | 3% | 8% | 15% | 30% |
+|---|---|---|---|---|---|
+| AVX2 | 0.88 | 0.89 | 0.91 | 0.90 | 0.94 |
+| AVX-512 | 0.90 | 0.91 | 0.96 | 1.00 | 1.06 |
+| 128 bits | | 0.93 | | | |
+
+A patch has no room for dense deltas, so the proof always lists. Other codings are compared with their base as before, and now share the listing loop, which left their time as it was.
+
+**The hash fetches the next stretch into the first cache,** and not the second. The publisher's pass took 0.95 of its time with AVX-512, and 0.97 to 0.99 with AVX2. The worker's passes did not change.
+
+## What failed
+
+| Tried on the pass into a second buffer | AVX2 | AVX-512 | Why we think it failed |
+|---|---|---|---|
+| The same list | 0.97 to 1.00 | 1.03 to 1.07 | It needs no record, and its copy waits for the base as long as the old loop did. |
+| That, with a loop of vectors in place of `memcpy` | 1.00 | 1.04 | |
+| Streaming the result out a few lines at a time from within the hash, in place of 8 KiB at once | 1.01 to 1.02 | 1.04 | We had guessed that the bursts stall the core. They don't. |
+
+With AVX2 the hash is now 43% of the proof, and the two checks 17%. The hash's loop has about 1,250 instructions for the 1,008 that BLAKE3's rounds need, so little is left there.
