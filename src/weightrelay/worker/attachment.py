@@ -42,6 +42,7 @@ from weightrelay.weights.torch_views import as_torch
 from weightrelay.worker.forks import OpenPin, follow_forks
 from weightrelay.worker.grants import (
     EXACT_SOCKET,
+    LOADER_SOCKET,
     LOAN_SOCKET,
     SOCKET,
     SOUND,
@@ -49,9 +50,11 @@ from weightrelay.worker.grants import (
     Grant,
     Greeting,
     Loan,
+    read_line,
     socket_path,
 )
 from weightrelay.worker.handles import let_go_of
+from weightrelay.worker.loader import Loader
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 from weightrelay.worker.unlisted import default_name
 from weightrelay.worker.views import Copies, Views, copy_what_is_kept
@@ -330,7 +333,7 @@ class Attachment:
                 if version is not None:
                     link.sendall(msgspec.json.encode(Exactly(version, hash)) + b"\n")
                 self._check_is_the_worker(link)
-                grant = msgspec.json.decode(_read_line(link), type=Grant)
+                grant = msgspec.json.decode(read_line(link), type=Grant)
                 if grant.refusal is not None:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
                 file = self._folder / grant.file
@@ -377,6 +380,20 @@ class Attachment:
                     f"the pin on version {grant.version} was revoked: discard what was made from it"
                 )
 
+    def loader(self) -> Loader[Weights]:
+        """For a program that copies each version into an engine, and reports what it serves."""
+
+        def connect() -> socket.socket:
+            with contextlib.ExitStack() as on_failure:
+                link = on_failure.enter_context(socket.socket(socket.AF_UNIX))
+                link.settimeout(self._timeout_s)
+                self._connect(link, LOADER_SOCKET)
+                self._check_is_the_worker(link)
+                on_failure.pop_all()
+            return link
+
+        return Loader(connect, lambda version: self.pin(version=version))
+
     def _borrow(self, grant: Grant, lent: set[Path]) -> Path:
         """The pin's folder (see `loans`), which is noted in `lent`."""
         with socket.socket(socket.AF_UNIX) as link:
@@ -385,7 +402,7 @@ class Attachment:
                 self._connect(link, LOAN_SOCKET)
                 link.sendall(grant.token.encode() + b"\n")
                 self._check_is_the_worker(link)
-                loan = msgspec.json.decode(_read_line(link), type=Loan)
+                loan = msgspec.json.decode(read_line(link), type=Loan)
             except (OSError, UnicodeError, msgspec.DecodeError, Stale) as error:
                 loan = Loan(refusal=f"{self._name} is not answering: {error}")
         if not loan.folder:
@@ -415,7 +432,7 @@ class Attachment:
                 f"{self._folder} is user {min(strangers)}'s: remove it, or if the worker runs as"
                 " that user, set worker_user under [security]"
             )
-        greeting = msgspec.json.decode(_read_line(link), type=Greeting)
+        greeting = msgspec.json.decode(read_line(link), type=Greeting)
         if greeting.protocol != PROTOCOL:
             raise Stale(mismatch("this program", self._name, greeting.protocol))
         if not greeting.is_of(self._cluster):
@@ -470,17 +487,9 @@ def _has_ended(link: socket.socket) -> bool:
     return bool(poller.poll(0))
 
 
-def _read_line(link: socket.socket) -> bytes:
-    """Leaves the next line in the socket, where `revoked` looks for it."""
-    line = b""
-    while not line.endswith(b"\n") and (peeked := link.recv(8192, socket.MSG_PEEK)):
-        line += link.recv(peeked.find(b"\n") + 1 or len(peeked))
-    return line
-
-
 def _left_in_time(link: socket.socket) -> bool:
     try:
         link.shutdown(socket.SHUT_WR)
-        return _read_line(link) == SOUND
+        return read_line(link) == SOUND
     except OSError:
         return False

@@ -4,12 +4,14 @@ A pin is a connection to the worker's socket, so a reader that dies lets go of i
 three lines: its greeting, the grant or its refusal, and then `sound` if the reader hangs up in
 time, or `revoked`. A reader that needs one exact version uses a second socket, and begins with a
 line that names it. One that wants a folder (see `loans`) sends its grant's token to a third.
+A program that serves its own copy of the weights reports to a fourth (see `loader`).
 
 It is apart from the reader's side, whose array types would double the time a worker takes to start.
 """
 
 import contextlib
 import os
+import socket
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
@@ -20,6 +22,7 @@ from weightrelay.config import Cluster
 from weightrelay.release import PROTOCOL, mismatch
 
 SOCKET, EXACT_SOCKET, LOAN_SOCKET = "socket", "exact-socket", "loan-socket"
+LOADER_SOCKET = "loader-socket"
 SOUND = b"sound\n"
 REVOKED = b"revoked\n"
 
@@ -70,6 +73,28 @@ class Grant(msgspec.Struct, frozen=True):
 class Loan(msgspec.Struct, frozen=True):
     folder: Annotated[str, msgspec.Meta(pattern=r"^(pin-[0-9a-f]+)?\Z")] = ""
     refusal: str = ""
+
+
+class Serving(msgspec.Struct, frozen=True):
+    """A `Loader` sends this again and again on one connection. Version 0 means none."""
+
+    version: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)] = 0
+    hash: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{0,64}\Z")] = ""
+    asks_to_serve: bool = False  # a new rollout
+    is_leaving: bool = False
+
+
+class Advice(msgspec.Struct, frozen=True):
+    newest: int  # the version that the worker has
+    refusal: str | None = None  # why the program must refuse that rollout
+
+
+def read_line(link: socket.socket) -> bytes:
+    """Leaves the next line in the socket, where `revoked` looks for it."""
+    line = b""
+    while not line.endswith(b"\n") and (peeked := link.recv(8192, socket.MSG_PEEK)):
+        line += link.recv(peeked.find(b"\n") + 1 or len(peeked))
+    return line
 
 
 @contextlib.contextmanager

@@ -99,7 +99,8 @@ class Worker:
 
     @property
     def _version(self) -> int:
-        return self._buffers.version
+        oldest = self.admission.programs.oldest
+        return oldest.version if oldest else self._buffers.version
 
     async def run(self) -> None:
         if not self._is_live:
@@ -154,6 +155,9 @@ class Worker:
 
     def status(self, ready: bool) -> dict[str, Any]:
         watcher, manifest, read = self._watcher, self._buffers.manifest, self._watcher.read
+        loaded: dict[str, Any] = {}
+        if oldest := self.admission.programs.oldest:
+            loaded = {"hash": oldest.hash or None, "buffer_version": self._buffers.version}
         return {
             "region": self._node.region,
             "url": self._url,
@@ -170,10 +174,11 @@ class Worker:
             "has_outdated_keys": self._client.keys.is_outdated,
             **self._swarm.status(),
             **self.replica.status(),
+            **loaded,
         }
 
     async def check_ready(self) -> None:
-        await self.admission.check_ready()
+        await self.admission.check_ready(self.admission.programs.served_version())
 
     def routes(self) -> Routes:
         rollouts = Rollouts(self.admission)
@@ -212,7 +217,8 @@ class Worker:
 
     def _check_now(self) -> None:
         """Raises Stale if a rollout is sure to be refused."""
-        self.admission.check(now_s())
+        self.admission.check(now_s())  # Trouble with the buffers is the cause of any other.
+        self.admission.check(now_s(), self.admission.programs.served_version())
 
     def _condition(self) -> Condition:
         refusal = None

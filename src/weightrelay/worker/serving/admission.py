@@ -17,6 +17,7 @@ from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.building.fixed import FixedBuilder
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.replica import Replica
+from weightrelay.worker.serving.programs import Programs
 from weightrelay.worker.serving.wanted import ANY, Wanted
 
 _PROBE_PATIENCE_S = 3.0  # A read behind pieces on a full link can take over a second.
@@ -46,6 +47,7 @@ class Admission:
         self._builder = builder
         self.until_openable, self.notice_deletion = buffers.until_openable, buffers.notice_deletion
         self.is_closed = False
+        self.programs = Programs(self.confirm, buffers)
         # An engine lags the buffers, and must not serve less than a pin has had. See `Loader`.
         self.newest_pinned = 0
         self.wait_for_engine: Callable[[float], Awaitable[bool]] | None = None

@@ -16,6 +16,7 @@ from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.grants import (
     EXACT_SOCKET,
+    LOADER_SOCKET,
     LOAN_SOCKET,
     REVOKED,
     SOCKET,
@@ -68,7 +69,9 @@ class _Readers:
         # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
             try:
-                if socket == LOAN_SOCKET:
+                if socket == LOADER_SOCKET:
+                    await self._admission.programs.serve(reader, writer)
+                elif socket == LOAN_SOCKET:
                     await self._serve_loan(reader, writer)
                 else:
                     await self._serve_pin(socket == EXACT_SOCKET, reader, writer)
@@ -120,7 +123,9 @@ async def serving_readers(
         with socket_path(folder, name) as path:
             return await asyncio.start_unix_server(partial(readers.serve, name), path, backlog=1024)
 
-    servers = {name: await listen(name) for name in (LOAN_SOCKET, EXACT_SOCKET, SOCKET)}
+    servers = {
+        name: await listen(name) for name in (LOADER_SOCKET, LOAN_SOCKET, EXACT_SOCKET, SOCKET)
+    }
 
     async def restore_socket() -> None:
         for name, server in servers.items():

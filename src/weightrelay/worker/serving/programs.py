@@ -1,0 +1,55 @@
+"""The worker's side of `Loader`: what the programs on its host say that they serve."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from weightrelay.errors import Stale
+from weightrelay.runtime.clock import now_s
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.grants import Advice, Serving
+
+
+class Programs:
+    """Each program keeps a connection open, so the worker sees one that dies."""
+
+    def __init__(self, confirm: Callable[[float, int], Awaitable[None]], buffers: Buffers) -> None:
+        self._confirm, self._buffers = confirm, buffers
+        self._serving: dict[asyncio.StreamWriter, Serving] = {}
+        self._has_died = False  # The last program that went did so without a word.
+
+    @property
+    def oldest(self) -> Serving | None:
+        """Return what the host as a whole serves, or None if no program has told of anything."""
+        none = Serving() if self._has_died else None
+        return min(self._serving.values(), key=lambda it: it.version, default=none)
+
+    def served_version(self) -> int | None:
+        """Return the version whose freshness counts, or raise Stale if a program has none."""
+        if (oldest := self.oldest) and not oldest.version:
+            what = "has no whole version yet" if self._serving else "has died"
+            raise Stale(f"a program that loads the weights on this host {what}")
+        return oldest.version if oldest else None
+
+    async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        has_left = False
+        try:
+            with contextlib.suppress(ValueError, OSError, RecursionError, msgspec.DecodeError):
+                while not has_left:
+                    told = msgspec.json.decode(await reader.readline(), type=Serving)
+                    self._serving[writer], has_left = told, told.is_leaving
+                    writer.write(msgspec.json.encode(await self._advice(told)) + b"\n")
+                    await writer.drain()
+        finally:
+            if self._serving.pop(writer, None):
+                self._has_died = not has_left
+
+    async def _advice(self, told: Serving) -> Advice:
+        try:
+            if told.asks_to_serve:
+                await self._confirm(now_s(), told.version)
+        except Stale as refusal:
+            return Advice(self._buffers.version, str(refusal))
+        return Advice(self._buffers.version)

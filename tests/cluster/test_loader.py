@@ -1,0 +1,69 @@
+"""A program that loads each version into an engine of its own, and says what it serves."""
+
+from typing import Any
+
+import pytest
+
+import weightrelay
+from tests.cluster.kit import Trainer, flatten
+from tests.conftest import Launch
+from tests.waiting import wait_until
+from weightrelay import Stale
+from weightrelay.config import Settings
+from weightrelay.protocol.freshness import MAX_BEHIND
+
+WORKER = "us-worker-1"
+
+
+def test_status_shows_what_a_program_serves_and_it_refuses_when_stale(launch: Launch) -> None:
+    local = launch(settings=Settings(cutoff_s=3.0))
+    trainer, worker = Trainer(local, 100_000), weightrelay.attach(local.config_path, WORKER)
+
+    def shows(**wanted: Any) -> None:
+        wait_until(lambda: wanted.items() <= local.status(WORKER).items(), f"{wanted} in status")
+
+    def answer(reason: str = "") -> object:
+        """A busy machine may cut the worker off for a moment, which is another refusal."""
+        try:
+            return loader.check()
+        except Stale as refusal:
+            return bool(reason) and reason in str(refusal)
+
+    def load() -> int:
+        with loader.next(timeout_s=60) as weights:
+            assert flatten(weights.tensors) == trainer.history[weights.version].tobytes()
+            assert answer("is loading") is True
+        return weights.version
+
+    with trainer.publisher, worker.loader() as loader:
+        with pytest.raises(Stale, match="has not come"), loader.next(timeout_s=0):
+            pass
+        first = trainer.publish()
+        shows(version=0, buffer_version=first.number, state="stale")
+        assert load() == first.number
+        wait_until(lambda: answer() == (first.number, first.hash), "a rollout to be admitted")
+        shows(version=first.number, hash=first.hash, state="serving")
+
+        last = trainer.publish(MAX_BEHIND + 1)
+        shows(version=first.number, buffer_version=last.number, state="stale")
+        wait_until(lambda: answer("4 versions behind") is True, "a refusal")
+        with pytest.raises(Stale), loader.next(version=first.number + 1):
+            pass
+        with pytest.raises(MemoryError), loader.next(version=last.number):
+            raise MemoryError
+        shows(version=0, state="stale")
+        assert answer("is loading") is True
+        assert load() == last.number
+
+        local.kill(WORKER)
+        assert answer("not answering") is True
+        local.start(WORKER)
+        wait_until(lambda: answer() == (last.number, last.hash), "the restarted worker")
+        shows(version=last.number, buffer_version=last.number, state="serving")
+    wait_until(lambda: "buffer_version" not in local.status(WORKER), "the program to have left")
+
+    with pytest.raises(MemoryError), worker.loader() as loader:
+        load()
+        raise MemoryError
+    shows(version=0, state="stale")
+    wait_until(lambda: "has died" in local.status(WORKER)["reason"], "the reason")
