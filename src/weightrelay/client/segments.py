@@ -20,6 +20,7 @@ from itertools import accumulate
 from typing import TYPE_CHECKING, Any
 
 from weightrelay.client.bounds import check_reply, fields_in
+from weightrelay.client.details import Details, wants_top_logprobs
 
 if TYPE_CHECKING:
     from openai import AsyncOpenAI
@@ -47,6 +48,7 @@ _CARRIED_OPTIONS = frozenset(
     | {"min_tokens", "stop", "stop_token_ids", "ignore_eos", "skip_special_tokens"}
     | {"repetition_penalty"}  # It counts the prompt's tokens too.
     | {"logprobs", "top_logprobs", "return_token_ids", "return_tokens_as_token_ids"}
+    | {"return_routed_experts", "routed_experts_start_len", "routed_experts_prompt_start"}
     | {"min_weights_version", "user", "priority", "cache_salt", "token_interval_s", _ACROSS}
     | _CEILINGS
 )
@@ -87,6 +89,10 @@ class Rollout:
     has_media: bool = False  # Its prompt has an image or a sound, which its token ids don't hold.
     # The request's fields that shaped such a prompt, with which the logprob check asks again.
     media_prompt: _Json = field(default_factory=dict, compare=False, repr=False)
+    # If they were asked for, each token has its likeliest alternatives, as the engine spells them.
+    top_logprobs: list[dict[str, float]] = field(default_factory=list, compare=False, repr=False)
+    # An array with a row for each token of the prompt and the reply but the last, or None.
+    routed_experts: Any = field(default=None, compare=False, repr=False)
 
     @property
     def text(self) -> str:
@@ -160,6 +166,7 @@ async def _roll_out(
     if not (rollout.prompt_token_ids and rollout.token_ids):
         return rollout
     continuation = _Continuation(client, asked, max_tokens, reply.get("weights_files_hash"))
+    continuation.details.add(reply, prompt_length := len(rollout.prompt_token_ids), 0)
     if not is_over and _can_go_on(asked):
         with contextlib.suppress(_CannotGoOnError):
             rollout = await continuation.decode(rollout)
@@ -170,6 +177,7 @@ async def _roll_out(
         while rollout.finish_reason == _UNFINISHED and tries_left:
             rollout = await continuation.resume(rollout)
             tries_left -= 1
+    rollout = replace(rollout, **continuation.details.of(prompt_length, len(rollout.token_ids)))
     return await continuation.divide_text(rollout) if asked.get(_ACROSS) else rollout
 
 
@@ -179,8 +187,10 @@ def is_optional(route: str, body: _Json) -> bool:
 
 
 def can_use_progress(route: str, body: _Json) -> bool:
-    """Whether the rollout could go on from a part of this request's reply."""
-    return not route.endswith("/decode") and bool(body.get("return_token_ids"))
+    """Whether the rollout could go on from a part of this request's reply, which has no top
+    logprobs."""
+    is_plain = not (route.endswith("/decode") or wants_top_logprobs(body))
+    return is_plain and bool(body.get("return_token_ids"))
 
 
 def _with_client_options(client: "AsyncOpenAI", asked: _Json) -> "AsyncOpenAI":
@@ -287,6 +297,7 @@ class _Continuation:
     ) -> None:
         self._client, self._asked, self._max_tokens = client, asked, max_tokens
         self._files_hash, self._stops = files_hash, _stops_of(asked)
+        self.details = Details(asked)
         carried = asked.keys() & {*_CARRIED_OPTIONS, *_NO_PENALTIES}
         self._options = {name: asked[name] for name in carried}
         if "messages" in asked:
@@ -414,6 +425,7 @@ class _Continuation:
             raise
         if not route.endswith("/decode"):  # That draws no tokens.
             check_reply(body, reply)
+            self.details.add(reply, len(rollout.prompt_token_ids), len(rollout.token_ids))
         return dict(reply)
 
 
