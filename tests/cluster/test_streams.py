@@ -222,6 +222,19 @@ def test_a_scale_keeps_its_dtype_on_a_rank_that_has_no_quantised_tensor(launch: 
             if not rank:
                 check(local, version, weights, is_small=False)
 
+        def publish(step: int, dtype: type) -> None:
+            """Rank 0 has a scale, and rank 1 the weight."""
+            pair: Any = [("p.scales", weights["q.scales0"]), ("p.weight", np.ones((4, 4), dtype))][
+                rank
+            ]
+            publisher.publish(
+                [pair], step=step, dtype="bfloat16", new_layout=True, begins_run=False
+            )
+
+        publish(3, np.float32)
+        with pytest.raises(BadWeights, match=r"would round 'p\.scales'"):
+            publish(4, np.int8)
+
     on_ranks(local, 2, train)
 
 

@@ -41,6 +41,8 @@ def test_a_snapshot_has_the_published_bytes_and_is_taken_only_if_there_is_room(
     expected = bytes_of(given)
 
     async def work(tensors: Tensors) -> bytes:
+        assert not given.released.is_set()
+        tensors.let_trainer_go()
         assert given.released.is_set() == (available_bytes == 1 << 40)
         if given.released.is_set():
             noise[:] = 0

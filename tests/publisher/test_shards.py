@@ -17,6 +17,8 @@ from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor, Shard
 from torch.testing._internal.distributed.fake_pg import FakeStore
 
+from weightrelay.publisher import Ranks
+from weightrelay.publisher.stream.pairs import Pairs
 from weightrelay.publisher.torch.shards import own_part, whole
 
 READS: list[Callable[[Any], Any]] = [whole, lambda it: own_part("weight", it).array]
@@ -57,4 +59,24 @@ def test_a_mesh_that_has_no_backend_is_refused(collectives: list[str], read: Any
     mesh = DeviceMesh.from_group(torch.distributed.group.WORLD, "cpu")
     with pytest.raises(BadWeights, match="cpu:gloo"):
         read(in_host_memory(mesh))
+    assert not collectives
+
+
+def test_a_stream_s_dtensors_are_checked_and_it_enters_no_collective(
+    collectives: list[str],
+) -> None:
+    def take(ranks: int, members: list[int], dim: int) -> Pairs:
+        mesh = DeviceMesh("cpu", members, _init_backend=False)
+        tensor = DTensor.from_local(torch.ones(4, 4), mesh, [Shard(dim)], run_check=False)
+        pairs = Pairs(Ranks(0, ranks, "a:1"), is_replicated=False)
+        assert len(pairs.parts_of(("w", tensor))[0]) == (0 in members)
+        return pairs
+
+    assert not take(2, [0, 1], 0).elsewhere
+    assert take(2, [1], 0).elsewhere == {"w"}
+    for members in [0, 1], [1]:
+        with pytest.raises(BadWeights, match="spread over 2 ranks"):
+            take(1, members, 0)
+    with pytest.raises(BadWeights, match="must exchange"):
+        take(2, [0, 1], 1)
     assert not collectives

@@ -416,6 +416,7 @@ class Publisher:
         """Read a stream on the caller's thread, which has its device and its process groups."""
         due = meeting = next(self._calls)
         pairs = self._streams.pairs_of(weights)
+        dtype = dict(dtype) if isinstance(dtype, Mapping) else dtype  # It is read after `submit`.
         try:
             work, _ = prepare(), rules_of(dtype)
             due = meeting + 2

@@ -43,6 +43,7 @@ class Follower:
         self._uploaded: Attempt | None = None  # Until then, rank 0 can't commit.
         self._is_repeating = False  # a version of this call that is committed, after a resume
         self._accepted: list[Holding] | None = None  # by rank 0, as far as this rank knows
+        self._elsewhere: tuple[str, ...] = ()  # as it was sent with those
 
     async def open(self, _after_rollback: int | None) -> None:
         """The log is rank 0's business, so this ends as its opening does."""
@@ -54,6 +55,7 @@ class Follower:
 
     async def publish(self, tensors: Tensors, options: Options) -> Version:
         self._uploaded, self._is_repeating = None, False
+        tensors.let_trainer_go()
         try:
             obeying = self._obey(options.moment, tensors, options.scheme)
             return await first_of(self._group.ending(), obeying)
@@ -72,8 +74,8 @@ class Follower:
 
     async def _obey(self, moment: str | None, given: Tensors, scheme: Scheme) -> NoReturn:
         tensors, maxima = await self.share.quantized(given, scheme)
-        if tensors.holdings != self._accepted:
-            self._accepted = None
+        if tensors.holdings != self._accepted or given.elsewhere != self._elsewhere:
+            self._accepted, self._elsewhere = None, given.elsewhere
         holdings = tensors.holdings if self._accepted is None else None
         elsewhere = () if holdings is None else given.elsewhere
         tag = self._client.cluster.members_tag

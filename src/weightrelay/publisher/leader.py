@@ -25,6 +25,7 @@ from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.outline import make_outline
 from weightrelay.publisher.coordinator import Coordinator, Sealed
+from weightrelay.publisher.corrections import Corrections
 from weightrelay.publisher.files import WithFiles
 from weightrelay.publisher.fp8.scheme import Scheme, check_patterns, with_quantization
 from weightrelay.publisher.previous import Files, Options, Previous
@@ -100,6 +101,9 @@ class Leader:
             self._resuming.checkpoint = await self._ranks.recall(head, tensors)
 
     async def _publish(self, weights: Tensors, options: Options) -> Version:
+        correct = Corrections(options, weights)
+        # After an uncertain commit, the head may have other files than those that are known.
+        await correct.ahead(self._previous.known_files if self._manifest else None)
         self._session.restart_clock()
         weights, tags = await self._offer(options.moment, weights, options.scheme)
         self._session.ranks_tags = tags
@@ -116,8 +120,7 @@ class Leader:
         await self._previous.check(state.head, self._ranks.layout, options)
         options = replace(options, labels=self._previous.labels_for(options))
         files = await self._previous.files_for(self._ranks.layout, options)
-        if options.correct_files:
-            files = await in_thread(None, options.correct_files, files)
+        files = await correct.of(files)
         if options.scheme:
             await in_thread(None, check_patterns, options.scheme, self._ranks.layout)
             layout = self._ranks.layout

@@ -89,6 +89,10 @@ class Previous:
         self._manifest: Manifest | None = None
         self._files: Files | None = None  # that manifest's, once they are known
 
+    @property
+    def known_files(self) -> Files | None:
+        return self._files
+
     def remember(self, manifest: Manifest, files: Files) -> None:
         self._manifest, self._files = manifest, files
 

@@ -66,8 +66,8 @@ class Copier:
         return self._bits[:size_bytes]
 
     async def on_a_snapshot(self, work: Callable[[Tensors], Awaitable[T]], given: Tensors) -> T:
-        """Release the given tensors as soon as they are copied, and do the work on the copy. If
-        memory is short, do it on the tensors themselves."""
+        """Do the work on a copy of the given tensors, or if memory is short on those themselves.
+        The work says when the trainer may go on, since it may read more of the model."""
         plan = await in_thread(None, _plan, tuple(given.holdings))
         if not self.has_room(plan.runs.size_bytes):
             return await work(given)
@@ -78,7 +78,6 @@ class Copier:
                 read()
 
         await map_bounded(plan.batches, partial(in_thread, self.pool, copy), width=2 * self.threads)
-        given.release()
         return await work(_Snapshot(given, plan, bits))
 
 
@@ -110,6 +109,10 @@ class _Snapshot(Tensors):
         super().__init__(given.holdings, is_in_place=True)
         self.lacking, self.elsewhere = given.lacking, given.elsewhere
         self._plan, self._bits = plan, bits
+        self._release_given = given.release
+
+    def let_trainer_go(self) -> None:
+        self._release_given()
 
     def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
         numbers = list(map(self._plan.runs.layout.numbers.__getitem__, names))

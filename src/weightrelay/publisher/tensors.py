@@ -121,6 +121,10 @@ class Tensors(ABC):
     def forget(self, chunks: Extents) -> None:  # noqa: B027
         """These chunks are in the base, and will not be read again."""
 
+    def let_trainer_go(self) -> None:  # noqa: B027
+        """Nothing but these tensors will be read of the model. If they are a snapshot, the trainer
+        may go on."""
+
     def release(self) -> None:
         """They will not be read again."""
         self._staging = _Staging()

@@ -94,7 +94,9 @@ class Streams:
                     f"{held.name!r} was cast before the stream showed it to be a scale: publish"
                     " again"
                 )
-        tensors.sampled = intake.pairs.sampled
+        # Those that were coded have been cast already, and rank 0 must hear of every cast.
+        tensors.holdings, elsewhere = about.holdings, intake.pairs.elsewhere
+        tensors.sampled, tensors.elsewhere = intake.pairs.sampled, tuple(sorted(elsewhere))
         try:
             version = await work(tensors)
         except BadWeights:  # It was refused, so the head is still the last stream.
@@ -103,7 +105,9 @@ class Streams:
         # A rank that lends bytes to others, or compares them, needs all its tensors at one time.
         if not tensors.left_bytes and (version or self._share.has_head_layout):
             size_bytes = sum(it.size_bytes for it in about.holdings)
-            self._expected = Expected(meeting, rules_of(dtype), intake.kinds, about, size_bytes)
+            self._expected = Expected(
+                meeting, rules_of(dtype), intake.kinds, about, size_bytes, elsewhere
+            )
         elif isinstance(version, Version) and not (version.is_quantized or self._has_warned):
             self._has_warned = tensors.left_bytes > _MANY_SHARED_BYTES
             if self._has_warned:

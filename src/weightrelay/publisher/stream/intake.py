@@ -64,6 +64,7 @@ class Expected(NamedTuple):
     kinds: dict[str, Kind]
     about: Description
     size_bytes: int
+    elsewhere: set[str]
 
 
 @dataclass(slots=True)
@@ -112,7 +113,11 @@ class Intake(Tensors):
 
     @property
     def is_as_expected(self) -> bool:
-        return self.expected is not None and self.kinds == self.expected.kinds
+        last = self.expected
+        return last is not None and (self.kinds, self.pairs.elsewhere) == (
+            last.kinds,
+            last.elsewhere,
+        )
 
     def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
         assert not names, "a stream's tensors are read only as they arrive"

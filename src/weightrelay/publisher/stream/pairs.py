@@ -100,6 +100,7 @@ class Pairs:
         self._checksums = Checksums() if compares else None
         self._wholes: dict[str, Kind] = {}  # of a replicated stream
         self.names: dict[str, None] = {}  # in the order in which they came
+        self.elsewhere: set[str] = set()  # the DTensors of which this rank has no part
         self._samples = 0  # the XOR of a digest of each tensor, so their order doesn't count
 
     @property
@@ -117,11 +118,12 @@ class Pairs:
 
     def parts_of(self, item: Any) -> tuple[list[Part], list[Read]]:
         """Return this rank's parts of a pair or a bucket, and the calls that take its checksums."""
-        pairs = _pairs_in(item)
+        pairs, has_torch = _pairs_in(item), False
         if "torch" in sys.modules:  # Otherwise these are not its tensors.
-            from weightrelay.publisher.torch.state import readable_pairs
+            from weightrelay.publisher.torch.state import readable_pair
 
-            pairs = readable_pairs(pairs)
+            readable = (readable_pair(*pair, self._ranks.count) for pair in pairs)
+            pairs, has_torch = list(filter(None, readable)), True
         parts, reads = list[Part](), list[Read]()
         for name, value in pairs:
             if name in self.names:
@@ -129,6 +131,9 @@ class Pairs:
                     f"nothing was published: the stream has {name!r} twice. Give each tensor once"
                 )
             self.names[name] = None
+            if has_torch and value is None:
+                self.elsewhere.add(name)
+                continue
             part = Part(name, *source_of(name, value))
             if self._is_shared and part.kind[2] is None:  # Rows are a rank's own already.
                 self._samples ^= _sample(part)

@@ -44,6 +44,14 @@ def check_cut(name: str, tensor: Any, ranks: int) -> None:
         own_part(name, tensor)
 
 
+def check_is_by_rows(name: str, value: Any) -> None:
+    if is_sharded(value) and not _is_by_rows(value):
+        raise BadWeights(
+            f"{name!r} is a DTensor that the ranks must exchange, which a stream can't do for"
+            " them: yield its full_tensor() in a Replicated stream, or pass a state dict"
+        )
+
+
 def own_part(name: str, tensor: Any) -> Any:
     """Rows or a whole replica, or None on a rank that is outside the tensor's mesh."""
     mesh = tensor.device_mesh

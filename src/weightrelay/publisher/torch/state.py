@@ -40,7 +40,13 @@ from weightrelay.publisher.torch.quantization import (
     unused_scales,
 )
 from weightrelay.publisher.torch.settings import Files, corrector_for
-from weightrelay.publisher.torch.shards import check_cut, check_has_ranks, is_sharded, own_part
+from weightrelay.publisher.torch.shards import (
+    check_cut,
+    check_has_ranks,
+    check_is_by_rows,
+    is_sharded,
+    own_part,
+)
 
 _OF_A_BATCH_NORM = {"running_mean", "running_var", "num_batches_tracked"}
 _WRAPPER = re.compile("|".join(WRAPPED))
@@ -84,20 +90,20 @@ def plan_state(
 
 
 @outside_autograd()
-def readable_pairs(pairs: list[tuple[str, Any]]) -> list[tuple[str, Any]]:
-    """Prepare one item of a stream, as a state dict is prepared. Ties are not looked for, since a
-    stream may reuse one buffer for many tensors. For a DTensor this may be a collective."""
-    own = [
-        (_plain(name), _own(name, it)) for name, it in pairs if not name.endswith("_extra_state")
-    ]
-    for name, value in pairs:
-        _check_none_is_missing({name: value})
-    for name, value in own:
-        for tensor in _torch_tensors({name: value}):
-            check_has_values(name, tensor)
-            check_has_memory(name, tensor)
-    wait_for_devices(_torch_tensors(dict(own)))
-    return [(name, _readable(name, it)) for name, it in own if it is not None]
+def readable_pair(name: str, value: Any, ranks: int) -> tuple[str, object] | None:
+    """Check and prepare one tensor of a stream, by the same code as a state dict's.
+
+    The result's value is None if only other ranks have the tensor. Ties are not looked for, since
+    a stream may reuse one buffer for many tensors. No collective is entered either: the ranks meet
+    only before a stream, so one that failed within it would leave the others waiting.
+    """
+    if name.endswith("_extra_state"):
+        return None
+    state = {(name := _plain(name)): value}
+    _check_none_is_missing(state)
+    usual = _check_memory(state, ranks)
+    check_is_by_rows(name, value.array if isinstance(value, Rows) else value)
+    return name, _own_state(state, set(), usual).tensors.get(name)
 
 
 def files_corrector(weights: Any, are_given: bool) -> Callable[[Files], Files] | None:
