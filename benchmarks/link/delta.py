@@ -4,7 +4,8 @@ No model that fits here makes such a delta, so the pieces are signed noise. They
 until the clock starts, which is when the trainer announces them as a pending version. The time thus
 includes the news, the standing requests, and each piece's check at both relays. The clock stops
 when both have announced every piece to this program, which subscribes to them as a sibling would.
-Their files are then compared with a store's, byte for byte. It writes results/link-delta.json.
+Their pieces on disk are then compared with a store's, by hash. It writes
+results/link-delta.json.
 """
 
 import asyncio

@@ -8,15 +8,18 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from blake3 import blake3
+
 import weightrelay
 from benchmarks.fleet.profiles import NIC_LINKS
 from benchmarks.fleet.usage import Meter
-from tests.stored import Stored, stored
+from tests.stored import Stored, places_in, stored
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision
+from weightrelay.storage.blobs import indexes_in
 
 Figures = dict[str, Any]
 Tensors = Mapping[str, Any]
@@ -89,10 +92,18 @@ class Rig:
 
     def assert_exact(self, version: int, region: str = "us") -> None:
         store = max(self.names("store"), key=lambda name: len(self.pieces(name, version)))
-        originals = {path.name: path for path in self.pieces(store, version)}
+        originals = self._digests(store, version)
         for name in self.relays(region):
-            for path in self.pieces(name, version):
-                assert path.read_bytes() == originals[path.name].read_bytes(), path
+            assert self._digests(name, version).items() <= originals.items(), name
+
+    def _digests(self, name: str, version: int) -> dict[str, bytes]:
+        """Hashes each piece on a node's disk, and reads a pack's file only once for that."""
+        digests = {}
+        for file in self.local.data_dir(name).glob(f"attempts/{version}-*/p[0-9]*"):
+            data = file.read_bytes()
+            places = places_in(file, data) if indexes_in(file.name) else {file.name: slice(None)}
+            digests |= {leaf: blake3(data[place]).digest() for leaf, place in places.items()}
+        return digests
 
     def metric(self, name: str, series: str) -> float:
         lines = self.local.probe(name).ask("/metrics").decode().splitlines()

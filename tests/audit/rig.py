@@ -33,6 +33,7 @@ from tests.audit import weights
 from tests.audit.clients import Record
 from tests.audit.lab import Lab
 from tests.net.by_hand import status_of
+from tests.stored import stored
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
@@ -828,10 +829,10 @@ class Rig:
     def _pieces_on(self, name):
         """The path, size and checksum of each piece and manifest. Reading them syncs nothing."""
         root, found = self.c.data_dir(name) / "attempts", set()
-        for path in root.glob("*/*"):
+        for piece in stored(root, "*/*"):  # Two relays may hold a piece in different packs.
             with contextlib.suppress(FileNotFoundError):
-                data = path.read_bytes()
-                found.add((str(path.relative_to(root)), len(data), zlib.crc32(data)))
+                data = piece.read_bytes()
+                found.add((str(piece.path.relative_to(root)), len(data), zlib.crc32(data)))
         return found
 
     async def stop(self, name, how=signal.SIGTERM):

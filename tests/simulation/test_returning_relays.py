@@ -19,6 +19,7 @@ from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
 from tests.simulation.wire import Socket
 from tests.simulation.world import World
+from tests.stored import stored
 from weightrelay.config import Cluster
 from weightrelay.errors import NoSpace
 from weightrelay.net.client import Client
@@ -141,13 +142,12 @@ def _start_from_damaged_relays_s() -> float:
         for node in [*fleet.workers, *fleet.relays]:
             fleet.kill(node)
         for relay in fleet.relays:
-            files = [path for path in fleet._folder(relay).rglob("*") if path.is_file()]
-            pieces = [path for path in files if path.name[1:].isdigit()]
-            assert len(pieces) >= _PIECES, files
+            pieces = stored(fleet._folder(relay), "attempts/*/[pk][0-9]*")
+            assert len(pieces) >= _PIECES, pieces
             for path in pieces:
                 data = bytearray(path.read_bytes())
                 data[len(data) // 2] ^= 1
-                path.write_bytes(data)
+                path.write_bytes(bytes(data))
         for node in [*fleet.relays, *fleet.workers]:
             fleet.start(node)
         fleet.ledger.active.clear()

@@ -118,6 +118,22 @@ def test_a_piece_is_served_while_its_write_hangs_and_a_crash_leaves_nothing_of_i
     asyncio.run(scenario())
 
 
+def test_queued_pieces_are_written_as_one_pack_for_each_version(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        later = PieceName(Attempt(2, 1, 1), 0)
+        async with running(tmp_path) as node:
+            for name in NAMES[:5]:
+                node.cache.memory.write_behind(name, PIECES[name], 0)
+            node.cache.memory.write_behind(later, data := encode_piece(later, 0, [b"x"]), 0)
+            await node.finish_writes()
+        assert sorted(path.name for path in tmp_path.rglob("p[0-9]*")) == ["p0", "p0_1_2_3_4"]
+        restarted = Node(tmp_path)
+        assert await restarted.announced() == NAMES[:5]
+        assert await restarted.serve(later) == data
+
+    asyncio.run(scenario())
+
+
 def test_a_damaged_piece_is_neither_announced_nor_written(tmp_path: Path) -> None:
     async def scenario() -> None:
         async with running(tmp_path) as node:

@@ -18,12 +18,14 @@ from typing import Any
 from benchmarks.machines.large import members
 from benchmarks.machines.large.report import bare_times
 from benchmarks.machines.records import Marked, Record
+from tests.stored import stored
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.codec.placement import PIECES_PER_RANGE
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.runtime.tasks import map_bounded
+from weightrelay.storage.blobs import leaves_in
 from weightrelay.storage.stores import Stores
 
 _PIECES, _PIECE_BYTES = 1143, 1_400_000
@@ -41,6 +43,10 @@ def _digest(pieces: Iterable[bytes]) -> int:
 
 def _folder(node: members.Node, step: int) -> Path:
     return node.folders.data / node.name / "attempts" / str(_attempt(step))
+
+
+def _count_pieces(folder: Path) -> int:
+    return sum(len(leaves_in(file.name)) for file in folder.glob("*"))
 
 
 class Trainer(members.Node):
@@ -93,7 +99,7 @@ class Store(members.Store):
 class Relay(members.Relay):
     def take_part(self, step: int) -> dict[str, Any]:
         folder, give_up_at = _folder(self, step), self.now() + _CROSSED_WITHIN_S
-        while not folder.exists() or len(os.listdir(folder)) < _PIECES // self.plan.narrowed:  # noqa: PTH208
+        while _count_pieces(folder) < _PIECES // self.plan.narrowed:
             if self.now() > give_up_at:
                 raise TimeoutError(f"step {step} has not crossed in {_CROSSED_WITHIN_S} s")
             time.sleep(0.02)
@@ -101,7 +107,8 @@ class Relay(members.Relay):
         return {}
 
     def check(self, step: int, version: int) -> None:
-        digest = _digest(map(Path.read_bytes, _folder(self, step).iterdir()))
+        folder = _folder(self, step)
+        digest = _digest(piece.read_bytes() for piece in stored(folder.parent, f"{folder.name}/*"))
         self.mark(step, "crossed", crossed_at=self._crossed_at, digest=digest)
         shutil.rmtree(_folder(self, step))
 

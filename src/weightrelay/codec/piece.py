@@ -61,8 +61,9 @@ class Attempt(msgspec.Struct, frozen=True, array_like=True, order=True):
         return cls(int(match[1]), int(match[2]), int(match[3], 16))
 
 
-@dataclass(frozen=True, slots=True)
-class PieceName:
+class PieceName(msgspec.Struct, frozen=True, gc=False):
+    """Every hop hashes a piece's name dozens of times, which a Struct does in C."""
+
     attempt: Attempt
     index: int
     # A compacted piece holds the same chunks as the trainer's piece, coded without a base.

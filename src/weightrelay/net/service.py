@@ -113,9 +113,14 @@ def _exit_after(delay_s: float) -> None:
 
 
 async def run_service(
-    cluster: Cluster, node: N, role: Role, make: Callable[[Cluster, N, Client], Daemon]
+    cluster: Cluster,
+    node: N,
+    role: Role,
+    make: Callable[[Cluster, N, Client], Daemon],
+    kept_bytes: int = 0,
 ) -> None:
-    _keep_freed_memory()
+    """`kept_bytes` of the memory that the node frees stay with it, if that is more than usual."""
+    _keep_freed_memory(kept_bytes)
     with own_folder(cluster.data_dir(node)):
         async with Client(cluster, Keyring(cluster, role), node) as client:
             service = make(cluster, node, client)
@@ -129,12 +134,12 @@ def _share_one_heap() -> None:
         ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
-def _keep_freed_memory() -> None:
+def _keep_freed_memory(kept_bytes: int = 0) -> None:
     """Otherwise each piece's buffer goes back to the kernel, and faulting in the next one takes a
     quarter of the event loop's time."""
     with contextlib.suppress(AttributeError):
         ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 32 << 20)
-        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 64 << 20)
+        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, min(max(kept_bytes, 64 << 20), 2**31 - 1))
 
 
 @contextlib.contextmanager

@@ -101,6 +101,7 @@ class Link:
         self._limit_bits_per_s = limits_mbit_per_s.get(node.region, math.inf) * 1e6
         self._paid_until_s = -math.inf
         self._unshared = ItemSet()
+        self._listed: tuple[Cluster | None, list[str]] = None, []  # the siblings, and where
         self._first_store = cluster.relays.index(node)  # So relays share the load among them.
         self._waited_at_s: dict[Series, float] = {}  # when a worker last said that it was waiting
         self._yielding = Yielding()
@@ -214,7 +215,10 @@ class Link:
         return [*self._stores(), store].index(store)
 
     def _siblings(self, cluster: Cluster) -> list[str]:
-        return addresses_of(cluster.relays_of(self._node.region), but=self._node)
+        if cluster is not self._listed[0]:  # Each pack asks a dozen times.
+            relays = cluster.relays_of(self._node.region)
+            self._listed = cluster, addresses_of(relays, but=self._node)
+        return self._listed[1]
 
     def _unheard_siblings(self) -> list[str]:
         siblings = self._siblings(self._client.cluster)

@@ -62,7 +62,9 @@ _OLD_KEYFRAME_STALLS = 3
 
 
 async def run_relay(cluster: Cluster, name: str) -> None:
-    await run_service(cluster, find_node(cluster.relays, name), Role.RELAY, Relay)
+    # The next delta arrives in the pages that the last one used, since new ones are slow on a VM.
+    node, kept_bytes = find_node(cluster.relays, name), memory_budget_bytes()
+    await run_service(cluster, node, Role.RELAY, Relay, kept_bytes)
 
 
 class Relay:
@@ -86,6 +88,7 @@ class Relay:
         )
         held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
         self._for_siblings = Uploader(held, read)
+        self._for_siblings.read_more = self._cache.read_more
         self._for_siblings.check_is_of_use = _check_disk
         self._stall_s = stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(

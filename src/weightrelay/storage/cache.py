@@ -7,17 +7,15 @@ must reach the disk.
 
 import asyncio
 import contextlib
-import weakref
-from collections.abc import AsyncGenerator, Awaitable, Callable, Container, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Container, Mapping, Sequence
 from concurrent.futures import Executor
 from functools import partial
 from itertools import filterfalse
 from typing import TypeVar
 
-import numpy as np
 from aiohttp import web
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, Piece, PieceName, attempt_of
+from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of
 from weightrelay.errors import Corrupt, Missing, NoSpace, Unavailable
 from weightrelay.net.filler import Filler
 from weightrelay.net.keyring import Keyring
@@ -33,10 +31,11 @@ from weightrelay.storage.blobs import BlobStore
 from weightrelay.storage.chain import find_route, manifests_of
 from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
 from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
-from weightrelay.storage.damage import BLOCK_BYTES, Unreadable
+from weightrelay.storage.damage import Unreadable
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.memory import Data, MemoryCache
 from weightrelay.storage.paths import CHUNK_ROUTE
+from weightrelay.storage.reads import DiskReads
 from weightrelay.weights.layout import as_column
 
 T = TypeVar("T")
@@ -44,8 +43,8 @@ T = TypeVar("T")
 # Given an item and about its size, it has the item fetched and handed to `PieceCache.accept`.
 Upstream = Callable[[Item, int], Awaitable[None]]
 
-_MOST_WHOLE = 16  # pieces that are in memory whole because they are being sent
 _SCRUB_DUTY = 0.05
+_SIGNATURE_COST_BYTES = 384 << 10  # Checking a signature takes about as long as hashing this.
 
 
 async def scrub(
@@ -62,17 +61,6 @@ async def scrub(
                 await read(item)
             if not (isinstance(blobs, DiskBlobStore) and blobs.damage.rot.is_suspected):
                 await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
-
-
-class _Place:
-    """It lives as long as any view that it has given, which a connection may hold for long."""
-
-    def view(self, block: bytes) -> memoryview:
-        if len(block) <= BLOCK_BYTES:
-            return memoryview(block)
-        array = np.frombuffer(block, np.uint8)
-        weakref.finalize(array, id, self)
-        return array.data
 
 
 class PieceCache:
@@ -102,14 +90,16 @@ class PieceCache:
         self._state = state
         self._may_compact, self._copy_compacted = may_compact, copy_compacted
         self._manifests: dict[Attempt, Manifest] = {}
-        self._whole = weakref.WeakSet[_Place]()
+        self._reads = DiskReads(blobs)
         self._removing = asyncio.Lock()
         self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
         self._flights = SingleFlight[Item, bool]()
         self._compactor = Compactor(self)
         # What it announces. Files may go without notice, which `_prune` makes up for.
         self.held = ItemSet(item for attempt in blobs.attempts() for item in blobs.items(attempt))
-        self.memory = MemoryCache(0 if blobs.durable else memory_bytes, self._write, self._on_lost)
+        self.memory = MemoryCache(
+            0 if blobs.durable else memory_bytes, self._write_pack, self.held.discard
+        )
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -183,44 +173,61 @@ class PieceCache:
         for which the memory has room are announced before they are written.
         """
         names = [it for it in pack if isinstance(it, PieceName) and not it.compacted]
-        opened: dict[Item, Piece | None] = dict.fromkeys(pack)
-        queued: list[PieceName] = []
-        if write_behind and names:
-            check = partial(self._open, self._manifests.get(names[0].attempt))
-            opened = await in_thread_if_large(
-                sum(map(len, pack.values())),
-                None,
-                lambda: {it: check(it, pack[it]) for it in names},
-            )
-            queued = [it for it in names if self.memory.write_behind(it, pack[it], readers)]
+        if not (write_behind and names):
+            return await self._accept_each(pack, readers)
+        check = partial(self._open, self._manifests.get(names[0].attempt))
+        cost_bytes = sum(map(len, pack.values())) + _SIGNATURE_COST_BYTES * len(names)
+        pieces = await in_thread_if_large(
+            cost_bytes, None, lambda: [check(it, pack[it]) for it in names]
+        )
+        queued = [it for it in names if self.memory.write_behind(it, pack[it], readers)]
         if queued:
             series, bits = locate_all(queued)
             self.held[series] |= bits
+        if len(queued) < len(names):
+            await self._write_first({it: pack[it] for it in names if it not in queued}, readers)
+        return pieces
 
-        async def write_first(item: Item) -> None:
-            opened[item] = await self.accept(item, pack[item], readers, opened[item])
+    async def _accept_each(self, pack: Mapping[Item, Data], readers: int) -> list[Piece]:
+        opened: dict[Item, Piece | None] = dict.fromkeys(pack)
 
-        writes = [write_first(item) for item in pack if item not in queued]
-        if writes:  # A lone item's caller goes on in the turn in which that is announced.
-            await (writes[0] if len(writes) == 1 else gather_or_cancel(*writes))
+        async def accept(item: Item) -> None:
+            opened[item] = await self.accept(item, pack[item], readers)
+
+        # A lone item's caller goes on in the turn in which that is announced.
+        await (gather_or_cancel(*map(accept, pack)) if len(pack) > 1 else accept(*pack))
         return [piece for piece in opened.values() if piece]
 
-    async def accept(
-        self, item: Item, data: Data, readers: int = 0, piece: Piece | None = None
-    ) -> Piece | None:
+    async def _write_first(self, pack: Mapping[Item, Data], readers: int) -> None:
+        """Writes checked pieces that the memory can't queue, and announces them afterwards."""
+        taken: Container[Item] = ()
+        try:
+            taken = await in_thread(None, self._write_pack, pack)
+            for item, data in pack.items():
+                if item in taken:
+                    self.memory.hold_written(item, data, readers)
+                else:
+                    self.memory.hold_unwritable(item, data)
+        finally:  # A thread finishes its write even if the call is cancelled.
+            if held := [item for item in pack if item in taken or self._holds(item)]:
+                series, bits = locate_all(held)
+                self.held[series] |= bits
+
+    async def accept(self, item: Item, data: Data, readers: int = 0) -> Piece | None:
         """Checks, writes and announces what another node has sent. Returns it opened, if it is a
         piece.
 
         `readers` is the number of nodes that are about to request the item, for which it stays in
-        memory. `piece` is the item opened, if it has been checked already.
+        memory.
         """
         manifest, is_written = self._manifests.get(attempt_of(item)), False
+        piece: Piece | None = None
 
         def check_and_write() -> None:
             nonlocal manifest, piece, is_written
             if isinstance(item, Attempt):
                 manifest = self._open_manifest(item, data)
-            elif piece is None:
+            else:
                 piece = self._open(manifest, item, data)
             is_written = self._write(item, data)
 
@@ -245,25 +252,24 @@ class PieceCache:
         await self._on_file(item, partial(self.blobs.put, item, data))
 
     async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
-        """See `uploader.Read`. A piece is given whole, which saves its receiver a copy. But once
-        slow readers hold much memory, the next ones get a block at a time."""
+        """See `uploader.Read`."""
         if (data := self.memory.serve(item)) is not None:
             yield data, True
             return
-        place, block_bytes = _Place(), BLOCK_BYTES
-        if len(self._whole) < _MOST_WHOLE:
-            self._whole.add(place)
-            block_bytes = MAX_PIECE_BYTES
         try:
-            with contextlib.closing(self.blobs.blocks(item, block_bytes)) as blocks:
-                is_last = False
-                while not is_last:
-                    block, is_last = await in_thread(None, next, blocks)
-                    yield place.view(block), is_last
+            async with contextlib.aclosing(self._reads.blocks(item)) as blocks:
+                async for block in blocks:
+                    yield block
         except (Missing, Unreadable):
             self.held.discard(item)
             self._prune()
             raise
+
+    async def read_more(self, items: Sequence[Item], room_bytes: int) -> list[memoryview]:
+        """See `uploader.ReadMore`. What must come from the disk is read in one job."""
+        if items[0] in self.memory:
+            return self.memory.serve_more(items, room_bytes)
+        return await self._reads.read_more(items, room_bytes)
 
     # Upkeep.
 
@@ -381,9 +387,6 @@ class PieceCache:
     def _holds(self, item: Item) -> bool:
         return item in self.memory or self.blobs.holds(item)
 
-    def _on_lost(self, item: Item) -> None:
-        self.held.discard(item)
-
     async def _on_file(self, item: Item, work: Callable[[], object]) -> None:
         """Runs `work` in a thread, and then announces the item if it is held, or else stops to.
 
@@ -420,6 +423,17 @@ class PieceCache:
                 raise
             return False
         return True
+
+    def _write_pack(self, pack: Mapping[Item, Data]) -> Container[Item]:
+        """Writes the trainer's pieces as one file, and returns those that the disk has taken. If
+        that is not all of them, a store raises."""
+        try:
+            self.blobs.put_all(pack)
+        except (NoSpace, OSError):
+            if self.blobs.durable:
+                raise
+            return [item for item in pack if self.blobs.holds(item)]
+        return pack
 
     def _keep_optional(self, name: PieceName, data: Data) -> None:
         """The log may record its keyframe meanwhile, which ends the reservation. NoSpace would then

@@ -16,10 +16,11 @@ All methods must be called on the event loop.
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Container, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+from weightrelay.codec.pack import MAX_PACK_BYTES, MAX_PACK_PIECES
 from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.runtime.host import available_memory_bytes, memory_limits
 from weightrelay.runtime.tasks import mark_seen
@@ -32,8 +33,9 @@ _SHARE_OF_MEMORY = 0.25
 # Queued items leave the rest of the limit to the items that the disk refuses meanwhile.
 _QUEUED_SHARE = 0.875
 _LINGER_S = 2.0
-# A thread is given many items at once, since each handover costs the event loop time.
-_WRITERS, _BATCH_BYTES = 2, 16 << 20
+# Each thread writes one pack at a time. Further threads start only while packs queue, since a write
+# may take as long as the page cache needs to get new pages, which on a VM is seconds for each GB.
+_LEAST_WRITERS, _MOST_WRITERS = 2, 8
 
 
 def memory_budget_bytes() -> int:
@@ -52,9 +54,12 @@ class _Entry:
 
 class MemoryCache:
     def __init__(
-        self, limit_bytes: int, write: Callable[[Item, Data], bool], on_lost: Callable[[Item], None]
+        self,
+        limit_bytes: int,
+        write: Callable[[Mapping[Item, Data]], Container[Item]],
+        on_lost: Callable[[Item], None],
     ) -> None:
-        """`write` is called in a thread, and returns whether the disk has taken the item.
+        """`write` is called in a thread with a pack, and returns the items that the disk has taken.
         `on_lost` is told of each unwritable item that is evicted."""
         self._limit_bytes, self._write, self._on_lost = limit_bytes, write, on_lost
         self._entries: dict[Item, _Entry] = {}
@@ -66,7 +71,7 @@ class MemoryCache:
         self.size_bytes = self._queued_bytes = 0
         self.overflowed: set[Attempt] = set()  # of which the disk has refused an item
         # The threads are its own, so that a disk that hangs can't hold up the checks of pieces.
-        self._pool = ThreadPoolExecutor(_WRITERS, "write-behind")
+        self._pool = ThreadPoolExecutor(_MOST_WRITERS, "write-behind")
         self._writers: set[asyncio.Task[None]] = set()
         self._changes = Notifier()
 
@@ -85,6 +90,16 @@ class MemoryCache:
             self._remove(entry)
         return entry.data
 
+    def serve_more(self, items: Iterable[Item], room_bytes: int) -> list[memoryview]:
+        """Serves the first of these, as far as they are here and fit in that room."""
+        found = []
+        for item in items:
+            if (data := self.get(item)) is None or (room_bytes := room_bytes - len(data)) < 0:
+                break
+            found.append(data)
+            self.serve(item)
+        return found
+
     def write_behind(self, item: Item, data: Data, readers: int) -> bool:
         """Holds the item and queues its write. Returns False, and does neither, if the queue is
         full. The caller must then write the item itself, which slows its source down."""
@@ -92,7 +107,8 @@ class MemoryCache:
             return False
         self._waiting[self._add(item, data, readers)] = None
         self._queued_bytes += len(data)
-        if len(self._writers) < _WRITERS:
+        wanted = max(_LEAST_WRITERS, self._queued_bytes // MAX_PACK_BYTES)
+        if len(self._writers) < min(wanted, _MOST_WRITERS):
             self._writers.add(writer := asyncio.create_task(self._write_all()))
             writer.add_done_callback(mark_seen)
         return True
@@ -160,30 +176,33 @@ class MemoryCache:
     async def _write_all(self) -> None:
         try:
             while self._waiting:
-                await self._write_batch()
+                await self._write_pack(self._next_pack())
         finally:  # A done callback would come too late for an item that is queued in this turn.
             self._writers.discard(asyncio.current_task())
 
-    async def _write_batch(self) -> None:
-        batch: list[_Entry] = []
-        batch_bytes = 0
-        while self._waiting and batch_bytes < _BATCH_BYTES:
-            batch.append(self._waiting.popitem(last=False)[0])
-            batch_bytes += len(batch[-1].data)
-        self._writing.update(batch)
-        written: set[_Entry] = set()
+    def _next_pack(self) -> list[_Entry]:
+        """Takes as many of the oldest waiting entries as may share a file."""
+        pack = [first := self._waiting.popitem(last=False)[0]]
+        size_bytes = len(first.data)
+        while self._waiting and len(pack) < MAX_PACK_PIECES:
+            size_bytes += len((entry := next(iter(self._waiting))).data)
+            if size_bytes > MAX_PACK_BYTES or attempt_of(entry.item) != attempt_of(first.item):
+                break
+            pack.append(self._waiting.popitem(last=False)[0])
+        return pack
 
-        def write() -> None:
-            written.update(entry for entry in batch if self._write(entry.item, entry.data))
-
+    async def _write_pack(self, pack: list[_Entry]) -> None:
+        self._writing.update(pack)
+        items = {entry.item: entry.data for entry in pack}
+        taken: Container[Item] = ()
         try:
-            await asyncio.get_running_loop().run_in_executor(self._pool, write)
+            taken = await asyncio.get_running_loop().run_in_executor(self._pool, self._write, items)
         finally:
-            self._end_writes(batch, written)
+            self._end_writes(pack, {entry for entry in pack if entry.item in taken})
 
-    def _end_writes(self, batch: list[_Entry], written: set[_Entry]) -> None:
-        self._writing.difference_update(batch)
-        held = [entry for entry in batch if self._entries.get(entry.item) is entry]
+    def _end_writes(self, pack: list[_Entry], written: set[_Entry]) -> None:
+        self._writing.difference_update(pack)
+        held = [entry for entry in pack if self._entries.get(entry.item) is entry]
         for entry in held:
             self._queued_bytes -= len(entry.data)
             if entry not in written:

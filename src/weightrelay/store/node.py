@@ -161,13 +161,14 @@ class Store:
         self._lender = Lender(
             cache, bucket, self._high_water, self._replicator, self._scheduler.is_available
         )
-        self._fresh = Fresh(self._lender.blocks)
+        self._fresh = Fresh(self._lender.blocks, cache.read_more)
         read = self._open_requests.counted_blocks(self._fresh.read)
         self._for_relays = LinkUploader(
             self._lender.on_offer,
             read,
             lambda: {it.address: it.region for it in client.cluster.relays},
         )
+        self._for_relays.read_more = self._fresh.read_more
         self._pending_version: PendingVersion | None = None
         self._commits = Commits(log, reader, self._history, cache, durables, client.keys.sign)
         self._stores = Stores(cluster, client)

@@ -113,7 +113,7 @@ class Fetcher(Generic[T]):
         self._prefetched = ItemSet()
         self._arrived = ItemSet()  # of those. The scheduler knows, so it needn't be told again.
         self._is_prefetching = True
-        self._awaited.listeners.append(self._update_want)
+        self._grown: dict[Series, None] = {}  # More of these is awaited than the scheduler knows.
         self._is_dispatch_due = False
         self._ticks, self._ticked_at_s = 0, now_s()
         self.changes = Notifier()  # of what is available
@@ -132,15 +132,20 @@ class Fetcher(Generic[T]):
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         waiters = self._waiters.setdefault(item, _Waiters(self.clock_s()))
         waiters.futures.append(future)
+        was_awaited = self._awaited[series := locate(item)[0]]
         self._awaited.add(item)
-        self._scheduler.sized(locate(item)[0], size_bytes)
+        if was_awaited:  # Thousands may be added in one turn, and telling takes longer than adding.
+            self._grown[series] = None
+            self._dispatch_soon()
+        else:
+            self._update_want(series)
+        self._scheduler.sized(series, size_bytes)
         try:
             return await future
         finally:
             waiters.futures.remove(future)
             if not waiters.futures and self._waiters.get(item) is waiters:
-                del self._waiters[item]
-                self._awaited.discard(item)
+                self._end_wait(item)
 
     def provide(self, item: Item, value: T) -> None:
         """The node has come by the item in another way."""
@@ -387,6 +392,7 @@ class Fetcher(Generic[T]):
     # Requests.
 
     def _update_want(self, series: Series) -> None:
+        self._grown.pop(series, None)
         awaited = self._awaited[series]
         ahead = without(self._prefetched[series], self._arrived[series])
         bits = awaited | (ahead if self._is_prefetching else 0)
@@ -404,6 +410,8 @@ class Fetcher(Generic[T]):
             asyncio.get_running_loop().call_soon(self._dispatch)
 
     def _dispatch(self) -> None:
+        for series in list(self._grown):
+            self._update_want(series)
         self._is_dispatch_due = False
         if self._was_paused():
             return
@@ -540,37 +548,43 @@ class Fetcher(Generic[T]):
     def _deliver(self, address: str, reply: Reply) -> None:
         (first, *more), checks, size_bytes, since_s, arrived_s = reply
         series, bits = locate_all(reply.items)
-        if not any(check.exception() for check in checks.values()):
-            self._awaited.discard_bits(series, bits)  # once, and not for each piece
-        try:
+        if any(check.exception() for check in checks.values()):
+            self._hand_over_each(checks)
+        elif self._awaited[series] & bits:
+            self._stop_awaiting(series, bits)
             for item, check in checks.items():
-                self._hand_over(item, check)
-        except Exception:
-            self._provide_passed(checks)
-            raise
+                for future in self._take_waiters(item):
+                    future.set_result(check.result())
         now = self.clock_s()
         self._scheduler.delivered(address, first, size_bytes, now, since_s, arrived_s, more)
         if self._prefetched[series]:
             self._arrived[series] |= bits
 
-    def _hand_over(self, item: Item, check: asyncio.Future[T]) -> None:
+    def _hand_over_each(self, checks: dict[Item, asyncio.Future[T]]) -> None:
         """Only Corrupt is the source's fault. Any other failure, such as a full disk, is ours."""
-        try:
-            value = check.result()
-        except Corrupt:
-            raise
-        except (WeightRelayError, OSError) as error:
-            self._fail(item, error)
-        else:
-            for future in self._end_wait(item):
-                future.set_result(value)
+        for item, check in checks.items():
+            if (error := check.exception()) is None:
+                for future in self._end_wait(item):
+                    future.set_result(check.result())
+            elif isinstance(error, WeightRelayError | OSError) and not isinstance(error, Corrupt):
+                self._fail(item, error)
+            else:
+                self._provide_passed(checks)
+                raise error
 
     def _fail(self, item: Item, error: Exception) -> None:
         for future in self._end_wait(item):
             future.set_exception(error)
 
     def _end_wait(self, item: Item) -> list[asyncio.Future[T]]:
-        if (waiters := self._waiters.pop(item, None)) is None:
-            return []
-        self._awaited.discard(item)
-        return [future for future in waiters.futures if not future.done()]
+        if item in self._waiters:
+            self._stop_awaiting(*locate_all([item]))
+        return self._take_waiters(item)
+
+    def _stop_awaiting(self, series: Series, bits: int) -> None:
+        self._awaited.discard_bits(series, bits)
+        self._update_want(series)
+
+    def _take_waiters(self, item: Item) -> list[asyncio.Future[T]]:
+        waiters = self._waiters.pop(item, None)
+        return [future for future in waiters.futures if not future.done()] if waiters else []

@@ -16,6 +16,8 @@ from weightrelay.protocol.announcements import Block, FromSource, locate
 from weightrelay.protocol.timing import TIMING
 
 _SAMPLE_S = 0.1
+# Between servers, a connection that carries this much in 20 ms sends packs so many times as large.
+_FAST_BYTES, _FAST_GROWTH = 256 << 10, 5
 
 
 class Allowance:
@@ -40,6 +42,15 @@ class Allowance:
         return min(int(self._bytes_per_s * TIMING.pack_s), MAX_PACK_BYTES)
 
 
+def between_servers(allowed_bytes: int) -> int:
+    """Enlarges the packs of a fast connection to a relay or a store, which takes a whole version.
+
+    Its rate may be held down by the cost of its messages, and small packs would keep it there.
+    """
+    growth = _FAST_GROWTH if allowed_bytes >= _FAST_BYTES else 1
+    return min(growth * allowed_bytes, MAX_PACK_BYTES)
+
+
 class OpenPack:
     """Gathers the blocks that a source is about to send in one frame."""
 
@@ -47,37 +58,45 @@ class OpenPack:
         self, send: Callable[[list[Block]], Awaitable[None]], room_bytes: int, now_s: float
     ) -> None:
         self._send, self._room_bytes = send, room_bytes
-        self._closes_at_s = (
-            now_s + TIMING.pack_s
-        )  # A slow disk must not hold up what has been read.
+        # A slow disk must not hold up what has been read.
+        self._closes_at_s = now_s + TIMING.pack_s
         self._blocks: list[Block] = []
         self._size_bytes = 0
+
+    @property
+    def room_bytes(self) -> int:
+        return self._room_bytes - self._size_bytes
+
+    @property
+    def room_count(self) -> int:
+        return MAX_PACK_PIECES - len(self._blocks)
 
     def has_room(self, now_s: float) -> bool:
         """Returns whether another piece like the last one could join, and is worth waiting for."""
         return bool(self._blocks) and self._fits(self._blocks[-1]) and now_s < self._closes_at_s
 
     async def add(self, item: Item, blocks: AsyncIterator[tuple[memoryview, bool]]) -> bool:
-        """Reads an item into the pack, which is sent early if a block can't join it.
-
-        Returns False if the read has failed.
-        """
+        """Reads an item into the pack, and returns False if the read has failed."""
         is_last = False
         while not is_last:
             try:
                 data, is_last = await anext(blocks)
             except (WeightRelayError, OSError):
                 return False
-            for start in range(0, len(data), MAX_PIECE_BYTES):  # A manifest may be longer.
-                stop = start + MAX_PIECE_BYTES
-                block = Block(*locate(item), data[start:stop], is_last and stop >= len(data))
-                if self._blocks and not self._fits(block):
-                    await self.send()
-                self._blocks.append(block)
-                self._size_bytes += len(block.data)
-                if not block.is_last:
-                    await self.send()
+            await self.add_data(item, data, is_last=is_last)
         return True
+
+    async def add_data(self, item: Item, data: memoryview, *, is_last: bool = True) -> None:
+        """The pack is sent early if the data can't join it."""
+        for start in range(0, len(data), MAX_PIECE_BYTES):  # A manifest may be longer.
+            stop = start + MAX_PIECE_BYTES
+            block = Block(*locate(item), data[start:stop], is_last and stop >= len(data))
+            if self._blocks and not self._fits(block):
+                await self.send()
+            self._blocks.append(block)
+            self._size_bytes += len(block.data)
+            if not block.is_last:
+                await self.send()
 
     async def send(self) -> None:
         blocks, self._blocks, self._size_bytes = self._blocks, [], 0

@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 import math
 from collections import deque
-from collections.abc import AsyncGenerator, Callable, Iterable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
-from itertools import islice
+from itertools import islice, takewhile
 
 from weightrelay.codec.piece import Attempt, Item, PieceName, is_compacted
 from weightrelay.codec.placement import MAX_RANGES, PIECES_PER_RANGE
@@ -50,14 +50,20 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.waiting import Notifier, Turns
-from weightrelay.transfer.packs import Allowance, OpenPack
+from weightrelay.transfer.packs import Allowance, OpenPack, between_servers
 from weightrelay.transfer.tcp import Counts, warn_if_small
 from weightrelay.transfer.throttle import Throttle
 
 # Gives an item's bytes a block at a time, each with whether it is the last. It raises if the item
 # is no longer held.
 Read = Callable[[Item], AsyncGenerator[tuple[memoryview, bool], None]]
+# Gives the first few of these pieces whole, at less cost than a `Read` of each. It stops when they
+# have taken about so many bytes, or at one that it can't give.
+ReadMore = Callable[[Sequence[Item], int], Awaitable[list[memoryview]]]
 
+# An announcement is a whole bitmap, which has 49 kB at 1 TB. Batches are spaced so that a relay
+# with hundreds of workers makes about this much of them, for a tenth of its event loop's time.
+_ANNOUNCED_BYTES_PER_S = 40e6
 # What a store's announcements of a compaction may cost a relay's link, on average, in each batch.
 _COMPACTION_BYTES_PER_BATCH = 200
 # A relay needs an announcement of the pieces that no standing request covers. So a store sends one
@@ -144,6 +150,7 @@ class Uploader:
         # While this raises, subscribers are turned away, and so take this node to be down.
         self.check_is_of_use: Callable[[], None] = lambda: None
         self.on_request: Callable[[Item], None] = lambda _: None  # It may be read much later.
+        self.read_more: ReadMore | None = None  # A server's subscribers are shown everything.
         self.on_fitness: Callable[[Fitness], None] = lambda _: None
         held.listeners.append(self.announce)
         self.crossing.listeners.append(self.announce)
@@ -183,10 +190,12 @@ class Uploader:
             subscriber.send(message)
 
     async def send_announcements(self) -> None:
-        """One batch. The first after a quiet spell goes at once."""
+        """Sends one batch. The first after a quiet spell goes at once."""
         await self._changes.until(lambda: self._changed)
+        size_bytes = sum(self._held[it].bit_length() for it in self._changed) // 8
+        pause_s = size_bytes * len(self._subscribers) / _ANNOUNCED_BYTES_PER_S
         self._send_batch()
-        await asyncio.sleep(TIMING.announce_s)
+        await asyncio.sleep(min(max(pause_s, TIMING.announce_s), TIMING.link_announce_s))
 
     def route(self, path: str) -> ChannelRoute:
         return ChannelRoute(path, self.handle, check=self._check_may_subscribe)
@@ -236,7 +245,8 @@ class Uploader:
         pass
 
     def _pack_bytes(self, connection: Channel, subscriber: Subscriber) -> int:
-        return subscriber.allowance.size_bytes(connection.delivered_bytes, now_s())
+        size_bytes = subscriber.allowance.size_bytes(connection.delivered_bytes, now_s())
+        return between_servers(size_bytes) if self.read_more else size_bytes
 
     # Announcing.
 
@@ -321,6 +331,8 @@ class Uploader:
                 else:  # It has been choked since.
                     self._announce_to(subscriber, series)
                     is_read = False
+                if is_read and self.read_more and pack.has_room(now_s()):
+                    await _add_more(pack, series, queue, self.read_more)
                 has_next = queue and locate(queue[0])[0] == series
                 if not (is_read and has_next and pack.has_room(now_s())):
                     break
@@ -328,6 +340,16 @@ class Uploader:
         if not is_read:
             await _send_outbox(connection, subscriber)
             await connection.send([Refusal(series, position)])
+
+
+async def _add_more(pack: OpenPack, series: Series, queue: deque[Item], read: ReadMore) -> None:
+    def is_of_series(item: Item) -> bool:
+        return isinstance(item, PieceName) and (item.attempt, item.compacted) == series
+
+    if items := [*takewhile(is_of_series, islice(queue, pack.room_count))]:
+        for item, data in zip(items, await read(items, pack.room_bytes), strict=False):
+            queue.remove(item)  # A manifest may have been put in front of it meanwhile.
+            await pack.add_data(item, data)
 
 
 async def _send_blocks(connection: Channel, subscriber: Subscriber, blocks: list[Block]) -> None:
@@ -525,6 +547,10 @@ class LinkUploader(Uploader):
     def _fall_due(self, subscriber: Subscriber, series: Series, bits: int) -> None:
         self._check_may_owe(subscriber, (bits & subscriber.standing[series]).bit_count())
         subscriber.take_standing(series, bits)
+
+
+async def read_no_more(_items: Sequence[Item], _room_bytes: int) -> list[memoryview]:
+    return []
 
 
 async def in_blocks(
