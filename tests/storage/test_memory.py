@@ -10,18 +10,21 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
+from tests.stored import Stored
 from weightrelay.codec.piece import Attempt, Item, PieceName, encode_piece
 from weightrelay.errors import Corrupt, Missing
 from weightrelay.net.keyring import Keyring
+from weightrelay.protocol.announcements import Block, Refusal
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime.host import MemoryLimit
-from weightrelay.storage import memory
+from weightrelay.storage import memory, reads
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.transfer.uploader import Subscriber, Uploader
 
 KEYS = cast(Keyring, SimpleNamespace(verify_trainer=lambda *_: None))
 ATTEMPT = Attempt(1, 1, 1)
@@ -132,6 +135,50 @@ def test_queued_pieces_are_written_as_one_pack_for_each_version(tmp_path: Path) 
         assert await restarted.serve(later) == data
 
     asyncio.run(scenario())
+
+
+def test_the_part_of_a_pack_that_the_memory_cannot_queue_is_written_as_one_file(
+    tmp_path: Path,
+) -> None:
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            await node.cache.accept_pack({it: PIECES[it] for it in NAMES[:10]}, write_behind=True)
+            assert [path.name for path in tmp_path.rglob("p[0-9]*")] == ["p7_8_9"]
+            assert await node.announced() == NAMES[:10]
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_subscriber_gets_exact_packs_and_a_refusal_for_the_piece_that_is_lost(
+    tmp_path: Path, is_written: bool
+) -> None:
+    frames: list[list[bytes | None]] = []
+
+    async def send(batch: list[Block | Refusal]) -> None:
+        frames.append([bytes(it.data) if isinstance(it, Block) else None for it in batch])
+
+    async def scenario() -> None:
+        async with running(tmp_path) as node:
+            await node.accept(NAMES[:7])
+            if is_written:
+                await node.finish_writes()
+                rotten = Stored(tmp_path / "attempts" / str(NAMES[4]))
+                rotten.write_bytes(PIECES[NAMES[4]][:-1] + b"x")
+            else:
+                node.cache.memory.discard(NAMES[4])
+            uploader, subscriber = Uploader(node.cache.held, node.cache.blocks), Subscriber()
+            uploader.read_more = node.cache.read_more
+            subscriber.enqueue(NAMES[:7])
+            with patch.object(Uploader, "_pack_bytes", return_value=3 * len(PIECES[FIRST])):
+                while subscriber.deltas:
+                    await uploader._reply(Mock(send=send), subscriber, subscriber.deltas)
+            assert NAMES[4] not in node.cache.held
+
+    with patch("weightrelay.transfer.uploader.now_s", int), patch.object(reads, "now_s", int):
+        asyncio.run(scenario())
+    pieces = [PIECES[name] for name in NAMES]
+    assert frames == [pieces[:3], pieces[3:4], [None], pieces[5:7]]
 
 
 def test_a_damaged_piece_is_neither_announced_nor_written(tmp_path: Path) -> None:

@@ -1,4 +1,5 @@
 import asyncio
+from unittest.mock import AsyncMock
 
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.transfer.fresh import Fresh
@@ -30,5 +31,19 @@ def test_unread_pieces_take_a_bounded_memory_which_reading_gives_back() -> None:
             for name in NAMES:
                 fresh.put(name, PIECE)
             assert sum([await is_from_memory(fresh, name) for name in NAMES]) == 256
+
+    asyncio.run(scenario())
+
+
+def test_a_pack_takes_what_is_in_memory_and_asks_the_disk_only_for_the_rest() -> None:
+    async def scenario() -> None:
+        from_disk = AsyncMock(return_value=[])
+        fresh = Fresh(lambda _: in_blocks(b"on disk"), from_disk)
+        for name in NAMES[2:5]:
+            fresh.put(name, PIECE)
+        await fresh.read_more(NAMES[:5], 9)
+        from_disk.assert_awaited_once_with(NAMES[:2], 9)
+        assert len(await fresh.read_more(NAMES[2:5], 2 * len(PIECE))) == 2
+        assert [await is_from_memory(fresh, name) for name in NAMES[2:5]] == [False, False, True]
 
     asyncio.run(scenario())

@@ -28,8 +28,9 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import ACROSS_LINK, SERVER, State
 from weightrelay.relay.seeder import Seeder
+from weightrelay.runtime.tasks import cancel
 from weightrelay.transfer.fetcher import Fetcher
-from weightrelay.transfer.packs import Allowance
+from weightrelay.transfer.packs import Allowance, between_servers
 from weightrelay.transfer.uploader import Subscriber, Uploader
 
 PIECE_BYTES = 440_000
@@ -112,6 +113,41 @@ def test_a_pack_has_what_its_connection_has_just_carried_in_20_ms() -> None:
     assert allowance.size_bytes(lambda: 10**9 + 10**8, 1) == 2 * 10**6
     assert allowance.size_bytes(lambda: 10**10, 2) == MAX_PACK_BYTES
     assert allowance.size_bytes(lambda: 10**10 + 1000, 3) == 20  # The link has slowed down.
+
+
+def test_only_a_fast_connection_between_servers_gets_larger_packs() -> None:
+    sizes_bytes = [*map(between_servers, [0, 200_000, 400_000, 4_000_000])]
+    assert sizes_bytes == [0, 200_000, 2_000_000, MAX_PACK_BYTES]
+
+
+@pytest.mark.parametrize(
+    ("ranges", "subscribers", "pause_s"), [(24_612, 1, 0.02), (64, 300, 0.02), (24_612, 300, 0.37)]
+)
+def test_long_bitmaps_are_announced_to_many_subscribers_less_often(
+    ranges: int, subscribers: int, pause_s: float
+) -> None:
+    uploader = Uploader(held := ItemSet(), Mock())
+    uploader._subscribers = {Subscriber(): Mock() for _ in range(subscribers)}
+    held[SERIES] = 1 << ranges * PIECES_PER_RANGE
+    with patch("asyncio.sleep") as sleep:
+        asyncio.run(uploader.send_announcements())
+    sleep.assert_awaited_once_with(pytest.approx(pause_s, abs=0.005))
+    assert all(subscriber.outbox for subscriber in uploader._subscribers)
+
+
+def test_pieces_that_come_to_be_awaited_together_are_all_wanted_after_two_updates() -> None:
+    async def scenario() -> None:
+        fetcher: Fetcher[None] = subscribed_to(Flood())
+        scheduler, everything = fetcher._scheduler, (1 << 1001) - 2
+        with patch.object(scheduler, "want", wraps=scheduler.want) as want:
+            waits = [asyncio.create_task(fetcher.fetch(it)) for it in SERIES.items(everything)]
+            for _ in range(3):
+                await asyncio.sleep(0)
+        assert (scheduler.wanted(), want.call_count) == ({SERIES: everything}, 2)
+        await cancel(waits)
+        assert scheduler.wanted() == {}
+
+    asyncio.run(scenario())
 
 
 @pytest.mark.parametrize(("busy", "size_bytes"), [(0, 2_000_000), (3, 500_000)])
