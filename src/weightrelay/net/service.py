@@ -6,6 +6,7 @@ import ctypes
 import fcntl
 import os
 import signal
+import sys
 import threading
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
@@ -33,6 +34,9 @@ PASSED_ON = signal.SIGUSR2
 # The same two for a worker that is to leave its buffers to the next.
 RESTART_SIGNAL, RESTART_PASSED_ON = signal.SIGUSR1, signal.SIGRTMAX
 _WINDING_UP_S = 2.0
+# A piece's check, read or write lets go of the GIL several times. While another thread computes, as
+# when it opens a manifest, each of those waits this long to get it back. Python's default is 5 ms.
+_SWITCH_INTERVAL_S = 0.0005
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # of glibc's `mallopt`
 
 
@@ -121,6 +125,7 @@ async def run_service(
 ) -> None:
     """`kept_bytes` of the memory that the node frees stay with it, if that is more than usual."""
     _keep_freed_memory(kept_bytes)
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     with own_folder(cluster.data_dir(node)):
         async with Client(cluster, Keyring(cluster, role), node) as client:
             service = make(cluster, node, client)

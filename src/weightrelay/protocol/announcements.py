@@ -14,7 +14,6 @@ operand take ten, so what is done for each piece avoids those.
 """
 
 import re
-from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import lru_cache, reduce
@@ -34,7 +33,7 @@ ALL_PIECES = ~1  # and not the manifest
 
 MAX_BYTES_PER_S = 1 << 48  # of a link
 MAX_OUTLINE_BYTES = 768 << 10
-_SET_BYTE = re.compile(rb"[^\0]")
+_SET_BYTE = re.compile(rb"\0*+[^\0]")  # A run of zeros is skipped far faster than it is searched.
 
 Bitmap = Annotated[bytes, msgspec.Meta(max_length=MAX_PIECES // 8 + 1)]
 Position = Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES)]
@@ -76,13 +75,15 @@ def lowest_bits(bits: int, count: int) -> int:
     """Returns the lowest `count` set bits of a bitmap that is not negative, or all that it has."""
     if count == 1 or not bits:
         return bits and 1 << lowest(bits)
-    first, width = lowest(bits), PIECES_PER_RANGE * count
-    bits >>= first
-    while (run := bits & (1 << width) - 1).bit_count() < count and run != bits:
-        width *= 4
-    ends = range(run.bit_length())
-    end = bisect_left(ends, count, key=lambda end: (run & (1 << end) - 1).bit_count())
-    return (run & (1 << end) - 1) << first
+    if bits.bit_count() <= count:
+        return bits
+    rest, end = bits, 0  # `rest` begins at `end`, and has the first bit that is one too many.
+    while width := rest.bit_length() // 2:
+        if (low_count := (low := rest & (1 << width) - 1).bit_count()) > count:
+            rest = low
+        else:
+            rest, end, count = rest >> width, end + width, count - low_count
+    return bits & (1 << end) - 1
 
 
 def without(bits: int, others: int) -> int:
@@ -93,9 +94,9 @@ def positions(bits: int) -> Iterator[int]:
     """A byte at a time, since each operation on the whole integer would copy it."""
     first = lowest(bits) if bits else 0
     for match in _SET_BYTE.finditer(pack(bits >> first)):
-        [byte] = match[0]
+        byte, start = match[0][-1], first + 8 * (match.end() - 1)
         while byte:
-            yield first + 8 * match.start() + lowest(byte)
+            yield start + lowest(byte)
             byte &= byte - 1
 
 

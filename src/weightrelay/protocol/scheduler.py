@@ -321,7 +321,7 @@ class Scheduler:
     def _may_ask(self, source: Source, series: Series, unrequested: int) -> int:
         if isinstance(source, Store):
             return self.link.may_ask(source, series, unrequested)
-        if self.link.stores and (late := self.link.late(series)):
+        if self.link.stores and (late := self.link.late(series) & source.announced[series]):
             unrequested |= late & self._table.unrequested(series, self._table.in_region())
         if self._wants[series].is_hurried and source.kind is SERVER:
             return self._may_ask_in_a_hurry(source, series, unrequested)

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 from collections.abc import Iterable
+from functools import cache
 from operator import sub
 from pathlib import Path
 from typing import NamedTuple
@@ -95,6 +96,7 @@ def has_large_buffers() -> bool:
     return False
 
 
+@cache  # Once for each setting is enough.
 def warn_if_small(setting: str) -> None:
     """For `tcp_wmem` or `tcp_rmem`, once that buffer has held the link back. If it is as large as
     is advised, it was a busy node that did so."""
