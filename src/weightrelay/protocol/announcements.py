@@ -72,9 +72,11 @@ def lowest(bits: int) -> int:
 
 
 def lowest_bits(bits: int, count: int) -> int:
-    """Returns the lowest `count` set bits of a bitmap that is not negative, or all that it has."""
+    """Returns the lowest `count` set bits of a bitmap, or all that it has."""
     if count == 1 or not bits:
         return bits and 1 << lowest(bits)
+    if bits < 0:
+        bits &= (1 << bits.bit_length() + count) - 1
     if bits.bit_count() <= count:
         return bits
     rest, end = bits, 0  # `rest` begins at `end`, and has the first bit that is one too many.
