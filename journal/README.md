@@ -79,6 +79,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [once-over-the-link](once-over-the-link.md): two relays, one crossing
 - [link](link.md): filling a long link, and sharing it
 - [pacing](pacing.md): where the link's pace comes from
+- [relays-by-the-pack](relays-by-the-pack.md): relays that read, check and write by the pack
 - [relay-memory](relay-memory.md): relays that serve from memory and write behind
 - [overlap](overlap.md): checks, snapshots and a first version that don't wait, and peers by part
 - [terabyte](terabyte.md): one host's part of 1 TB, and what each piece costs the stores

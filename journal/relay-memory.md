@@ -95,7 +95,7 @@ So the design allows four copies where the test allows two. Twelve other seeds g
 
 ## Writing packs
 
-A relay still writes a file for each piece. [A patch](../benchmarks/alternatives/relay_packs.patch) writes the pieces that are waiting together as one pack's file, and teaches the audit and the benchmarks to find them there.
+A relay at first wrote a file for each piece. A patch, which [has since been built in](relays-by-the-pack.md), writes the pieces that are waiting together as one pack's file, and teaches the audit and the benchmarks to find them there.
 `python -m benchmarks.link.delta 1 1 --gbit-per-s 2 --pieces 730 --piece-bytes 440000` ran twice with each, in turn, on 4 cores of a busy machine, with packs on the wire.
 
 | | Both relays offer it, s | A relay's processor seconds for each GB | Its peak memory, MB |
@@ -104,7 +104,7 @@ A relay still writes a file for each piece. [A patch](../benchmarks/alternatives
 | A file for each pack | 1.70, 1.68; 1.73, 1.82 | 4.9 to 5.4 | 186 |
 
 The backlog is shorter, but the times overlap. The second row's processor seconds are probably too high, since the benchmark then took longer to read the files, and counted that idle time.
-Without packs on the wire it gained nothing, as each piece's write began before the next had come. It has passed its unit test and 48 tests of relays, but not the whole simulation, the fault campaign or the audit.
+Without packs on the wire it gained nothing, as each piece's write began before the next had come.
 
 ## The first delta
 
