@@ -98,7 +98,7 @@ class Rig:
 
     def _digests(self, name: str, version: int) -> dict[str, bytes]:
         """Hashes each piece on a node's disk, and reads a pack's file only once for that."""
-        digests = {}
+        digests: dict[str, bytes] = {}
         for file in self.local.data_dir(name).glob(f"attempts/{version}-*/p[0-9]*"):
             data = file.read_bytes()
             places = places_in(file, data) if indexes_in(file.name) else {file.name: slice(None)}
