@@ -24,12 +24,14 @@ import weightrelay
 from benchmarks.command import run
 from benchmarks.process import ThreadClock, memory_status, process_cpu_s
 from benchmarks.worker import WORKER, BareKernel, Model, publish, wait
-from weightrelay.codec.patch import Patch, State
+from weightrelay.codec.patch import Patch
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.timing import TIMING
 from weightrelay.worker.engine import Load, PatchFile, Setup
 from weightrelay.worker.standin_engine import StandinEngine
+
+_SHARES = 0.1, 0.3, 0.5, 0.7, 0.9, 1.0  # of the chunks, at which the proof's progress is noted
 
 
 class WatchingEngine(StandinEngine):
@@ -44,10 +46,13 @@ class WatchingEngine(StandinEngine):
     async def stage(self, patch: PatchFile) -> None:
         with patch.path.open("rb") as file:
             reader = Patch(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ), patch.layout)
-        for number in range(len(patch.layout.tensors)):
-            while reader.state(number) is State.PENDING:
+        times_s = [time.monotonic()]
+        for share in _SHARES:
+            while reader.published()[0].mean() < share:
                 await asyncio.sleep(0.005)
-        (self._folder / "proved").write_text(str(time.monotonic()))
+            times_s.append(time.monotonic())
+        (self._folder / "progress").write_text(" ".join(map(str, times_s)))
+        (self._folder / "proved").write_text(str(times_s[-1]))
 
     async def load(self, load: Load) -> None:
         (self._folder / "loaded").write_text(str(time.monotonic()))
@@ -106,9 +111,11 @@ def _time_version(
     for relay in relays:
         local.resume(relay)
     wait((folder / "written").exists)
-    print(f"version {version}: {clock.read()}", flush=True)
+    used = clock.read()
     cpu_s = process_cpu_s(local.pid(WORKER)) - began_cpu_s
     assert _check(local, model, version) == "patch"
+    steps_s = (float(it) - began_s for it in (folder / "progress").read_text().split())
+    print("proved", *map("{:.0%} {:.2f},".format, (0, *_SHARES), steps_s), used, flush=True)
     ends_s = (float((folder / it).read_text()) for it in ("proved", "loaded", "written"))
     return *(end_s - began_s for end_s in ends_s), cpu_s
 
