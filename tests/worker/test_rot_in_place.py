@@ -1,9 +1,9 @@
-"""A worker with one buffer finds rot before a new version hides it."""
+"""A worker finds the rot that its engine may have loaded, before a new version hides it."""
 
 import asyncio
 import logging
 from pathlib import Path
-from unittest.mock import MagicMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock, call
 
 import pytest
 
@@ -12,6 +12,8 @@ from weightrelay.codec.tables import hash_rows
 from weightrelay.config import Settings
 from weightrelay.runtime.logging import logger
 from weightrelay.worker.buffer import Buffer
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.building.in_place import InPlaceBuilder
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.building.relayout import claim_with_chunks
@@ -25,18 +27,23 @@ def manifest_of(version: int, bits: bytes) -> Mock:
     return Mock(version=version, layout=MODEL.layout, hashes=hashes, piece_chunks={0: MODEL.chunks})
 
 
+async def serve(buffers: Buffers, version: int, bits: bytes) -> Buffer:
+    buffer = await buffers.claim_standby(MODEL.layout)
+    buffer.take_pages(buffer.contents.all_rows)
+    buffer.data[:] = bits
+    buffer.contents.find_out(buffer.contents.all_rows)
+    buffers.stage(manifest_of(version, bits), 0.0)
+    buffers.swap()
+    return buffer
+
+
 async def serve_base(folder: Path, *, rots: bool) -> tuple[InPlaceBuilder, SingleBuffer, Buffer]:
     """The rot gives the first element the value that it has in the next version."""
     settings, replica = Settings(threads=1), Mock()
     replica.until_given_up = lambda _: asyncio.Event().wait()
     single = SingleBuffer(folder, settings)
     builder = InPlaceBuilder(settings, MagicMock(), Mock(), Mock(), single, replica)
-    buffer = await single.claim_standby(MODEL.layout)
-    buffer.take_pages(buffer.contents.all_rows)
-    buffer.data[:] = MODEL.base
-    buffer.contents.find_out(buffer.contents.all_rows)
-    single.stage(manifest_of(1, MODEL.base), 0.0)
-    single.swap()
+    buffer = await serve(single, 1, MODEL.base)
     if rots:
         buffer.data[0] = MODEL.new[0]
     return builder, single, buffer
@@ -97,3 +104,30 @@ def test_rot_that_a_load_reads_while_the_replica_waits_is_found(
     with caplog.at_level(logging.INFO, logger.name):
         asyncio.run(play())
     assert caplog.text.count("checking the whole buffer") == 1
+
+
+@pytest.mark.parametrize("rots", [False, True])
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_with_two_buffers_a_version_that_an_engine_has_loaded_is_checked_once_it_is_replaced(
+    tmp_path: Path, rots: bool, is_idle: bool
+) -> None:
+    """The engine may skip the next versions, and so keep what it has read."""
+
+    async def play() -> None:
+        buffers = Buffers(tmp_path, settings := Settings(threads=1))
+        swarm, buffers.on_condemned = MagicMock(), (on_condemned := Mock())
+        swarm.pending.until_pieces = AsyncMock(side_effect=TimeoutError)
+        builder = Builder(settings, swarm, Mock(), Mock(), buffers, Mock())
+        first = await serve(buffers, 1, MODEL.base)
+        manifest = first.manifest
+        first.data[0] ^= rots
+        first.map_privately()  # as a load does
+        await serve(buffers, 2, MODEL.new)
+        if is_idle:
+            with pytest.raises(TimeoutError):
+                await builder._pre_applier.follow_pending()
+        else:
+            assert await buffers.claim_standby(MODEL.layout) is first
+        assert on_condemned.call_args_list == [call(first, manifest)] * rots
+
+    asyncio.run(play())

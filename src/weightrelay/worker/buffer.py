@@ -65,9 +65,9 @@ class Buffer:
         self.pins: set[Pin] = set()
         self.pins_taken = 0
         self.pins_checked = 0  # These had ended when the last search for rot began.
-        self.written = (
-            asyncio.Event()
-        )  # It is clear only while the buffer is patched after its swap.
+        self.was_loaded = False  # An engine has been given it, and may keep what it has read.
+        # This is clear only while the buffer is patched after its swap.
+        self.written = asyncio.Event()
         self.written.set()
         self.patch_count = 0  # of those that have ended
         self.loans = Loans(self.path)
@@ -163,6 +163,7 @@ class Buffer:
 
     def map_privately(self) -> MappedFile:
         """The weights' file for an engine, whose code must not be able to change it."""
+        self.was_loaded = True
         self._private = self._private or MappedFile.open_private(self.path)
         return self._private
 

@@ -17,7 +17,7 @@ and one that a program still has open from a pin that has ended (see `loans`).
 import asyncio
 import contextlib
 import shutil
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
@@ -94,6 +94,7 @@ class Buffers:
         self._is_falling_back = False
         self.on_condemned: Callable[[Buffer, Manifest | None], None] = lambda *_: None
         self.on_deleted: Callable[[], None] = lambda: None
+        self.look_for_rot: Callable[[Buffer], Awaitable[None]] | None = None
 
     @property
     def manifest(self) -> Manifest | None:
@@ -254,7 +255,19 @@ class Buffers:
         return await self.claim_standby(active.selection.whole) if standby.can_be_reused() else None
 
     async def make_writable(self, whole: Layout) -> None:
-        """Waits until a version of this layout may be written. With two buffers that is at once."""
+        """Waits until a version of this layout may be written."""
+        await self.check_replaced_version()
+
+    async def check_replaced_version(self) -> None:
+        """Checks the standby buffer one last time, once its pins have gone, if an engine has loaded
+        it. An engine that skips the next versions would keep damage that no scrub sees any more."""
+        standby = self._standby
+        if standby and standby.manifest and standby.was_loaded and self.look_for_rot:
+            await self.changes.until(lambda: not standby.pins)
+            if standby.look_for_edits():
+                self.condemn(standby, None)
+            await self.look_for_rot(standby)
+            standby.was_loaded = False
 
     def unseal_standby(self) -> Buffer | None:
         """It has been drained, and may be written from now on."""

@@ -10,7 +10,7 @@ The hosts of a replica overwrite a version together: see `Agreement.may_overwrit
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -33,7 +33,6 @@ class SingleBuffer(Buffers):
         super().__init__(folder, settings, part)
         self.patches = Patches(folder, self._room, self.changes.announce)
         self.may_overwrite: Callable[[], object] = lambda: True  # as far as the replica goes
-        self.look_for_rot: Callable[[Buffer], Awaitable[None]] | None = None
         self._overwritten: tuple[Manifest, Selection] | None = None
 
     @property

@@ -76,6 +76,7 @@ class Builder:
             watcher.changes.announce,
             lambda: self.is_pre_applying or watcher.version > buffers.version,
         )
+        buffers.look_for_rot = self._look_for_rot
         self.trouble: str | None = None
         self.swap_pause_s = 0.0
         self._unhashed: Buffer | None = None
@@ -138,6 +139,14 @@ class Builder:
         if buffer:
             await self._passes.find_out(buffer, np.arange(buffer.layout.chunk_count))
             logger.info("hashed the buffer that the last worker left, in %.2f s", now_s() - began_s)
+
+    async def _look_for_rot(self, buffer: Buffer, rows: Column | None = None) -> None:
+        """Checks these rows, or all, and condemns the buffer if any has rotted. Once they are
+        overwritten, nothing could tell that an engine had loaded them damaged."""
+        rows = np.arange(buffer.layout.chunk_count) if rows is None else rows
+        pins_ended = buffer.pins_ended
+        await self.scrubber.check(buffer, await self._passes.find_changed(buffer, rows))
+        buffer.pins_checked = pins_ended
 
     # Before the commit.
 

@@ -98,7 +98,6 @@ class InPlaceBuilder(Builder):
         self._to_apply: Proof | None = None  # It agrees with the version that is being built.
         self._begun_version = 0  # the last that it has begun to write
         buffer.may_overwrite = replica.may_overwrite
-        buffer.look_for_rot = self._look_for_rot
 
     async def work_once(self) -> None:
         single = self._single
@@ -126,7 +125,9 @@ class InPlaceBuilder(Builder):
     async def _claim(self, route: Route, target: Manifest, *, is_gathered: bool) -> Buffer | None:
         if active := self._single.active:
             proof = await self._prove(active, route, target)
-            await self._look_for_rot(active, proof)
+            await self._look_for_rot(active, proof.without_record() if proof else None)
+            if proof:  # It has checked the other rows, so the search began with it.
+                active.pins_checked = proof.pins_ended
             if not await first_of(self._until_agreed(), self._replica.until_given_up(target.entry)):
                 return None
             self._to_apply = proof
@@ -134,14 +135,6 @@ class InPlaceBuilder(Builder):
             self._patches.drop("the buffer was rebuilt, from a keyframe or after an interruption")
         self._begun_version = target.version
         return await claim_with_chunks(self._buffers, self._passes, target.layout)
-
-    async def _look_for_rot(self, active: Buffer, proof: Proof | None = None) -> None:
-        """Checks the chunks that no proof has checked. Once they are overwritten, nothing could
-        tell that the engine had loaded them damaged."""
-        rest = proof.without_record() if proof else np.arange(active.layout.chunk_count)
-        pins_ended = (proof or active).pins_ended
-        await self.scrubber.check(active, await self._passes.find_changed(active, rest))
-        active.pins_checked = pins_ended
 
     async def _until_agreed(self) -> bool:
         await self._single.until_overwritable()

@@ -50,6 +50,7 @@ class PreApplier:
     async def _follow_deltas(self) -> None:
         active, base = self._buffers.active, self._buffers.manifest
         assert base is not None
+        await self._buffers.check_replaced_version()
         await self._swarm.pending.until_pieces(base.attempt)
         if standby := await self._buffers.claim_idle_standby():
             await self._apply_as_they_come(active, standby)
