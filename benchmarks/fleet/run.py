@@ -165,6 +165,9 @@ class Run:
         serving_since = {name: self.registry.serving_since(name, number) for name in fleet}
         slowest = sorted(clocks.keys() & fleet, key=serving_since.__getitem__)[-1:]
         used = [f"  {name}: {clocks[name].read()}" for name in ("trainer", *slowest)]
+        if slowest and number > 1:  # Until `pin_limit_s`, a pin may keep it from building ahead.
+            age_s = published.called_at - self.registry.serving_since(slowest[0], number - 1)
+            used[-1] += f"; its last swap was {age_s:.1f} s before"
         inexact, pause_s = self._inexact(fleet, number), self._swap_pause_s(fleet)
         if (published.number, published.hash) != (number, self.load.truths[number].hash):
             inexact.append("trainer")
