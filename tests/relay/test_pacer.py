@@ -24,8 +24,9 @@ from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import ACROSS_LINK, SERVER
 from weightrelay.protocol.timing import TIMING
 from weightrelay.relay.pacer import Pacer
+from weightrelay.transfer.link_uploader import LinkUploader
 from weightrelay.transfer.tcp import BUFFER_BYTES, Counts
-from weightrelay.transfer.uploader import LinkUploader, Subscriber
+from weightrelay.transfer.uploader import Subscriber
 
 SERIES, STORES, MB = Series(Attempt(2, 1, 1)), ["a", "b", "c"], 1_000_000
 

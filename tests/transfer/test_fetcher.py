@@ -25,7 +25,8 @@ from weightrelay.protocol.sources import ACROSS_LINK
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel
 from weightrelay.transfer.fetcher import Fetcher, Presence
-from weightrelay.transfer.uploader import LinkUploader, in_blocks
+from weightrelay.transfer.link_uploader import LinkUploader
+from weightrelay.transfer.uploader import in_blocks
 
 Blocks = AsyncGenerator[tuple[memoryview, bool], None]
 PIECES = [PieceName(Attempt(1, 1, 1), index) for index in range(400)]

@@ -34,7 +34,8 @@ from weightrelay.protocol.sources import PEER
 from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.tasks import cancel
 from weightrelay.transfer.fetcher import Fetcher
-from weightrelay.transfer.uploader import LinkUploader, Subscriber, Uploader
+from weightrelay.transfer.link_uploader import LinkUploader
+from weightrelay.transfer.uploader import Subscriber, Uploader
 
 SERIES = Series(Attempt(1, 1, 1))
 FULL = b"\xff" * (MAX_PIECES // 8)

@@ -8,7 +8,6 @@ must reach the disk.
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, Awaitable, Callable, Container, Mapping, Sequence
-from concurrent.futures import Executor
 from functools import partial
 from itertools import filterfalse
 from typing import TypeVar
@@ -24,10 +23,8 @@ from weightrelay.protocol.catchup import Route, Step, trace
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
-from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import SingleFlight, gather_or_cancel
 from weightrelay.runtime.threads import in_thread, in_thread_if_large
-from weightrelay.storage.blobs import BlobStore
 from weightrelay.storage.chain import find_route, manifests_of
 from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
 from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
@@ -36,6 +33,7 @@ from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.memory import Data, MemoryCache
 from weightrelay.storage.paths import CHUNK_ROUTE
 from weightrelay.storage.reads import DiskReads
+from weightrelay.storage.scrubbing import scrub
 from weightrelay.weights.layout import as_column
 
 T = TypeVar("T")
@@ -43,24 +41,7 @@ T = TypeVar("T")
 # Given an item and about its size, it has the item fetched and handed to `PieceCache.accept`.
 Upstream = Callable[[Item, int], Awaitable[None]]
 
-_SCRUB_DUTY = 0.05
 _SIGNATURE_COST_BYTES = 384 << 10  # Checking a signature takes about as long as hashing this.
-
-
-async def scrub(
-    blobs: BlobStore,
-    pool: Executor | None,
-    contents: Callable[[Attempt], list[T]],
-    read: Callable[[T], Awaitable[object]],
-) -> None:
-    """Reads everything once: slowly, unless the disk is suspected of rotting."""
-    for attempt in await in_thread(pool, blobs.attempts):
-        for item in await in_thread(pool, contents, attempt):
-            began_s = now_s()
-            with contextlib.suppress(Missing, Unreadable):
-                await read(item)
-            if not (isinstance(blobs, DiskBlobStore) and blobs.damage.rot.is_suspected):
-                await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
 
 
 class PieceCache:

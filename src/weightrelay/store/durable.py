@@ -35,8 +35,9 @@ from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.blobs import BlobStore
 from weightrelay.storage.bucket_objects import BucketObject
-from weightrelay.storage.cache import PieceCache, scrub
+from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import is_untrusted, open_manifest
+from weightrelay.storage.scrubbing import scrub
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads

@@ -17,7 +17,7 @@ from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.store.uploads import Uploads
 from weightrelay.transfer.fresh import Fresh
-from weightrelay.transfer.uploader import LinkUploader
+from weightrelay.transfer.link_uploader import LinkUploader
 
 # A piece that waits in memory for a relay keeps its whole pack there. Beyond this many bytes of
 # packs, relays are served from the disk.

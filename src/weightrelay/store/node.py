@@ -70,7 +70,8 @@ from weightrelay.store.votes import Votes
 from weightrelay.store.witness import Witness
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.fresh import Fresh
-from weightrelay.transfer.uploader import LinkUploader, Uploader
+from weightrelay.transfer.link_uploader import LinkUploader
+from weightrelay.transfer.uploader import Uploader
 
 _LOOK_AGAIN_S = 5.0
 _RESCRUB_S = 1.0
