@@ -171,7 +171,12 @@ def wait(condition: Callable[[], object]) -> None:
 
 
 def until_served(
-    local: LocalCluster, model: Model, version: int, name: str = WORKER, options: Sequence[str] = ()
+    local: LocalCluster,
+    model: Model,
+    version: int,
+    name: str = WORKER,
+    options: Sequence[str] = (),
+    on_served: Callable[[], object] = bool,
 ) -> _Took:
     """Thaws the relays, or else starts the worker."""
 
@@ -194,6 +199,7 @@ def until_served(
             local.start(name, options=options)
         wait(is_served)
         wall_s, cpu_s, loop_s = np.subtract(used(), before)
+    on_served()
     memory = memory_status(local.pid(name))
     model.check(local, name, version)
     return _Took(wall_s, cpu_s, loop_s, memory["RssAnon"] + memory["RssFile"])

@@ -7,7 +7,8 @@ Run it at two sizes to tell the fixed part of a time from the part that grows.
 
 It writes results/starts.json. There `join_gb_per_s` is the model's size over the median time of a
 join from two peers. `join_once_listening_gb_per_s` leaves out the start of the process, which is
-the same at any size.
+the same at any size. `used_memory_gb_per_s` is of joins into memory that has just been used (see
+`memory.py`), and `half_the_threads_gb_per_s` is of those too.
 """
 
 import json
@@ -18,7 +19,7 @@ import tempfile
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,8 @@ from typing import Any
 import weightrelay
 from benchmarks.command import run
 from benchmarks.process import process_cpu_s
+from benchmarks.starts import timeline
+from benchmarks.starts.memory import used_memory_for
 from benchmarks.starts.rollouts import Rollouts
 from benchmarks.worker import (
     NEWCOMER,
@@ -78,13 +81,6 @@ def _print_alone(what: str, times_s: Iterable[float]) -> None:
     print(f"{what} alone: {', '.join(f'{it:.2f}' for it in times_s)} s", flush=True)
 
 
-def _stages(log: Path, began_s: float) -> dict[str, float]:
-    """Returns when each stage of a start ended, by the worker's own log."""
-    lines = re.findall(r'time=(\S+) .* msg="(listening|hashed|read|serving) ', log.read_text())
-    ends_s = ((word, datetime.fromisoformat(at).timestamp() - began_s) for at, word in lines)
-    return {word: round(end_s, 3) for word, end_s in ends_s if end_s > 0}
-
-
 class _Starts:
     def __init__(self, local: LocalCluster, model: Model, repeats: int) -> None:
         self._local, self._model, self._repeats = local, model, repeats
@@ -96,14 +92,21 @@ class _Starts:
 
     def time(self, what: str, name: str = WORKER, *options: str) -> dict[str, float]:
         began_s = time.time()
-        took = until_served(self._local, self._model, self.version, name, options)
-        stages = _stages(self._local.log_path(name), began_s)
+        local, threads = self._local, list[str]()
+
+        def look() -> None:
+            threads.append(timeline.describe_threads(local.pid(name)))
+
+        took = until_served(local, self._model, self.version, name, options, look)
+        stages = timeline.stages(local.log_path(name), began_s)
         print(f"{what}: {took}", *(f"{it} {stages[it]:.2f}" for it in stages), flush=True)
+        print(" ", *threads, end="; " if name == NEWCOMER else "\n")
         self.runs.setdefault(what, []).append(run := {**took._asdict(), **stages})
         return run
 
-    def time_joins(self, what: str, peers: list[str]) -> None:
-        local = self._local
+    def time_joins(self, what: str, peers: list[str], *, is_memory_used: bool = False) -> None:
+        local, size_bytes = self._local, self._model.size_bytes
+        memory = partial(used_memory_for, local.cluster.shm_dir(NEWCOMER), size_bytes)
 
         def peers_cpu_s() -> float:
             return sum(process_cpu_s(local.pid(name)) for name in peers)
@@ -111,14 +114,16 @@ class _Starts:
         with self.rollouts.running(local, peers):
             for _ in range(self._repeats):
                 time.sleep(_QUIET_S)
-                self.quiet.append((time.monotonic() - _QUIET_S, began_s := time.monotonic()))
-                before_s, sent_bytes = peers_cpu_s(), _sent_bytes(local, peers)
-                run = self.time(what, NEWCOMER)
+                self.quiet.append((time.monotonic() - _QUIET_S, time.monotonic()))
+                with memory() if is_memory_used else nullcontext():
+                    before_s, sent_bytes = peers_cpu_s(), _sent_bytes(local, peers)
+                    began_s = time.monotonic()
+                    run = self.time(what, NEWCOMER)
                 self.joining.append((began_s + run["listening"], began_s + run["wall_s"]))
                 run["peers_cpu_s"] = peers_cpu_s() - before_s
                 run["sent_bytes"] = _sent_bytes(local, peers) - sent_bytes
-                share = run["sent_bytes"] / self._model.size_bytes
-                print(f"  peers: cores {run['peers_cpu_s']:.1f} s, sent {share:.2f} of the size")
+                share = run["sent_bytes"] / size_bytes
+                print(f"peers {run['peers_cpu_s']:.1f} s, sent {share:.2f} of the size")
                 local.stop(NEWCOMER)
 
     def median_s(self, what: str, since: str = "") -> float:
@@ -157,6 +162,7 @@ def main(
     os.sched_setaffinity(0, others)
     settings = Settings(keyframe_every=100, cutoff_s=6)
     cpus = {WORKER: cores, NEWCOMER: list(cores), _SECOND_PEER: others}
+    two = [WORKER, _SECOND_PEER]
     network = Namespaces(_LINK_BITS_PER_S, [0.001], {"worker": nic_gbit * 1e9})
 
     print(f"{model.size_bytes / 1e9:.1f} GB, {threads} threads")
@@ -199,10 +205,14 @@ def main(
             local.wipe(name)
         cores[:] = others
         local.kill(WORKER)
-        for peers, what in (([WORKER], "from a peer"), ([WORKER, _SECOND_PEER], "from two")):
+        for peers, what in (([WORKER], "from a peer"), (two, "from two")):
             until_served(local, model, starts.version, peers[-1])
             wait(partial(has_all_pages, local, peers[-1]))
             starts.time_joins(what, peers)
+        if not nic_gbit:
+            starts.time_joins("used memory", two, is_memory_used=True)
+            del cpus[NEWCOMER][max(1, threads // 2) :]
+            starts.time_joins("half the threads", two, is_memory_used=True)
 
     size_gb, listening_s = model.size_bytes / 1e9, starts.median_s("from two", "listening")
     summary: dict[str, Any] = {
@@ -215,6 +225,11 @@ def main(
     }
     if nic_gbit:
         summary["times_the_coded_bytes"] = round(listening_s * nic_gbit * 1e9 / 8 / coded_bytes, 3)
+    else:
+        for what in ("used memory", "half the threads"):
+            summary[f"{what.replace(' ', '_')}_gb_per_s"] = round(
+                size_gb / starts.median_s(what), 2
+            )
     setting = {"model_bytes": model.size_bytes, "threads": threads, "nic_gbit": nic_gbit}
     output.parent.mkdir(parents=True, exist_ok=True)
     output.write_text(json.dumps({**summary, **setting, "runs": starts.runs}, indent=2) + "\n")

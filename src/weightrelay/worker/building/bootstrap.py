@@ -100,8 +100,13 @@ class Bootstrap:
             while len(self._built) < len(self._spans):
                 await self._take_all(await self._prepare())
 
-        await first_of(gather(await self._prepare()), self._watch_pace())
+        standby = await self._prepare()
         assert self._target is not None
+        if lacking := len(self._spans) - len(self._built):
+            logger.info("gathering %d spans of version %d", lacking, self._target.version)
+        await first_of(gather(standby), self._watch_pace())
+        if lacking:
+            logger.info("gathered the weights, and checking them")
         return min(self._built.values(), key=lambda held: held.version, default=self._target)
 
     async def read_ahead(self) -> None:
