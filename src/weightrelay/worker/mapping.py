@@ -21,7 +21,7 @@ The kernel then frees each when its last reader lets go.
 Freeing 140 GB and taking them again would need over a minute, and even mapping them again 15 s. So
 for a new layout the old file always becomes a spare, and its page tables move to the new mapping.
 
-A new file has no memory. A page that can't be had when it is touched would kill the process, so
+A new file has almost no memory. A page that can't be had when it is touched would kill the process, so
 `take_pages` comes before any use. It asks for huge pages, which come several times as fast.
 """
 
@@ -45,6 +45,7 @@ _SPARE = "-spare.buffer"
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _SLICE_BYTES = 4 << 20
 _KEPT_SLICES = 16  # in one call: pages that exist are mapped sooner than the GIL is won back
+_COLLAPSED_SLICES = 8  # in one call, since each call waits for every core of the machine
 _HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000  # Linux's values, which the mmap module lacks
 _POPULATE_READ, _POPULATE_WRITE, _COLLAPSE = 22, 23, 25  # the same, for madvise
@@ -122,6 +123,7 @@ class MappedFile:
             os.ftruncate(fd, size_bytes)
             if size_bytes and not _CAN_POPULATE:
                 os.posix_fallocate(fd, 0, size_bytes)
+            _seed_huge_pages(fd, kept_bytes, size_bytes)
             mapped = cls(fd, writable=True)
             mapped._kept_bytes = kept_bytes
             if pages:
@@ -138,7 +140,8 @@ class MappedFile:
         first, stop = _slices(start_bytes, stop_bytes)
         while (first := self._is_taken.find(0, first, stop)) >= 0:
             kept_stop = min(stop, first + _KEPT_SLICES, self._kept_bytes // _SLICE_BYTES)
-            count = max(1, kept_stop - first)
+            new = self._is_taken[first : min(stop, first + _COLLAPSED_SLICES)].partition(b"\1")[0]
+            count = kept_stop - first if kept_stop > first else max(1, len(new))
             if _CAN_POPULATE:
                 self._take_slices(first * _SLICE_BYTES, count)
             self._is_taken[first : first + count] = [True] * count
@@ -252,17 +255,29 @@ class MappedFile:
         return end
 
     def _take_slices(self, start: int, count: int) -> None:
-        """Only the last call is needed. Where the kernel grants the others, they make it quick."""
+        """Only the last loop is needed. Where the kernel grants the rest, that makes it quick."""
         at, size_bytes = self._address + start, min(count * _SLICE_BYTES, self._size_bytes - start)
+        step_bytes = size_bytes
         if start < self._kept_bytes:
             _libc.madvise(at, size_bytes, _POPULATE_READ)  # A read maps 16 pages at each fault.
-        elif size_bytes == _SLICE_BYTES:
-            for page in range(at, at + size_bytes, _HUGE_PAGE_BYTES):  # It collapses no empty one.
-                _libc.madvise(page, mmap.PAGESIZE, _POPULATE_WRITE)
-            _libc.madvise(at, size_bytes, _COLLAPSE)
-        if _libc.madvise(at, size_bytes, _POPULATE_WRITE):
-            code = errno.ENOSPC if (code := ctypes.get_errno()) == errno.EFAULT else code
-            raise OSError(code, os.strerror(code))
+        elif _libc.madvise(at, size_bytes, _COLLAPSE):
+            step_bytes = _SLICE_BYTES
+        for done in range(0, size_bytes, step_bytes):
+            if _libc.madvise(at + done, min(step_bytes, size_bytes - done), _POPULATE_WRITE):
+                code = errno.ENOSPC if (code := ctypes.get_errno()) == errno.EFAULT else code
+                raise OSError(code, os.strerror(code))
+
+
+def _seed_huge_pages(fd: int, start_bytes: int, stop_bytes: int) -> None:
+    """Gives each future huge page one small page, since the kernel collapses no empty one.
+
+    A page that had been touched through the mapping would have a page table, and the kernel would
+    interrupt every core of the machine to free that. See journal/join-speed.md.
+    """
+    first = start_bytes + -start_bytes % _HUGE_PAGE_BYTES
+    for start in range(first, stop_bytes - _HUGE_PAGE_BYTES + 1, _HUGE_PAGE_BYTES):
+        if _libc.fallocate(fd, 0, start, 1):
+            return
 
 
 def map_over(addresses: range, protection: int, flags: int, fd: int, offset_bytes: int = 0) -> None:
