@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.codec.placement import MAX_PIECES, PIECES_PER_RANGE
-from weightrelay.protocol.announcements import ALL, Series, locate
+from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate
 from weightrelay.protocol.tracker import OWNER_SEEDS, Tracker, owned_by
 
 STALL_S = 5.0
@@ -61,6 +61,29 @@ def test_unreachable_workers_are_no_seeds_and_are_listed_last(reachable: int) ->
     assert shown == {**dict.fromkeys(range(reachable), 0b10), 9: ALL}
     listed = tracker.join(9, "w9:1")
     assert (len(listed), {*listed[:reachable]}) == (6, {f"w{it}:1" for it in range(reachable)})
+
+
+def test_what_is_rationed_is_shown_in_turn_and_to_guests_last() -> None:
+    tracker = Tracker[int](random.Random(1), 5.0, rationed=(rationed := ItemSet()))
+    for worker in range(4):
+        tracker.join(worker, f"w{worker}:1")
+        tracker.note_reach(worker, is_unreachable=worker > 0, is_alone=worker > 1)
+    rationed[V1] = 0b10
+    tracker.give_turn(2, 1.0)
+    assert [tracker.shown_to(it, V1) & 0b10 for it in range(4)] == [0, 0, 0b10, 0]
+    rationed[V1] = 0b110
+    ranks = tracker.awaiting_turns()
+    assert sorted(ranks, key=ranks.__getitem__) == [3, 2, 1]
+    for worker in (2, 3):
+        tracker.leave(worker)
+    assert not tracker.awaiting_turns()
+
+
+def test_at_first_only_one_worker_is_unchoked_for_a_compacted_keyframe() -> None:
+    tracker = region(10)
+    for worker in range(5):
+        tracker.help(worker, V1.version, 0.0, is_compacted=True)
+    assert [it for it in range(10) if tracker.shown_to(it, V1)] == [0]
 
 
 def test_seeds_are_spread_over_the_region() -> None:

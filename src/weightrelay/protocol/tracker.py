@@ -14,7 +14,7 @@ hosts, or its victims'. So a worker that goes on lacking what the relay holds is
 unchoked by its own wait alone, and only its own word chokes it again.
 
 A worker that accepts no inbound connection could pass nothing on, so it is no seed, and is listed
-last. If it has no peer either, it is shown everything without a stall. See `reach.py`.
+last. If it has no peer either, it is shown each version in its turn. See `reach.py`.
 """
 
 import math
@@ -108,6 +108,7 @@ class _Worker:
     host: str
     seeded: ItemSet = field(default_factory=ItemSet)
     is_alone: bool = False
+    turn_at_s: float = -math.inf  # when it was last shown what is rationed
     unchoked_version: int = 0
     wait: _Wait = field(default_factory=_Wait)
     rescued_version: int = 0
@@ -130,7 +131,7 @@ class _Round(Generic[W]):
 
         With `extra` places, one that has been refused is considered again.
         """
-        if worker not in self.stalled or (extra and not self.stalled[worker]):
+        if worker not in self.stalled or (extra > 0 and not self.stalled[worker]):
             growth = _SLOW_GROWTH if len(self.unhelped) > 1 else _FAST_GROWTH
             quota = growth * self.quota if worker in self.refused else self.quota
             other_hosts = len(self.admitted) - (host in self.admitted)
@@ -155,22 +156,22 @@ class Tracker(Generic[W]):
         stall_s: float,
         spreading: ItemSet | None = None,
         held_back: ItemSet | None = None,
-        arriving: ItemSet | None = None,
+        rationed: ItemSet | None = None,
     ) -> None:
         """What is in `spreading` is shown only to its seeds: see `spreading_s`. A part's only
         worker is shown even that, but not what is `held_back` for another relay to send. A worker
-        with no peer is shown all but what is still `arriving`."""
+        with no peer is shown everything, but what is `rationed` only in its turn."""
         self._rng = rng
         self._stall_s = stall_s
         self._workers: dict[W, _Worker] = {}
-        self._unreachable: set[W] = set()
+        self._unreachable: dict[W, None] = {}
         self._hosts = Counter[str]()  # with how many workers each has
         self._turns: list[W] = []  # one of each host that has not been seeded in this pass
         self._round = _Round[W](-math.inf)
         self._newest_version = 0
         self.spreading = spreading or ItemSet()
         self._held_back = held_back or ItemSet()
-        self._arriving = arriving or ItemSet()
+        self._rationed = rationed or ItemSet()
 
     def __len__(self) -> int:
         return len(self._workers)
@@ -192,7 +193,9 @@ class Tracker(Generic[W]):
         """Returns whether this changes what the worker may be shown."""
         if (known := self._workers.get(worker)) is None:
             return False
-        (self._unreachable.add if is_unreachable else self._unreachable.discard)(worker)
+        self._unreachable.pop(worker, None)
+        if is_unreachable:
+            self._unreachable[worker] = None
         was_alone, known.is_alone = known.is_alone, is_unreachable and is_alone
         return was_alone != known.is_alone
 
@@ -200,8 +203,30 @@ class Tracker(Generic[W]):
         """Returns how many workers accept inbound connections, and how many don't."""
         return len(self._workers) - len(self._unreachable), len(self._unreachable)
 
+    def is_alone(self, worker: W) -> bool:
+        return worker in self._workers and self._workers[worker].is_alone
+
+    def has_lone_worker(self) -> bool:
+        return any(map(self.is_alone, self._unreachable))
+
+    def awaiting_turns(self) -> dict[W, tuple[bool, float]]:
+        """Returns the unreachable workers that have yet to be shown something rationed, each with
+        its rank in the queue. Guests come last, and count only if some worker has no feeder."""
+        ranks, rationed = {}, [(it, self._rationed[it]) for it in self._rationed.series]
+        for worker in self._unreachable if self.has_lone_worker() else ():
+            known = self._workers[worker]
+            if any(bits & ~known.seeded[series] for series, bits in rationed):
+                ranks[worker] = not known.is_alone, known.turn_at_s
+        return ranks
+
+    def give_turn(self, worker: W, now_s: float) -> None:
+        known = self._workers[worker]
+        known.turn_at_s = now_s
+        for series in self._rationed.series:
+            known.seeded[series] |= self._rationed[series]
+
     def leave(self, worker: W) -> None:
-        self._unreachable.discard(worker)
+        self._unreachable.pop(worker, None)
         if known := self._workers.pop(worker, None):
             self._hosts -= Counter([known.host])
 
@@ -249,10 +274,10 @@ class Tracker(Generic[W]):
         if len(self._workers) == 1:
             return ~self._held_back[series] | known.seeded[series]
         if known.is_alone and len(self._workers) == len(self._unreachable):  # There is no mesh.
-            return ~self._arriving[series]
+            return ~self._rationed[series] | known.seeded[series]
         unchoked = ~self.spreading[series] if series.version <= last_shown else 0
         if known.is_alone:
-            unchoked |= ~(self.spreading[series] | self._arriving[series])
+            unchoked |= ~(self.spreading[series] | self._rationed[series])
         return unchoked | known.seeded[series]
 
     def help(
@@ -263,6 +288,7 @@ class Tracker(Generic[W]):
         *,
         is_owed: bool = True,
         is_repeated: bool = False,
+        is_compacted: bool = False,
     ) -> list[str]:
         """For a stalled worker that needs something that the relay holds. Returns peers for it.
 
@@ -270,6 +296,9 @@ class Tracker(Generic[W]):
         on stalling they can't reach those, so the quota grows. But if many that are unchoked
         stall too, it is the relay that can't keep up, so it chokes them all and starts again. Only
         a worker that `is_owed` replies counts for that, or a few that lie could deny the rest help.
+
+        If the series `is_compacted`, each unchoked worker may take a whole model before it hears of
+        the others' pieces, and each relay chooses its own. So the quota is then one less.
         """
         if (known := self._workers.get(worker)) is None:
             return []
@@ -284,7 +313,7 @@ class Tracker(Generic[W]):
             for other in self._workers.values():
                 other.unchoked_version = 0
         extra = _LEAST_UNCHOKED * math.ceil(now_s - self._round.began_s) if is_repeated else 0
-        if self._round.admit(worker, self._host_of(worker), extra):
+        if self._round.admit(worker, self._host_of(worker), extra - is_compacted):
             # One that lacks a version needs the later ones too.
             known.unchoked_version = max(known.unchoked_version, version, self._newest_version)
         elif is_repeated:  # The others that stalled may not need what it does, and pass none on.

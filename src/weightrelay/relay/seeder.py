@@ -16,6 +16,7 @@ import random
 import secrets
 from collections.abc import Callable, Collection
 from functools import partial
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -34,6 +35,7 @@ from weightrelay.protocol.announcements import (
     locate_all,
     unpack,
 )
+from weightrelay.protocol.reach import UploadSlots
 from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import MAX_WORKERS, Tracker
 from weightrelay.runtime.clock import now_s
@@ -46,7 +48,7 @@ from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 _MOST_TRACKERS = 256
 _HELD_BACK_S = 2.0  # of the 3 that a bad peer may cost.
 _MOST_LATE_SERIES = 16
-_SETTLED_S = 0.1  # without an arrival, after which the other relays have their copies too
+_TURN_S = 0.05  # within which a worker usually requests what it has been shown
 
 
 class Seeder(Uploader):
@@ -67,9 +69,10 @@ class Seeder(Uploader):
         super().__init__(held, ahead.read)
         self.on_request = ahead.prepare
         self._spreading, rng = ItemSet(), random.Random(secrets.randbits(64))
-        self._held_back, self._arriving = ItemSet(), ItemSet()
+        self._held_back, self._rationed = ItemSet(), ItemSet()
+        self._is_giving_turns = False
         self._new_tracker = partial(
-            Tracker[Subscriber], rng, stall_s, self._spreading, self._held_back, self._arriving
+            Tracker[Subscriber], rng, stall_s, self._spreading, self._held_back, self._rationed
         )
         self._trackers = {0: self._new_tracker()}  # by the tag of their part
         self._part_tags: dict[Subscriber, int] = {}
@@ -105,8 +108,8 @@ class Seeder(Uploader):
         is_in_the_way = self.has_withdrawn and not has_crossed and locate(item)[0] in self._late
         if is_compacted(item) or is_in_the_way:
             return
-        if has_sibling() and any(it.count_by_reach()[1] for it in self._trackers.values()):
-            self._note_arriving(*locate_all([item, *more]))
+        if any(len(it) > 1 and it.has_lone_worker() for it in self._trackers.values()):
+            self._ration(*locate_all([item, *more]))
         self.announce(locate(item)[0])  # The item may have been announced as held already.
         if len(set(self._stages.values())) <= 1:
             self._seed_each_part([item, *more], has_crossed)
@@ -123,25 +126,30 @@ class Seeder(Uploader):
             min(_HELD_BACK_S, self._stall_s), self._release, pack, has_crossed
         )
 
-    def _note_arriving(self, series: Series, bits: int) -> None:
-        """Keeps a version from the workers that have no peer until it is whole here, or for 2 s.
+    def _ration(self, series: Series, bits: int) -> None:
+        """Shows these items to the workers that have no peer, a few workers at a time."""
+        if not self._is_giving_turns:
+            self._is_giving_turns = True
+            slots = UploadSlots(self.count_sent_bytes(), now_s())
+            asyncio.get_running_loop().call_soon(self._give_turns, slots)
+        self._rationed[series] |= bits
 
-        So many connections would leave the other relay too little of this NIC, and it would then
-        bring this relay's share over the link again.
-        """
-        loop = asyncio.get_running_loop()
-
-        def show(before: int, latest_s: float) -> None:
-            is_settled = self._arriving[series] == before and self._held[series] & 1
-            if is_settled or now_s() >= latest_s:
-                self._arriving[series] = 0
+    def _give_turns(self, slots: UploadSlots) -> None:
+        ranks = dict(chain(*(it.awaiting_turns().items() for it in self._trackers.values())))
+        if not ranks:
+            self._is_giving_turns = False
+            for series in self._rationed.series:
+                self._rationed[series] = 0
                 self.announce(series)
-            else:
-                loop.call_later(_SETTLED_S, show, self._arriving[series], latest_s)
-
-        if not self._arriving[series]:
-            loop.call_later(_SETTLED_S, show, 0, now_s() + min(_HELD_BACK_S, self._stall_s))
-        self._arriving[series] |= bits
+            return
+        asyncio.get_running_loop().call_later(_TURN_S, self._give_turns, slots)
+        sent_bytes = self.count_sent_bytes()
+        busy = sum(bool(it.owed or it.unacknowledged_bytes) for it in self._subscribers)
+        count = slots.free(len(ranks), busy, sent_bytes, now_s())
+        for subscriber in sorted(ranks, key=ranks.__getitem__)[:count]:
+            self._tracker_of(subscriber).give_turn(subscriber, now_s())
+            for series in self._rationed.series:
+                self._announce_to(subscriber, series)
 
     def _seed_each_part(self, pack: list[Item], is_owner: bool) -> None:
         for tracker in self._trackers.values():
@@ -180,6 +188,7 @@ class Seeder(Uploader):
 
     def _on_change(self, series: Series) -> None:
         if not self._held[series]:
+            self._rationed[series] = 0
             for tracker in self._trackers.values():
                 tracker.forget(series)
         for subscriber, (stalled, needed) in list(self._waiting_for.items()):
@@ -284,9 +293,17 @@ class Seeder(Uploader):
         del self._waiting_for[subscriber]
         if not (held := held & ~self._spreading[series]):
             return  # It has been waiting for the link, and its peers are not to blame.
+        if self._rationed[series] and self._tracker_of(subscriber).is_alone(subscriber):
+            self._rescue(subscriber, stalled, held)  # It is in the queue, and this NIC is full.
+            return
         is_owed = bool(subscriber.owed)
         peers = self._tracker_of(subscriber).help(
-            subscriber, series.version, now_s(), is_owed=is_owed, is_repeated=stalled.is_repeated
+            subscriber,
+            series.version,
+            now_s(),
+            is_owed=is_owed,
+            is_repeated=stalled.is_repeated,
+            is_compacted=series.compacted,
         )
         subscriber.send(PeerList(peers, *self._tracker_of(subscriber).count_by_reach()))
         self._rescue(subscriber, stalled, held)
