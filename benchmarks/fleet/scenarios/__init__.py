@@ -47,7 +47,7 @@ SCENARIOS = {
         "a third of a region and a relay are replaced", spot.wave, spot.for_one_region
     ),
     "no-inbound": Scenario(
-        "few workers, or none, accept connections", spot.no_inbound, spot.for_one_region
+        "few workers, or none, accept connections", spot.no_inbound, spot.for_no_inbound
     ),
     "relay-disks": Scenario("all of a region's relays lose their disks", catch_up.relay_disks),
     "faults": Scenario("each role is frozen, and killed, in mid-transfer", failures.faults),

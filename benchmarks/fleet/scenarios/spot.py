@@ -21,6 +21,11 @@ def for_one_region(profile: Profile) -> Profile:
     return replace(undisturbed(profile), round_trips_s=profile.round_trips_s[-1:])
 
 
+def for_no_inbound(profile: Profile) -> Profile:
+    """A time-to-fleet is only as exact as the rollouts are frequent."""
+    return replace(for_one_region(profile), short_every_s=min(profile.short_every_s, 0.2))
+
+
 def wave(run: Run) -> Figures:
     """Replaces a third of the workers and one relay at once, while the trainer carries on."""
     warm_up(run)
@@ -70,6 +75,8 @@ def no_inbound(run: Run) -> Figures:
         senders_bits_per_s = run.profile.relays * nics["relay"] + reachable * nics["worker"]
         bits = 8 * len(workers) * statistics.median(it.published.size_bytes for it in rounds)
         cases[case] = {"median_s": _median_s(rounds), "senders_need_s": bits / senders_bits_per_s}
+        served = (sum(it.spent.served_bytes.values()) / it.published.size_bytes for it in rounds)
+        cases[case]["copies_from_relays"] = list(served)
         limits[f"{case}_over_nics"] = limit(_median_s(rounds) * senders_bits_per_s / bits, 1.3)
     return {"no_inbound": cases, "limits": limits}
 
