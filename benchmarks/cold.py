@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
 
@@ -105,7 +106,12 @@ def main(
         for name in starting:
             cluster.start(name, wait=False)
         launched_s = time.monotonic() - began_s
-        served_s, wrong = _watch(cluster, versions, new, began_s, step_s, limit_s)
+        carried: list[tuple[float, int]] = []  # over the link, by each poll
+
+        def look() -> None:
+            carried.append((time.monotonic() - began_s, network.link_bytes(region).down))
+
+        served_s, wrong = _watch(cluster, versions, new, began_s, step_s, limit_s, look)
         for name in new:  # Or a relay that they have swamped might not answer.
             cluster.kill(name)
         crossed_bytes = sum(total("link_bytes")) - sum(crossed_before)
@@ -125,11 +131,22 @@ def main(
         f"copies of that chain: {crossed_bytes / chain_bytes:.3f} over the link,"
         f" {wire_bytes / chain_bytes:.3f} with headers,"
         f" {sent_bytes / chain_bytes:.2f} from a relay",
+        _describe_link(carried, profile.link_bits_per_s / 8),
         f"launching them took {launched_s:.1f} s of that, and a new version reached the others in"
         f" {max(versions.lags_s[1 + deltas :], default=0):.1f} s at worst",
         sep="\n",
     )
     raise typer.Exit(int(bool(wrong) or len(served_s) < workers))
+
+
+def _describe_link(carried: list[tuple[float, int]], bytes_per_s: float) -> str:
+    pairs = pairwise(carried)
+    busy = [(a, b) for a, b in pairs if b[1] - a[1] > bytes_per_s * (b[0] - a[0]) / 3]
+    if not busy:
+        return "the link was never busy"
+    (from_s, before), (to_s, after) = busy[0][0], busy[-1][1]
+    share = (after - before) / bytes_per_s / (to_s - from_s)
+    return f"the link was in use from {from_s:.1f} to {to_s:.1f} s, and {share:.1%} full"
 
 
 def _watch(
@@ -139,6 +156,7 @@ def _watch(
     began_s: float,
     step_s: float,
     limit_s: float,
+    on_poll: Callable[[], None],
 ) -> tuple[list[float], list[str]]:
     """Returns the seconds after which each gave its first pin, and those whose bytes were wrong."""
     waiting = {name: Attachment(cluster.cluster, name) for name in workers}
@@ -147,6 +165,7 @@ def _watch(
         publishing = pool.submit(lambda: None)
         while waiting and time.monotonic() < began_s + limit_s:
             time.sleep(_POLL_S)
+            on_poll()
             if time.monotonic() > publish_at_s:
                 publishing.result()
                 publishing, publish_at_s = pool.submit(versions.publish), publish_at_s + step_s
