@@ -106,6 +106,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [start-from-a-checkpoint](start-from-a-checkpoint.md): `worker --from`, and the pieces that cross first
 - [joins](joins.md): what a join and a restart cost, and starting the engine meanwhile
 - [bulk-joins](bulk-joins.md): a join as a bulk copy on several connections, coded or raw
+- [join-speed](join-speed.md): what limits a join on an idle machine, a wave of preemptions, and a cold region's last seconds
 - [unreachable-workers](unreachable-workers.md): feeding workers that accept no inbound connection
 - [buffers](buffers.md): allocating and freeing them without a stall, in room for only two
 - [layout-while-joining](layout-while-joining.md): keeping what a worker has gathered when the layout changes

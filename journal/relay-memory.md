@@ -92,6 +92,8 @@ The crawling relay's bug shows under 7 of 16 schedules, so its test now tries up
 **The 2.6 copies have nothing to do with memory,** since a compacted keyframe is still written first. In that run five workers stalled within 10 ms. Each relay unchokes the first two that it hears,
 and they heard them in different orders, so three were unchoked. The keyframe has 8 tiny pieces, and each of the three had fetched most of them before the others' announcements came, 20 ms later.
 So the design allows four copies where the test allows two. Twelve other seeds gave 0 pieces ten times, 7 and 13. We left it, since unchoking only one worker would cost a stall whenever that one is frozen.
+Later each relay's first quota for a compacted keyframe became one after all, since a worker that has just reported a stall is seldom frozen. In 30 seeds the relays then sent no piece 19 times, and 16 pieces, which are two copies, at most.
+In two more seeds the test's trainer never made the new layout that it waits for.
 
 ## Writing packs
 

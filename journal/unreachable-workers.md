@@ -44,4 +44,31 @@ So lone workers are now shown a version once it is whole at the relay, or after 
 With none reachable the relays served up to 45% more than the 20 copies. The likely cause, which was not traced, is that a reply which waits in a full NIC misses its deadline and is requested from the other relay too.
 In the run of 12.8 s one relay had taken itself for slow, and the other served all. Serving only a few lone workers at a time should help with both, and was not built.
 
+## Upload slots
+
+With 32 real workers the relays' NICs were seldom the limit. Every lone worker was shown the version at once, so 32 connections overflowed the NIC's queue of 64 packets.
+A third of some connections' bytes were resent, BBR then held those at a twentieth of the NIC for seconds, and overdue replies were requested from the other relay too.
+
+A relay now shows a new version to three lone workers at a time, as BitTorrent's upload slots do. The worker whose last turn is oldest goes first. When no lone worker is waiting, the guests get turns, which evens out the senders.
+This replaces the wait of up to 2 s for the relays' exchange, so the NICs also work while the version crosses.
+
+These runs had 32 real workers on 4 cores of a busy VM, with NICs of 5 Mbit/s. Times are from the call of `publish`, and the first piece reached the region 0.6 to 1.3 s later.
+
+| | None reachable, where the NICs need 9.3 s | Three reachable, where they need 3.7 s |
+|---|---|---|
+| Before | 18.3, 18.4, 22.2 s | 6.7, 7.9, 13.3 s |
+| Three slots, each for 2 s at most, and twice as many turns after each idle 50 ms | 17.2, 18.0, 21.3 s | 6.3, 6.6, 6.9 s |
+| A slot more only while the NIC is under 70% of its best half second | 12.7, 19.7 s | |
+| **The best is an average, and a lone worker's stall doesn't unchoke it** | **11.3, 11.8 s**, and 9.6 for a smaller delta | **6.4, 6.4, 6.4, 6.5 s** |
+| The same with four slots, while the VM's host took a tenth of the NICs' time | 13.0, 13.1 s | 6.0, 6.5, 6.6, 7.1 s |
+
+The first try failed because a turn takes 1.8 s here. Slots expired, the queue overflowed, every turn grew longer, and so more slots expired. The second failed because workers that waited for their turn stalled after 5 s, and were then unchoked in batches of 16.
+Such a worker is still rescued after two more stalls, so workers that abuse their turns can't keep it waiting.
+
+In the simulation, over three seeds, a version now takes 1.06 to 1.07 times what the NICs need with none reachable, and 1.10 to 1.15 with three. Over four seeds it took 1.19 to 1.21, and 1.17 to 1.27.
+
+**The real figure with three reachable misses 1.3, and can't reach it.** The relays' own copy, the manifests and the packet headers bring the 3.7 s to 4.15, and the aim of 4.8 s leaves 0.65 s for coding, the link's first piece and the swap.
+
+**Pieces still flow one way on a connection.** With none reachable there is no connection between workers to use. With three, the other 29 could send only to those three, and would have nothing that the three lack.
+
 **What is left.** For its first 5 s a worker is taken to be reachable, so a version of that moment may still stall. No guest is a donor, so a new worker that can reach no peer takes its weights from a relay's keyframe.
