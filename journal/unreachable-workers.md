@@ -47,7 +47,7 @@ In the run of 12.8 s one relay had taken itself for slow, and the other served a
 ## Upload slots
 
 With 32 real workers the relays' NICs were seldom the limit. Every lone worker was shown the version at once, so 32 connections overflowed the NIC's queue of 64 packets.
-A third of some connections' bytes were resent, BBR then held those at a twentieth of the NIC for seconds, and overdue replies were requested from the other relay too.
+Whenever that happened in the runs below, up to 44% of a connection's bytes were resent, some connections stayed at a twentieth of the NIC for seconds, and overdue replies were requested from the other relay too.
 
 A relay now shows a new version to three lone workers at a time, as BitTorrent's upload slots do. The worker whose last turn is oldest goes first. When no lone worker is waiting, the guests get turns, which evens out the senders.
 This replaces the wait of up to 2 s for the relays' exchange, so the NICs also work while the version crosses.

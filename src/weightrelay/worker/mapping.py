@@ -21,8 +21,8 @@ The kernel then frees each when its last reader lets go.
 Freeing 140 GB and taking them again would need over a minute, and even mapping them again 15 s. So
 for a new layout the old file always becomes a spare, and its page tables move to the new mapping.
 
-A new file has almost no memory. A page that can't be had when it is touched would kill the process, so
-`take_pages` comes before any use. It asks for huge pages, which come several times as fast.
+A new file has almost no memory. A page that can't be had when it is touched would kill the process,
+so `take_pages` comes before any use. It asks for huge pages, which come several times as fast.
 """
 
 import contextlib
