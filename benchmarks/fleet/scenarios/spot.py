@@ -54,7 +54,7 @@ def no_inbound(run: Run) -> Figures:
     if not isinstance(network := run.cluster.network, Namespaces):
         raise BadConfig("this scenario needs network namespaces: run it as root")
     warm_up(run)
-    workers, cases, limits = run.registry.workers, {}, {}
+    workers, cases, limits = run.registry.workers, dict[str, Figures](), {}
     tenth = len(workers) // 10
     for case, closed, reachable in (
         ("a_tenth", workers[tenth:], tenth),
