@@ -21,9 +21,10 @@ A pack was limited to what its connection had carried in 20 ms. The cost of the 
 | A relay keeps the heap that it has freed, up to its limit for pieces. | Each delta began in new pages, which cost 0.8 to 4 s for each GB, against 0.05 for used ones. |
 | Stores and relays have a switch interval of 0.5 ms. | While one thread computes, every other waited 5 ms for the GIL after each system call. |
 | Batches of announcements are spaced to 40 MB/s of bitmaps. | By arithmetic, 300 workers at 1 TB would have cost a relay 735 MB/s. This has not run with so many. |
+| Stores and relays hash a pack's small pieces in one call of the kernel. | A thread waited for the GIL after each hash. Four threads beside a busy loop, on 4 busy cores, checked 2,380 to 2,490 pieces a second, and now 3,310 to 3,320. The link brings 2,700. |
 | `lowest_bits` halves its bitmap, and `positions` skips runs of zeros. | A scheduler alone, fed 1 TB at the link's rate in packs of 18, spent 13.4% of a core on choosing requests, and now spends 5.4%. |
 
-Only the last was timed by itself. All but the single system call, the switch interval and the last row together took the run at 1 TB from 45.0 to 39.8 s, and a relay's loop from 24 to 15 s, on an idle 32-core VM.
+Only the last two were timed by themselves. All but the single system call, the switch interval and those two together took the run at 1 TB from 45.0 to 39.8 s, and a relay's loop from 24 to 15 s, on an idle 32-core VM.
 That run also had a quicker listing at the stores.
 
 ## What we did not keep or build

@@ -23,6 +23,7 @@ from weightrelay.protocol.log import LogState
 from weightrelay.runtime.host import MemoryLimit
 from weightrelay.storage import memory, reads
 from weightrelay.storage.cache import PieceCache
+from weightrelay.storage.checks import open_signed_pack
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.transfer.uploader import Subscriber, Uploader
 
@@ -179,6 +180,28 @@ def test_a_subscriber_gets_exact_packs_and_a_refusal_for_the_piece_that_is_lost(
         asyncio.run(scenario())
     pieces = [PIECES[name] for name in NAMES]
     assert frames == [pieces[:3], pieces[3:4], [None], pieces[5:7]]
+
+
+@pytest.mark.parametrize("size_bytes", [0, 500, 3 << 20])
+@pytest.mark.parametrize("fault", ["flipped", "cut", "empty", "misnamed", "unsigned"])
+def test_a_pack_with_one_bad_piece_is_refused(size_bytes: int, fault: str) -> None:
+    def verify(body_hash: bytes, signature: bytes) -> None:
+        if signature != 2 * body_hash:
+            raise Corrupt("it is not signed")
+
+    keys = cast(Keyring, SimpleNamespace(verify_trainer=verify))
+    pack = {it: encode_piece(it, 0, [bytes(size_bytes)], lambda it: 2 * it) for it in NAMES[:3]}
+    assert [piece.name for piece in open_signed_pack(keys, pack)] == NAMES[:3]
+    good = pack[name := NAMES[1]]
+    pack[name] = {
+        "flipped": good[:-97] + bytes([good[-97] ^ 1]) + good[-96:],
+        "cut": good[:50],
+        "empty": b"",
+        "misnamed": pack[NAMES[2]],
+        "unsigned": encode_piece(name, 0, [bytes(size_bytes)]),
+    }[fault]
+    with pytest.raises(Corrupt):
+        open_signed_pack(keys, pack)
 
 
 def test_a_damaged_piece_is_neither_announced_nor_written(tmp_path: Path) -> None:

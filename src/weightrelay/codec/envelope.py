@@ -43,10 +43,11 @@ def seal(parts: Sequence[bytes | memoryview], sign: Sign = unsigned) -> bytes:
     return b"".join([*body, signature, blake3(body_hash + signature).digest()])
 
 
-def unseal(sealed: bytes | memoryview, what: str) -> Opened:
+def unseal(sealed: bytes | memoryview, what: str, body_hash: bytes = b"") -> Opened:
+    """`body_hash` is for a caller that has just hashed this very body."""
     view = memoryview(sealed)
     body, trailer = view[:-TRAILER_BYTES], bytes(view[-TRAILER_BYTES:])
-    body_hash = blake3(body).digest()
+    body_hash = body_hash or blake3(body).digest()
     if not is_intact(body_hash, trailer):
         raise Corrupt(f"{what} is damaged or cut short: its checksum does not match")
     return Opened(body, body_hash, trailer[:SIGNATURE_BYTES], trailer[SIGNATURE_BYTES:])

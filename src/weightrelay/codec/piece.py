@@ -18,7 +18,7 @@ from weightrelay.codec.placement import (
     MAX_SPAN_CHUNKS,
     PIECES_PER_RANGE,
 )
-from weightrelay.codec.tables import Places
+from weightrelay.codec.tables import Places, hash_rows
 from weightrelay.errors import Corrupt
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Column, as_column
@@ -159,7 +159,22 @@ def encode_piece(
 
 def decode_piece(data: bytes | memoryview) -> Piece:
     """Checks the checksum and the framing. The chunks stay coded, as a view of `data`."""
-    sealed = envelope.unseal(data, "a piece")
+    return _piece_in(envelope.unseal(data, "a piece"))
+
+
+def decode_pieces(pack: Sequence[memoryview]) -> list[Piece]:
+    """Decodes each like `decode_piece`. Small pieces are hashed in one call, since a thread must
+    wait for the GIL after each."""
+    bodies = [data[: -envelope.TRAILER_BYTES] for data in pack]
+    if len(pack) < 2 or max(map(len, bodies)) > CHUNK_BYTES:
+        return [*map(decode_piece, pack)]
+    return [
+        _piece_in(envelope.unseal(data, "a piece", body_hash.tobytes()))
+        for data, body_hash in zip(pack, hash_rows(Places.whole(bodies)), strict=True)
+    ]
+
+
+def _piece_in(sealed: envelope.Opened) -> Piece:
     name, span, slices, sizes, hashes_at, payload_at = _read_framing(sealed.body)
     hashes, payload = sealed.body[hashes_at:payload_at], sealed.body[payload_at:]
     if payload_at > len(sealed.body):

@@ -26,7 +26,7 @@ from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_supe
 from weightrelay.runtime.tasks import SingleFlight, gather_or_cancel
 from weightrelay.runtime.threads import in_thread, in_thread_if_large
 from weightrelay.storage.chain import find_route, manifests_of
-from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
+from weightrelay.storage.checks import open_manifest, open_piece, open_signed_pack, prove_pack
 from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
 from weightrelay.storage.damage import Unreadable
 from weightrelay.storage.disk import DiskBlobStore
@@ -66,7 +66,7 @@ class PieceCache:
         """
         self.blobs = blobs
         self._open_manifest = partial(open_manifest, keys)
-        self._open_signed_piece = partial(open_signed_piece, keys)
+        self._open_signed_pack = partial(open_signed_pack, keys)
         self._upstream, self._repair_upstream = upstream, repair_upstream
         self._state = state
         self._may_compact, self._copy_compacted = may_compact, copy_compacted
@@ -156,10 +156,10 @@ class PieceCache:
         names = [it for it in pack if isinstance(it, PieceName) and not it.compacted]
         if not (write_behind and names):
             return await self._accept_each(pack, readers)
-        check = partial(self._open, self._manifests.get(names[0].attempt))
+        manifest = self._manifests.get(names[0].attempt)
         cost_bytes = sum(map(len, pack.values())) + _SIGNATURE_COST_BYTES * len(names)
         pieces = await in_thread_if_large(
-            cost_bytes, None, lambda: [check(it, pack[it]) for it in names]
+            cost_bytes, None, self._open, manifest, {it: pack[it] for it in names}
         )
         queued = [it for it in names if self.memory.write_behind(it, pack[it], readers)]
         if queued:
@@ -209,7 +209,7 @@ class PieceCache:
             if isinstance(item, Attempt):
                 manifest = self._open_manifest(item, data)
             else:
-                piece = self._open(manifest, item, data)
+                [piece] = self._open(manifest, {item: data})
             is_written = self._write(item, data)
 
         try:
@@ -355,15 +355,11 @@ class PieceCache:
 
     # Getting what is missing.
 
-    def _open(self, manifest: Manifest | None, name: PieceName, data: Data) -> Piece:
-        """Checks a piece by its manifest if that is at hand, and otherwise by its signature."""
-        if manifest is None and name.compacted:
-            raise Missing(f"{name} is no longer wanted")
-        if manifest is None:
-            return self._open_signed_piece(name, data)
-        if name.index not in (step := Step(manifest, name.compacted)).piece_chunks:
-            raise Corrupt(f"there is no piece {name}")
-        return prove_piece(step, name.index, data)
+    def _open(self, manifest: Manifest | None, pack: Mapping[PieceName, Data]) -> list[Piece]:
+        """Checks pieces of one series by their manifest if it is at hand, or by signature."""
+        if manifest is None and (first := next(iter(pack))).compacted:
+            raise Missing(f"{first} is no longer wanted")
+        return prove_pack(manifest, pack) if manifest else self._open_signed_pack(pack)
 
     def _holds(self, item: Item) -> bool:
         return item in self.memory or self.blobs.holds(item)

@@ -1,6 +1,6 @@
 """What a manifest, a piece or a chunk must pass before it is used. All raise Corrupt."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from weightrelay.codec.piece import (
     Piece,
     PieceName,
     decode_piece,
+    decode_pieces,
     fresh_places,
     piece_named_by,
     places_in,
@@ -54,7 +55,17 @@ def open_signed_piece(
     keys: Keyring, name: PieceName, data: bytes | bytearray | memoryview
 ) -> Piece:
     """The trainer's signature vouches for a piece before there is a manifest to name it."""
-    piece = decode_piece(memoryview(data))
+    return _check_signed(keys, name, decode_piece(memoryview(data)))
+
+
+def open_signed_pack(
+    keys: Keyring, pack: Mapping[PieceName, bytes | bytearray | memoryview]
+) -> list[Piece]:
+    pieces = decode_pieces([memoryview(data) for data in pack.values()])
+    return [_check_signed(keys, name, piece) for name, piece in zip(pack, pieces, strict=True)]
+
+
+def _check_signed(keys: Keyring, name: PieceName, piece: Piece) -> Piece:
     keys.verify_trainer(piece.sealed.body_hash, piece.sealed.signature)
     if name.compacted or piece.name != name:
         raise Corrupt(f"that is not the trainer's piece {name}")
@@ -80,6 +91,21 @@ def prove_piece(step: Step, index: int, data: bytes | bytearray | memoryview) ->
     if step.compacted:
         prove_chunks(step.manifest, piece, piece.span)
     return piece
+
+
+def prove_pack(
+    manifest: Manifest, pack: Mapping[PieceName, bytes | bytearray | memoryview]
+) -> list[Piece]:
+    """Does what `prove_piece` does for pieces of one series."""
+    step = Step(manifest, next(iter(pack)).compacted)
+    if unknown := [name for name in pack if name.index not in step.piece_chunks]:
+        raise Corrupt(f"there is no piece {unknown[0]}")
+    if step.compacted:
+        return [prove_piece(step, name.index, data) for name, data in pack.items()]
+    pieces = decode_pieces([memoryview(data) for data in pack.values()])
+    for name, piece in zip(pack, pieces, strict=True):
+        check_piece(step, name.index, piece)
+    return pieces
 
 
 def prove_chunks(manifest: Manifest, piece: Piece, indexes: Iterable[int]) -> None:

@@ -14,7 +14,7 @@ from weightrelay.protocol.announcements import locate_all
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
-from weightrelay.storage.checks import open_manifest, open_signed_piece
+from weightrelay.storage.checks import open_manifest, open_signed_pack
 from weightrelay.store.uploads import Uploads
 from weightrelay.transfer.fresh import Fresh
 from weightrelay.transfer.link_uploader import LinkUploader
@@ -72,9 +72,8 @@ class Intake:
         blobs, held = self._cache.blobs, list(items)
 
         def check_and_write() -> None:
-            for item, data in items.items():
-                if isinstance(item, PieceName):
-                    open_signed_piece(self._keys, item, data)
+            pieces = {it: data for it, data in items.items() if isinstance(it, PieceName)}
+            open_signed_pack(self._keys, pieces)
             blobs.put_all(items)
 
         try:
