@@ -9,13 +9,16 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from aiohttp import web
+from aiohttp.test_utils import BaseTestServer, make_mocked_request
 from aiohttp.test_utils import TestServer as Server
-from aiohttp.test_utils import make_mocked_request
+from msgspec.structs import asdict
 
 from weightrelay import Workers
 from weightrelay.client.envelope import FIELD, wrap
 from weightrelay.config import Cluster, WorkerNode, parse_cluster
 from weightrelay.errors import BadConfig, Rejected, Stale
+from weightrelay.monitor.fleet import FleetStatus, WorkerReport, risks
+from weightrelay.protocol.reports import Condition
 from weightrelay.rollouts.balancer import Balancer
 from weightrelay.runtime.tasks import first_of
 from weightrelay.worker import listing
@@ -56,7 +59,7 @@ def test_a_worker_is_listed_only_while_it_serves_and_removes_the_dead() -> None:
         while not condition():
             await asyncio.sleep(0.005)
 
-    async def play(own: listing.Listing) -> None:
+    async def play(own: listing.Listing, router: BaseTestServer) -> None:
         await until(lambda: OWN in listed)
         worker.check_ready.side_effect = Stale("it is cut off")
         await until(lambda: OWN not in listed)
@@ -66,13 +69,16 @@ def test_a_worker_is_listed_only_while_it_serves_and_removes_the_dead() -> None:
         await until(lambda: "http://dead:1" not in listed)
         await own.leave()
         await until(lambda: OWN not in listed)
+        assert worker.why_unlisted() is None
+        await router.close()
+        await until(lambda: "or vllm-router answers" in (worker.why_unlisted() or ""))
 
     async def main() -> None:
         async with Server(fake_router(listed)) as server:
             cluster = cluster_with(f'{ENGINE}regions.eu.router = "{server.make_url("/")}"')
             node = WorkerNode(name="w", address="host:7402", region="eu")
             own = listing.Listing(cluster, node, worker, 7405)
-            await first_of(own.run(), play(own))
+            await first_of(own.run(), play(own, server))
 
     with patch.multiple(listing, _LOOK_EVERY_S=0.005, _CHECK_EVERY_S=0.02, _DEAD_S=0.05):
         asyncio.run(main())
@@ -93,6 +99,16 @@ def test_a_worker_is_listed_only_while_it_serves_and_removes_the_dead() -> None:
 def test_a_mistake_in_a_regions_settings_is_named(lines: str, reason: str) -> None:
     with pytest.raises(BadConfig, match=reason):
         cluster_with(lines)
+
+
+def test_status_reports_a_worker_that_serves_but_gets_no_rollouts() -> None:
+    status = dict.fromkeys(("hash", "delay", "members_tag", "part"), None)
+    flags = {"staging": False, "has_outdated_keys": False, "connected_s": 9}
+    rest = {"version": 1, "state": "serving", "unlisted": "not on the router's list: no tunnel"}
+    worker = WorkerReport(**asdict(Condition.of("w", status | flags | rest, None)))
+    assert worker.reason == rest["unlisted"]
+    found = [risk.detail for risk in risks(FleetStatus(workers=[worker]))]
+    assert "1 worker is not on the router's list: w" in found
 
 
 def test_a_wrapped_request_arrives_as_it_was_sent() -> None:

@@ -118,6 +118,7 @@ class WorkerReport(NodeReport, kw_only=True):
     is_first: bool = True  # of its replica, as it last said
     is_unreachable: bool = False  # No peer can connect to it, so it passes nothing on.
     is_alone: bool = False  # It reaches no peer either, so its relays send it every version.
+    is_unlisted: bool = False  # It can't get on its router's list, and so gets no rollouts.
     is_excused: bool = False  # It is missing, and its region may miss that many.
     last_state: str | None = None  # what one that is unreachable last said, or `restarting`
 
@@ -389,10 +390,12 @@ def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
         yield Risk("timely", "no worker serves")
     counted = [worker for worker in fleet_status.workers if not worker.is_excused]
     starting = (worker for worker in counted if worker.state == "starting")
+    serving = (worker for worker in counted if worker.state == "serving")
     troubles: list[tuple[Promise, str, Iterable[WorkerReport]]] = [
         ("fresh", "stale, and refusing", (w for w in counted if w.state == "stale")),
         ("fresh", "refusing the log", (w for w in starting if w.refuses_the_log)),
         ("timely", "not answering", (w for w in counted if w.state == "unreachable")),
+        ("timely", "not on the router's list", (w for w in serving if w.is_unlisted)),
         ("timely", "late", (w for w in counted if w.is_late)),
     ]
     for promise, what, found in troubles:

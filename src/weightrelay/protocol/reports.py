@@ -87,17 +87,19 @@ class Condition(_Record, frozen=True):
     last_load: Text | None = None  # whether its engine took a patch or a full load, and why
     is_unreachable: bool = False  # by its peers: see `reach.py`
     is_alone: bool = False
+    is_unlisted: bool = False  # It can't get on the list of its region's router.
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
         """From what its `/status` says."""
-        reason = "; ".join(filter(None, (refusal, status["delay"])))[:MAX_TEXT] or None
+        reasons = refusal, status["delay"], status.get("unlisted")
+        reason = "; ".join(filter(None, reasons))[:MAX_TEXT] or None
         rest = (status[it] for it in ("staging", "connected_s", "members_tag", "has_outdated_keys"))
         said = cls(name, status["version"], status["hash"], status["state"], reason, *rest)
         last_load = (status.get("last_load") or "")[:MAX_TEXT] or None
         said = replace(said, keys_tag=status.get("keys_tag"), last_load=last_load)
         reach = {it: bool(status.get(it)) for it in ("is_unreachable", "is_alone")}
-        said = replace(said, **reach)
+        said = replace(said, **reach, is_unlisted=bool(status.get("unlisted")))
         if (part := status["part"]) is None:
             return said
         said = replace(said, is_first=status["first_host"] == name)

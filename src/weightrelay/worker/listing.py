@@ -6,7 +6,7 @@ certificate, which names no address, so they get a port without TLS. See journal
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from functools import partial
 from pathlib import Path
 from urllib.parse import quote
@@ -55,6 +55,8 @@ class Listing:
         self._region = cluster.region(node.region)
         self._entry: _Entry | None = None
         self._is_leaving = False
+        self._failure: tuple[float, str] | None = None  # since when it has failed, and why last
+        worker.why_unlisted = self._why_unlisted
 
     async def run(self) -> None:
         if self._region.tunnel:
@@ -73,10 +75,11 @@ class Listing:
 
     async def _by_tunnel(self, trouble: Trouble) -> None:
         folders = Path(self._cluster.root_dir), self._cluster.data_dir(self._node)
-        async with open_tunnel(self._region, *folders, self._port) as tunnel:
-            trouble.end()
-            connector = aiohttp.UnixConnector(tunnel.router_socket, force_close=True)
-            await first_of(self._stay_listed(connector, tunnel.far_address), tunnel.broken())
+        with self._noting_failure():
+            async with open_tunnel(self._region, *folders, self._port) as tunnel:
+                trouble.end()
+                connector = aiohttp.UnixConnector(tunnel.router_socket, force_close=True)
+                await first_of(self._stay_listed(connector, tunnel.far_address), tunnel.broken())
 
     async def _stay_listed(self, connector: aiohttp.BaseConnector, address: str) -> None:
         """`address` is where the router reaches this worker."""
@@ -90,10 +93,26 @@ class Listing:
 
     async def _follow_state(self, entry: "_Entry") -> None:
         is_serving = await self._is_serving()
-        await entry.set_listed(is_serving)
+        with self._noting_failure():
+            await entry.set_listed(is_serving)
+        self._failure = None
         due_s = now_s() + _CHECK_EVERY_S
         while now_s() < due_s and await self._is_serving() == is_serving:
             await asyncio.sleep(_LOOK_EVERY_S)
+
+    @contextlib.contextmanager
+    def _noting_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except Unavailable as error:
+            self._failure = self._failure[0] if self._failure else now_s(), str(error)
+            raise
+
+    def _why_unlisted(self) -> str | None:
+        """A tunnel or a router that is back within moments is no trouble for `status`."""
+        if self._failure and now_s() - self._failure[0] >= _CHECK_EVERY_S:
+            return f"not on the router's list: {self._failure[1]}"
+        return None
 
     async def _is_serving(self) -> bool:
         try:

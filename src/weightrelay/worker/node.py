@@ -54,6 +54,7 @@ class Worker:
         """With a `version` it serves only that: it follows no head, and joins no mesh."""
         self._is_live = version is None
         self.will_restart: Callable[[], bool] = lambda: False
+        self.why_unlisted: Callable[[], str | None] = lambda: None  # at the region's router
         settings, self._node, self._client = cluster.settings, node, client
         self._url = client.url(node.address)
         relays = Sources(
@@ -172,6 +173,7 @@ class Worker:
             "members_tag": self._client.cluster.members_tag,
             "keys_tag": self._client.keys.tag,
             "has_outdated_keys": self._client.keys.is_outdated,
+            "unlisted": self.why_unlisted(),
             **self._swarm.status(),
             **self.replica.status(),
             **loaded,
