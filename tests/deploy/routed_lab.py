@@ -35,7 +35,8 @@ table ip nat {
     chain across { type filter hook forward priority 0; iifname != wan oifname != wan drop; }
 }
 """
-_SSHD_MOUNTS = "--unshare-pid --dev-bind / / --tmpfs /run --tmpfs /var --dir /var/empty"
+_SSHD_MOUNTS = "--unshare-pid --dev-bind / / --tmpfs /run --tmpfs /var"
+_SSHD_MOUNTS += " --dir /run/sshd --dir /var/empty"  # Each build wants one of these empty.
 _USERS = "root:x:0:0::/:/bin/sh\nsshd:x:998:998::/:/bin/false\ntunnel:*:999:999::/:/bin/false\n"
 
 

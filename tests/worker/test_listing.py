@@ -115,11 +115,11 @@ def test_a_wrapped_request_arrives_as_it_was_sent() -> None:
     body = {"model": "policy", "messages": [{"role": "user", "content": FIELD}], "temperature": 0.7}
     http, plain = make_mocked_request("POST", "/"), json.dumps(body | {"user": FIELD}).encode()
     assert unwrap(http, "completions", "", plain) == ("completions", "", plain)
-    assert not accepts_progress(http)
+    assert not accepts_progress(http, is_one_whole=True)
     sent = json.dumps(wrap("/chat/completions/resume", body, wants_progress=True)).encode()
     route, suffix, inner = unwrap(http, "completions", "", sent)
     assert (route, suffix, json.loads(inner)) == ("chat/completions", "/resume", body)
-    assert accepts_progress(http)
+    assert accepts_progress(http, is_one_whole=True)
 
 
 @pytest.mark.parametrize("wrapped", [3, {"route": "/completions"}, {"route": "/x", "body": "{}"}])

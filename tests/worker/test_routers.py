@@ -14,6 +14,7 @@ from weightrelay.errors import Missing, Rejected, Stale
 from weightrelay.worker.engine import Json
 from weightrelay.worker.serving import gateway
 from weightrelay.worker.serving.asked import versions_of
+from weightrelay.worker.serving.routers import without_added_defaults
 
 HEAD, ANY = 19, (0, math.inf, False)
 REWRITTEN = {"return_hidden_states": False}
@@ -125,3 +126,9 @@ def test_segments_takes_no_reply_from_outside_its_bounds(
 def test_segments_asks_for_no_pause_under_a_name_that_has_a_last_version() -> None:
     assert "across_versions" not in roll_out([20], model="policy@version=20")[1]
     assert roll_out([20], model="policy@min=20")[1]["across_versions"]
+
+
+def test_the_defaults_that_a_router_spells_out_do_not_reach_the_engine() -> None:
+    own = {"prompt": "a", "separate_reasoning": False}
+    added = {"no_stop_trim": False, "stream_reasoning": True, "include_reasoning": True}
+    assert without_added_defaults(own | added | REWRITTEN) == own

@@ -13,6 +13,7 @@ import msgspec
 
 # A worker of an earlier release refuses a field of such a name, and so never answers the envelope.
 FIELD = "weights_request"
+HEARTBEAT_S = 3.0  # between the blank lines in the progress of such a request
 
 _PROMPT_START = 4096
 

@@ -23,6 +23,8 @@ from weightrelay.runtime.limits import raise_open_files_limit
 from weightrelay.runtime.threads import DaemonThread
 
 _RECHECK_S = 1.0
+_SILENCE_S = LOST_S  # of a worker behind a router, which sends heartbeats with its progress
+_DECODING_S = 120.0  # A decoding has none, and may wait for a swap.
 _LINES = msgspec.json.Decoder(Line)
 
 
@@ -95,6 +97,7 @@ class Gateway:
 
     def __init__(self, session: aiohttp.ClientSession, credentials: Credentials, url: str) -> None:
         self._session, self._credentials, self._url = session, credentials, url
+        self._timeout = session.timeout
 
     async def post(self, route: str, body: object, progress: Progress | None = None) -> object:
         """If it fails, `progress` has the tokens that the rollout may go on from."""
@@ -130,7 +133,12 @@ class Gateway:
         headers = self._credentials.headers | ({"Accept": LINES} if progress else {})
         try:
             async with self._session.request(
-                method, self._url + path, json=body, headers=headers, ssl=self._tls
+                method,
+                self._url + path,
+                json=body,
+                headers=headers,
+                ssl=self._tls,
+                timeout=self._timeout,
             ) as reply:
                 return await self._read(reply, progress)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
@@ -152,6 +160,8 @@ class RouterGateway(Gateway):
     """The workers behind a router. Each request travels in an envelope: see `client.envelope`."""
 
     async def post(self, route: str, body: Any, progress: Progress | None = None) -> object:
+        limit_s = _SILENCE_S if progress else _DECODING_S if route.endswith("/decode") else None
+        self._timeout = aiohttp.ClientTimeout(connect=LOST_S, sock_read=limit_s)
         return await super().post("/completions", wrap(route, body, bool(progress)), progress)
 
     async def count_workers(self) -> int:
@@ -174,7 +184,7 @@ class RouterGateway(Gateway):
             start = await reply.content.readexactly(len(LINE_START))
         except asyncio.IncompleteReadError as error:
             start = error.partial
-        if progress and start == LINE_START:
+        if progress and (start == LINE_START or start.startswith(b"\n")):
             return await _read_lines(reply, progress, start)
         return reply.status, (start + await reply.content.read()).decode(errors="replace")
 

@@ -50,6 +50,7 @@ from weightrelay.worker.serving.asked import (
     take_resumed,
     versions_of,
 )
+from weightrelay.worker.serving.heartbeats import with_heartbeats
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.replies import Passed, Progressing, Reply, Stream, Whole, tag_of
 from weightrelay.worker.serving.resuming import without_resumed
@@ -58,6 +59,7 @@ from weightrelay.worker.serving.routers import (
     may_have_lost_fields,
     unwrap,
     with_fields_in_name,
+    without_added_defaults,
 )
 from weightrelay.worker.serving.turns import LEAST_CUT_S, UNBOUNDED, Demand, Turn
 from weightrelay.worker.serving.wanted import names_a_version
@@ -142,11 +144,15 @@ class Gateway:
     async def _complete(self, route: Route, suffix: str, http: web.Request) -> web.StreamResponse:
         with self._room() as take_room:
             route, suffix, sent = unwrap(http, route, suffix, await read(http, take_room))
-            body, asked = await self._take_body(http, sent, take_room, suffix != "/decode")
-            decoding = take_decoding(route, body) if suffix == "/decode" else None
-            resumed = take_resumed(route, body, asked) if suffix == "/resume" else ()
-            reply, failure = await self._answer(http, route, body, asked, decoding, resumed)
-            return await _end(http, reply, failure)
+
+            async def answer() -> web.StreamResponse:
+                body, asked = await self._take_body(http, sent, take_room, suffix != "/decode")
+                decoding = take_decoding(route, body) if suffix == "/decode" else None
+                resumed = take_resumed(route, body, asked) if suffix == "/resume" else ()
+                reply, failure = await self._answer(http, route, body, asked, decoding, resumed)
+                return await _end(http, reply, failure)
+
+            return await with_heartbeats(http, answer())
 
     async def _call(self, path: str, kind: Kind, http: web.Request) -> web.StreamResponse:
         passing = self._passing
@@ -195,7 +201,7 @@ class Gateway:
             if may_have_lost_fields(http.headers, body):
                 # The head satisfies any minimum that a trainer had published before it asked.
                 asked = replace(asked, min_weights_version=await self._loader.read_head())
-        return body, asked
+        return without_added_defaults(body), asked
 
     async def _answer(
         self,
@@ -209,7 +215,7 @@ class Gateway:
         choice_count = count_choices(route, body, asked)
         body["model"] = self._settings.model
         is_one_whole = choice_count == 1 and not (asked.stream or decoding)
-        wants_progress = is_one_whole and accepts_progress(http)
+        wants_progress = accepts_progress(http, is_one_whole)
 
         demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
         with await self._admit(http, asked, demand) as turn:

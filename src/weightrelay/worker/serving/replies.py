@@ -14,6 +14,7 @@ from weightrelay.errors import WeightRelayError
 from weightrelay.net.refusals import STATUS_OF, openai_error
 from weightrelay.worker.engine import PROGRESS, SPANS, UNFINISHED, Json, Load, Request
 from weightrelay.worker.passing import Call, Event
+from weightrelay.worker.serving.heartbeats import BEATING
 from weightrelay.worker.serving.rollouts import tag_headers
 
 _DONE = b"data: [DONE]\n\n"
@@ -92,6 +93,7 @@ class Progressing(_Events):
         self.is_complete = False
         self.token_count = 0
         self.response.content_type = LINES
+        self.response = http.get(BEATING, self.response)
 
     async def add(self, answer: Json) -> None:
         if not (made := answer.get(PROGRESS)):

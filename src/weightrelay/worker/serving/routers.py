@@ -19,15 +19,19 @@ from weightrelay.client.progress import LINES
 from weightrelay.errors import Missing, Rejected
 from weightrelay.worker.engine import Json, Route
 from weightrelay.worker.serving.asked import Asked
+from weightrelay.worker.serving.heartbeats import BEATING, ask_for_heartbeats
 
 # sglang-router adds the first to a chat, a completion or a `/generate`, and the rest to a response.
 _ADDED_FIELDS = ({"return_hidden_states"}, {"priority", "top_k", "min_p"})
+# Both routers spell these out. They are the defaults of the engines that know them.
+_SPELLED_OUT = {"no_stop_trim": False, "return_hidden_states": False} | dict.fromkeys(
+    ("separate_reasoning", "stream_reasoning", "include_reasoning"), True
+)
 _WRAPPED_ROUTES = {
     f"/{route}{suffix}": (route, suffix)
     for route in get_args(Route)
     for suffix in ("", "/decode", "/resume")
 }
-_WANTS_PROGRESS = web.RequestKey("wants_progress", bool)
 
 
 def unwrap(http: web.Request, route: Route, suffix: str, sent: bytes) -> tuple[Route, str, bytes]:
@@ -42,12 +46,16 @@ def unwrap(http: web.Request, route: Route, suffix: str, sent: bytes) -> tuple[R
         return route, suffix, sent
     if inner.route not in _WRAPPED_ROUTES:
         raise Rejected(f"the route in {FIELD} must be one of {', '.join(_WRAPPED_ROUTES)}")
-    http[_WANTS_PROGRESS] = inner.wants_progress
+    if inner.wants_progress:
+        ask_for_heartbeats(http)
     return *_WRAPPED_ROUTES[inner.route], inner.body.encode()
 
 
-def accepts_progress(http: web.Request) -> bool:
-    return bool(http.get(_WANTS_PROGRESS, http.headers.get("Accept") == LINES))
+def accepts_progress(http: web.Request, is_one_whole: bool) -> bool:
+    """Returns whether the tokens go ahead of the reply, which must be whole and of one choice."""
+    if BEATING in http and not is_one_whole:
+        raise Rejected("progress is for a whole reply of one choice: ask once for each")
+    return is_one_whole and (BEATING in http or http.headers.get("Accept") == LINES)
 
 
 def with_fields_in_name(asked: Asked, served_name: str) -> Asked:
@@ -74,3 +82,9 @@ def may_have_lost_fields(headers: Mapping[str, str], body: Json) -> bool:
     """Returns whether the request looks as sglang-router leaves it: rewritten, with the client's
     headers gone. A false alarm only makes the request wait for the newest version."""
     return "User-Agent" not in headers and any(body.keys() >= it for it in _ADDED_FIELDS)
+
+
+def without_added_defaults(body: Json) -> Json:
+    """Leaves out what a router has added, which an engine that doesn't know it might refuse."""
+    added = {name for name, default in _SPELLED_OUT.items() if body.get(name) is default}
+    return {name: value for name, value in body.items() if name not in added}
