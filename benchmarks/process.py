@@ -1,7 +1,9 @@
 """The processor time and the memory that a process has used, as the kernel counts them."""
 
 import os
+from collections.abc import Mapping
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 
@@ -14,6 +16,15 @@ def process_cpu_s(pid: int) -> float:
 def loop_cpu_s(pid: int) -> float:
     """Of its first thread alone, which runs a node's event loop, to the nanosecond."""
     return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+
+
+def deal_cores(counts: Mapping[str, int]) -> dict[str, list[int]]:
+    """Gives each node so many cores of its own, on a machine that has 32. Other processes, such as
+    the trainer's ranks, etcd and the link's delay lines, may use any."""
+    cores = iter(available := sorted(os.sched_getaffinity(0)))
+    if len(available) < 32:
+        return {}
+    return {name: list(islice(cores, count)) for name, count in counts.items()}
 
 
 class ThreadClock:

@@ -35,7 +35,7 @@ import statistics
 import tempfile
 import time
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
-from itertools import chain, islice
+from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -47,6 +47,7 @@ from msgspec.structs import replace
 
 from benchmarks.fleet.profiles import NIC_LINKS
 from benchmarks.planning import expert_tensors, experts_part
+from benchmarks.process import deal_cores
 from benchmarks.timeline import Timeline
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import Attempt, PieceName
@@ -328,15 +329,6 @@ def _check(local: _Cluster, manifest: Manifest) -> bool:
     return any(_model.is_at_the_end_of(np.memmap(it, np.uint8, "r")) for it in buffers)
 
 
-def _deal_cores() -> dict[str, list[int]]:
-    """Gives each node cores of its own, if there are enough. The trainer's ranks, etcd and the
-    link's delay lines may use any."""
-    cores = iter(available := sorted(os.sched_getaffinity(0)))
-    if len(available) < 32:
-        return {}
-    return {name: list(islice(cores, count)) for name, count in _CORES.items()}
-
-
 def _run(part: Part, cpus: dict[str, list[int]], options: argparse.Namespace) -> Figures:
     bits_per_s = options.gbit_per_s * 1e9
     nics = {role: links * bits_per_s for role, links in NIC_LINKS.items()}
@@ -388,7 +380,7 @@ def main() -> None:
     _model = _Model(layout, part, options.others_changed)
     own_bytes = sum(it.size_bytes for it in part.tensors(layout))
     print(f"The host has {own_bytes / 1e9:.1f} GB of {layout.size_bytes / 1e9:.0f}.")
-    runs, cpus = [], {} if options.unpinned else _deal_cores()
+    runs, cpus = [], {} if options.unpinned else deal_cores(_CORES)
     for _ in range(options.runs):
         runs.append(_run(part, cpus, options))
         print(_describe(runs[-1]), flush=True)

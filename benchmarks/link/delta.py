@@ -4,13 +4,14 @@ No model that fits here makes such a delta, so the pieces are signed noise. They
 until the clock starts, which is when the trainer announces them as a pending version. The time thus
 includes the news, the standing requests, and each piece's check at both relays. The clock stops
 when both have announced every piece to this program, which subscribes to them as a sibling would.
-Their pieces on disk are then compared with a store's, by hash. It writes
-results/link-delta.json.
+Their pieces on disk are then compared with a store's, by hash. On a machine of 32 cores, each node
+has cores of its own. It writes results/link-delta.json.
 """
 
 import asyncio
 import json
 import os
+import signal
 import tempfile
 import time
 from collections.abc import Iterator
@@ -24,6 +25,7 @@ import typer
 from benchmarks.fleet.profiles import NIC_LINKS
 from benchmarks.link import lossy_line
 from benchmarks.link.rig import PATIENCE_S, Figures, Rig
+from benchmarks.process import deal_cores
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Settings, load_cluster
 from weightrelay.local import delay_line, namespaces
@@ -46,11 +48,15 @@ from weightrelay.storage.stores import Stores
 
 ROUND_TRIP_S, INDEXES_PER_RANGE = 0.15, 16
 
+_CORES = {"store-1": 4, "store-2": 4, "store-3": 4, "us-relay-1": 6, "us-relay-2": 6}
+
 _Offers = list[tuple[float, int]]  # when each announcement came, and its bitmap of pieces
 
 
 @contextmanager
-def _rig(bits_per_s: float, queue_s: float, loss: float) -> Iterator[Rig]:
+def _rig(
+    bits_per_s: float, queue_s: float, loss: float, cpus: dict[str, list[int]]
+) -> Iterator[Rig]:
     nics = {role: links * bits_per_s for role, links in NIC_LINKS.items()}
     network, shaper = namespaces.Namespaces(bits_per_s, [ROUND_TRIP_S], nics), namespaces._shaper
     with ExitStack() as stack:
@@ -61,7 +67,7 @@ def _rig(bits_per_s: float, queue_s: float, loss: float) -> Iterator[Rig]:
             enter(mock.patch.object(delay_line, "__file__", lossy_line.__file__))
             enter(mock.patch.object(namespaces, "has_netem", return_value=False))
         folder, settings = enter(tempfile.TemporaryDirectory()), Settings(scrub_pause_s=3600.0)
-        yield Rig(enter(LocalCluster(folder, 1, 0, settings, network)), network, mock.Mock())
+        yield Rig(enter(LocalCluster(folder, 1, 0, settings, network, cpus)), network, mock.Mock())
 
 
 async def _cross(rig: Rig, pieces: int, piece_bytes: int, rests_s: list[float]) -> list[Figures]:
@@ -214,13 +220,16 @@ def main(
     piece_bytes: int = 1_400_000,
     queue_s: float = 0.025,
     loss: Annotated[float, typer.Option(help="The share of packets lost: 0.001 is 0.1%.")] = 0.0,
+    unpinned: Annotated[bool, typer.Option(help="Give no node cores of its own.")] = False,
     output: Path = Path("results/link-delta.json"),
 ) -> None:
     """One delta on new connections, and one more after each of RESTS_S: by default 3, 3 and 90.
 
     It needs root, and room for five copies of the delta.
     """
-    with _rig(gbit_per_s * 1e9, queue_s, loss) as rig:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The disks must be deleted.
+    cpus = {} if unpinned else deal_cores(_CORES)
+    with _rig(gbit_per_s * 1e9, queue_s, loss, cpus) as rig:
         rows = asyncio.run(_cross(rig, pieces, piece_bytes, rests_s or [3, 3, 90]))
     output.parent.mkdir(parents=True, exist_ok=True)
     output.write_text(json.dumps([{**row, "loss": loss} for row in rows], indent=2) + "\n")
