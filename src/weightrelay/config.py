@@ -28,6 +28,7 @@ Folder = Annotated[str, msgspec.Meta(pattern=r"^[^\x00]+\Z")]
 
 PORTS = {"etcd": 2379, "store": 7400, "relay": 7401, "worker": 7402, "monitor": 7403}  # by default
 _FORGET_AFTER_S = 300.0
+VERDICTS = "verdicts"  # the folder, in `root_dir`, for the verdicts that an operator gives workers
 
 
 class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -134,6 +135,24 @@ class EngineSettings(_Section, frozen=True):
     options: dict[str, Any] = {}
     # and those that differ for one worker, by its name.
     worker_options: dict[Name, dict[str, Any]] = {}
+    # For a host with several engines, the options in which each differs, such as its `devices`.
+    servers: Annotated[list[dict[str, Any]], msgspec.Meta(max_length=64)] = []
+
+    def options_of(self, worker: str) -> list[dict[str, Any]]:
+        """Returns the options of each of this worker's engines. A server's table, such as its
+        `environment`, is added to the common one."""
+        common = self.options | self.worker_options.get(worker, {})
+        if not self.servers:
+            return [common]
+        servers = common.pop("servers", self.servers)
+        if not (isinstance(servers, list) and all(isinstance(it, dict) for it in servers)):
+            raise BadConfig(f"give {worker}'s servers as a list of tables, like engine.servers")
+        return [_overlaid(common, it) for it in servers or [{}]]
+
+
+def _overlaid(common: dict[str, Any], own: dict[str, Any]) -> dict[str, Any]:
+    tables = (it for it in own if isinstance(own[it], dict) and isinstance(common.get(it), dict))
+    return common | own | {it: common[it] | own[it] for it in tables}
 
 
 class RegionSettings(_Section, frozen=True):

@@ -220,7 +220,7 @@ def test_factors_follow_the_rows_that_vllm_reorders(
     with serving(tmp_path, self_check=True) as driver:
         assert error_of(driver, driver.load(version_of(model, tmp_path / "m")), model) < 1e-3
     assert (tmp_path / "data/vllm/server.log").read_text().count("startup complete") == 1
-    assert len(list((tmp_path / "data/vllm/checked").iterdir())) == 2  # the base, and the adapter
+    assert len(list((tmp_path / "data/vllm/verdicts").iterdir())) == 2  # the base, and the adapter
 
 
 def test_factors_that_vllm_computes_otherwise_are_found_with_no_list(

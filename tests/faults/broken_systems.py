@@ -270,8 +270,8 @@ BROKEN = {
         "into the next",
         [
             Patch(
-                "worker/serving/loader.py",
-                "self._cut(self._turns_to_end())\n        if stuck := await",
+                "worker/serving/traffic.py",
+                "self.cut(self.turns_to_end())\n        if stuck := await",
                 "-_LET_GO_S\n        if stuck := await",
             )
         ],
@@ -280,7 +280,7 @@ BROKEN = {
         stage.gateway_swaps,
         promises.pinned,
         "cut early",
-        [Patch("worker/serving/loader.py", "self._drain_limit_s()", "0")],
+        [Patch("worker/serving/loader.py", "drain(limit_s,", "drain(0,")],
     ),
     "loads its engine only once": Broken(
         stage.gateway_swaps,

@@ -141,7 +141,7 @@ class Engines(RealFleet):
     async def _take_turn(self, name: str, worker: Any) -> None:
         head = self.ledger.true_head
         try:
-            turn = await worker._loader.admit()
+            turn = await worker._dispatcher.admit()
         except Stale as refusal:
             self._note_refusal(name, str(refusal))
             return

@@ -26,7 +26,7 @@ from weightrelay.worker.engine import Json, Load
 from weightrelay.worker.passing import Call, Kind
 from weightrelay.worker.serving import gateway
 from weightrelay.worker.serving.asked import parse, take_resumed
-from weightrelay.worker.serving.loader import Loader
+from weightrelay.worker.serving.dispatcher import Dispatcher
 from weightrelay.worker.serving.replies import Passed, Progressing
 from weightrelay.worker.standin import generate
 from weightrelay.worker.standin_engine import StandinEngine
@@ -69,10 +69,11 @@ class Worker:
         alone = Mock(hosts=[Mock()], lack=lambda: None, until_lost=lambda _: asyncio.Future())
         self.admission = Mock(replica=alone, confirm=AsyncMock(), newest_pinned=0, is_closed=False)
         settings = EngineSettings("standin")
-        self.loader = Loader(
-            self.engine, settings, DRAIN_S, self.admission, self._watcher, self.buffers
+        self.dispatcher = Dispatcher(
+            [self.engine], settings, DRAIN_S, self.admission, self._watcher, self.buffers
         )
-        self.gateway = gateway.Gateway(self.engine, self.loader, settings)
+        [self.loader] = self.dispatcher.loaders
+        self.gateway = gateway.Gateway([self.engine], self.dispatcher, settings)
 
     def play(self, story: Callable[[], Awaitable[None]]) -> None:
         async def tell() -> None:
@@ -204,7 +205,7 @@ async def test_a_request_that_has_no_partial_reply_waits_for_the_swap(worker: Wo
     draining = await worker.begin(**LONG)
     await worker.publish()
     await asyncio.sleep(1)
-    worker.gateway._passing = Mock(pass_on=pass_on)
+    vars(worker.engine).update(pass_on=pass_on)
     beam = asyncio.create_task(worker.ask(max_tokens=1, use_beam_search=True))
     with patch.object(Passed, "end", AsyncMock()):
         assert [await version_from(it) for it in ("generating", "uncuttable")] == ["1", "2"]
@@ -414,13 +415,13 @@ async def test_a_stop_waits_for_a_paused_rollout_and_then_cuts_it(worker: Worker
     await worker.publish()
     await asyncio.sleep(LOAD_S / 2)
     worker.admission.is_closed = True
-    await worker.loader.drain(20)
+    await worker.dispatcher.drain(20)
     assert end_of(await asyncio.wait_for(rolling, 1)) == ("abort", [1, 2])
 
 
 @story
 async def test_an_engine_that_cannot_pause_refuses(worker: Worker) -> None:
-    worker.gateway = gateway.Gateway(Mock(spec=[]), worker.loader, EngineSettings("sglang"))
+    worker.gateway = gateway.Gateway([Mock(spec=[])], worker.dispatcher, EngineSettings("sglang"))
     with pytest.raises(Rejected, match="'sglang' can't pause a request: leave out across_versions"):
         await worker.ask(**ACROSS)
 

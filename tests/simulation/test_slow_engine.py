@@ -19,8 +19,9 @@ from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.engine import Json, Load, Request
+from weightrelay.worker.serving.deadlines import _DUE_S, Deadlines
+from weightrelay.worker.serving.dispatcher import Dispatcher
 from weightrelay.worker.serving.gateway import Gateway
-from weightrelay.worker.serving.loader import _DUE_S, Loader
 from weightrelay.worker.serving.replies import Whole
 from weightrelay.worker.single_buffer import SingleBuffer
 from weightrelay.worker.timeline import Timeline
@@ -49,7 +50,10 @@ class _Worker:
         alone = Mock(hosts=[Mock()], lack=lambda: None, until_lost=lambda _: asyncio.Future())
         admission = Mock(replica=alone, confirm=AsyncMock(), newest_pinned=0, is_closed=False)
         me, settings = cast(Any, self), EngineSettings("unused")
-        self._loader = Loader(me, settings, _SETTINGS.drain_s, admission, me, self._buffers)
+        self._dispatcher = Dispatcher(
+            [me], settings, _SETTINGS.drain_s, admission, me, self._buffers
+        )
+        [self._loader] = self._dispatcher.loaders
 
     def longest_wait_s(self, publishes_s: list[float]) -> float:
         """For a version after the first."""
@@ -108,7 +112,7 @@ class _Worker:
         while True:
             cut = asyncio.Event()
             try:
-                with await self._loader.admit() as turn:
+                with await self._dispatcher.admit() as turn:
                     turn.on_cut = cut.set
                     await cut.wait()
                     self.cut_s[turn.load.version] = self.world.now_s
@@ -125,7 +129,8 @@ class _BusyWorker(_Worker):
 
     def __init__(self, folder: Path, load_s: float, replies_s: list[float]) -> None:
         super().__init__(folder, load_s, build_s=1, maps_buffer=False)
-        self._replies_s, self._gateway = replies_s, Gateway(cast(Any, self), self._loader, Mock())
+        self._replies_s = replies_s
+        self._gateway = Gateway([cast(Any, self)], self._dispatcher, Mock())
         self.failures: dict[float, list[object]] = {it: [] for it in replies_s}
 
     def worked_s(self) -> float:
@@ -143,7 +148,7 @@ class _BusyWorker(_Worker):
         while True:
             request = Request("", "completions", {})
             try:
-                with await self._loader.admit() as turn:
+                with await self._dispatcher.admit() as turn:
                     reply = Mock(spec=Whole, is_complete=False)
                     failure = await self._gateway._pass_on(turn, request, generate(request), reply)
                     self.failures[reply_s].append(failure)
@@ -252,9 +257,10 @@ def test_a_version_that_is_due_does_not_wait_for_a_later_one_that_is_slow_to_com
 def test_it_hurries_for_the_oldest_version_that_can_still_be_in_time(
     ages_s: tuple[float, float], spare_s: float
 ) -> None:
-    loader = Mock(version=0, _load_s=_DUE_S - 17)
-    loader._watcher.timeline.since_s = lambda version, _: ages_s[version - 1]
-    assert Loader._time_to_spare_s(loader, 2) == pytest.approx(spare_s)
+    timeline = Mock(since_s=lambda version, _: ages_s[version - 1])
+    deadlines = Deadlines(_SETTINGS.drain_s, Mock(timeline=timeline), Mock())
+    deadlines.load_s = _DUE_S - 17
+    assert deadlines._time_to_spare_s(2) == pytest.approx(spare_s)
 
 
 def test_a_drain_is_whole_if_no_shorter_one_would_keep_the_30_seconds(tmp_path: Path) -> None:
@@ -278,7 +284,7 @@ def test_an_engine_that_freezes_during_a_drain_is_reported_within_16_seconds(
     class Freezing(_Worker):
         async def load(self, load: Load) -> None:
             if load.version > 1:
-                troubles.append((self.world.now_s, self._loader._trouble))
+                troubles.append((self.world.now_s, self._loader.traffic.failure))
             await self.holds("")
             await super().load(load)
 

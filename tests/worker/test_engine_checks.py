@@ -16,6 +16,7 @@ from weightrelay.engines.vllm import self_check
 from weightrelay.engines.vllm.self_check import Findings, mismatch
 from weightrelay.errors import BadConfig, Rejected
 from weightrelay.integrations import reference, scrub
+from weightrelay.integrations.verdicts import Verdicts
 from weightrelay.integrations.vllm import gate, stepping, wire
 
 
@@ -25,7 +26,7 @@ def test_a_comparison_that_timed_out_is_made_again_after_a_restart(tmp_path: Pat
             reference.reference_in(sys.executable, {}, reference.Question({}, "", []))
         )
     for answer, is_due in (late, True), (reference.Reference([-1], [-1]), False):
-        before, after = (reference.Comparisons("it", "", tmp_path) for _ in range(2))
+        before, after = (reference.Comparisons("it", "", Verdicts(tmp_path)) for _ in range(2))
         before.judge("setup", Mock(), [-1], answer)
         assert (before.is_due("setup", Mock()), after.is_due("setup", Mock())) == (False, is_due)
 

@@ -26,7 +26,7 @@ def progress_before(failure: WeightRelayError) -> Progress:
         MagicMock(token=str(it), version=it, hash="h", step=it, run=1, files_hash="f")
         for it in (1, 2)
     ]
-    turn = Turn(loads[0], lambda _: None)
+    turn = Turn(loads[0], MagicMock())
 
     async def generate() -> AsyncGenerator[Json, None]:
         for token, load in enumerate([loads[0], *loads]):

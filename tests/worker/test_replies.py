@@ -115,7 +115,7 @@ def test_after_a_cut_the_engine_is_waited_for_while_it_answers_or_is_busy(
             await asyncio.sleep(delay_s)
             yield {"choices": []}
 
-        turn, request = Turn(LOAD, Mock()), Request("", "completions", {})
+        turn, request = Turn(LOAD, traffic), Request("", "completions", {})
         turn.patience_s = 25
         asyncio.get_running_loop().call_later(60, lambda: turn.on_cut())
         reply = Whole(Mock(), LOAD, request)
@@ -124,9 +124,10 @@ def test_after_a_cut_the_engine_is_waited_for_while_it_answers_or_is_busy(
         return reply.is_complete
 
     async def run() -> list[bool]:
-        gateway = Gateway(Mock(worked_s=worked_s), Mock(), Mock())
+        gateway = Gateway([traffic.engine], Mock(), Mock())
         return await asyncio.gather(*(cut_one(gateway, it) for it in delays_s))
 
+    traffic = Mock(engine=Mock(worked_s=worked_s), answered_at_s=0.0)
     (world := World(seed=1)).outside.rate = 1.0
     running = (loop := Loop(world, world.outside)).create_task(run())
     began_s = loop.time()

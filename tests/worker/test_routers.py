@@ -25,7 +25,7 @@ def understood(
 ) -> tuple[int, float, bool]:
     """Returns the first and last version that the gateway allows, and `across_versions`."""
     engine, http = EngineSettings("standin", **settings), Mock(headers=headers or {})
-    door = gateway.Gateway(Mock(), Mock(read_head=AsyncMock(return_value=HEAD)), engine)
+    door = gateway.Gateway([Mock(spec=[])], Mock(read_head=AsyncMock(return_value=HEAD)), engine)
     sent = json.dumps(body).encode()
     for_engine, asked = asyncio.run(door._take_body(http, sent, Mock(), is_rollout))
     assert for_engine.get("model", engine.model) == engine.model

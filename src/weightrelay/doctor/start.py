@@ -8,7 +8,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.runtime.logging import log_level
 from weightrelay.worker.engine import MakeEngine
-from weightrelay.worker.engine_node import engine_for
+from weightrelay.worker.engine_node import engines_for
 
 FindEngine = Callable[[str], MakeEngine]
 
@@ -26,7 +26,8 @@ async def check_engine(cluster: Cluster, node: WorkerNode, find: FindEngine) -> 
     """An engine checks its options as it is made, and starts nothing until its first load."""
     assert cluster.engine is not None
     try:
-        await engine_for(cluster, node, find(cluster.engine.kind)).close()
+        for engine in engines_for(cluster, node, find(cluster.engine.kind)):
+            await engine.close()
     except Exception as error:  # The engine may be the user's own, and any error ends a worker.
         advice = str(error) if isinstance(error, BadConfig) else f"fix the engine: {error!r}"
         return Finding("engine", "fail", "the worker would exit at once", advice)

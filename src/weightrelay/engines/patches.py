@@ -166,7 +166,9 @@ class Patches:
         except WeightRelayError as error:
             logger.warning("patches can't be tried on this version: %s", describe(error))
             return None
-        if verdict := await _departure(ranks, load, layout, loaded):
+        verdict = await _departure(ranks, load, layout, loaded)
+        await load.until_written()  # It raises if the buffer has been written meanwhile.
+        if verdict:
             logger.warning("the engine gets only full loads, because %s", verdict)
         else:
             logger.info("the engine has passed the trial of patches, in %.1f s", now_s() - began_s)

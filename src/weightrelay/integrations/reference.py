@@ -9,15 +9,17 @@ between those two says how far off an engine may be.
 """
 
 import asyncio
-import contextlib
 import json
-from pathlib import Path
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
 from statistics import median
+from weakref import WeakValueDictionary
 
 import msgspec
 
 from weightrelay.errors import BadConfig
 from weightrelay.integrations.fit import ask_python
+from weightrelay.integrations.verdicts import Verdicts
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json, Load
@@ -79,24 +81,50 @@ async def reference_in(python: str, environment: dict[str, str], asked: Question
     return Reference(unknown=why, may_tell_later=True)
 
 
+@dataclass
+class _LastReference:
+    """What transformers has last computed for any engine of a host."""
+
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    of: object = None
+    reference: Reference | None = None
+
+
+_BY_HOST = WeakValueDictionary[Verdicts, _LastReference]()
+
+
 class Comparisons:
     """One is made on this host for each setup, which is any JSON. A file remembers that it passed.
     One that failed by accident is made again after the worker's next start."""
 
-    def __init__(self, engine: str, advice: str, folder: Path) -> None:
-        self._engine, self._advice, self._folder = engine, advice, folder
-        self._made: set[Path] = set()
+    def __init__(self, engine: str, advice: str, verdicts: Verdicts) -> None:
+        self._engine, self._advice, self._verdicts = engine, advice, verdicts
+        self._made: set[str] = set()
         self._failure: tuple[object, str] = None, ""  # the last: of what, and why
+        self._last = _BY_HOST.setdefault(verdicts, _LastReference())
 
     def is_due(self, setup: object, load: Load) -> bool:
         """Raises if this very version has failed."""
-        mark = self._mark_of(setup)
+        mark = _mark_of(setup)
         if self._failure[0] == (mark, load.hash):
             raise BadConfig(self._failure[1])
-        return not (mark in self._made or mark.exists())
+        return mark not in self._made and self._verdicts.find(mark) is None
+
+    async def reference(
+        self, asked: Question, load: Load, compute: Callable[[], Awaitable[Reference]]
+    ) -> Reference:
+        """Computes a reference for one engine of the host at a time, since transformers may take
+        most of the free memory. The others get the same result, unless it has an adapter."""
+        last, of = self._last, (load.hash, asked)
+        async with last.turn:
+            if not last.reference or last.of != of or asked.adapter:
+                reference = await compute()
+                await load.until_written()  # It raises if the buffer has been written meanwhile.
+                last.of, last.reference = of, reference
+            return last.reference
 
     def judge(self, setup: object, load: Load, logprobs: list[float], reference: Reference) -> None:
-        mark, engine = self._mark_of(setup), self._engine
+        mark, engine = _mark_of(setup), self._engine
         if reference.unknown:
             logger.warning("%s can't be compared with transformers: %s", engine, reference.unknown)
         if how := reference.departure(logprobs):
@@ -108,9 +136,8 @@ class Comparisons:
             raise BadConfig(why)
         self._made.add(mark)
         if not reference.may_tell_later:
-            with contextlib.suppress(OSError):  # A full disk must not keep it from serving.
-                self._folder.mkdir(parents=True, exist_ok=True)
-                mark.touch()
+            self._verdicts.keep(mark)
 
-    def _mark_of(self, setup: object) -> Path:
-        return self._folder / hash_chunk(json.dumps(setup).encode()).hex()
+
+def _mark_of(setup: object) -> str:
+    return hash_chunk(json.dumps(setup).encode()).hex()

@@ -13,6 +13,7 @@ import sys
 import threading
 from collections import Counter
 from collections.abc import Callable
+from contextvars import ContextVar
 from datetime import UTC, datetime
 
 from weightrelay.errors import BadConfig
@@ -21,6 +22,8 @@ from weightrelay.runtime.clock import now_s
 logger = logging.getLogger("weightrelay")
 
 LEVEL_VARIABLE = "WEIGHTRELAY_LOG"
+# The number of the engine that a task works for, on a host that has several.
+SERVER = ContextVar[int | None]("server", default=None)
 
 _LEVELS = ("debug", "info", "warning", "error")
 _BARE = re.compile(r"[!#-<>-\[\]-~]+")  # Anything else could forge a field, or a line.
@@ -40,6 +43,7 @@ class Logfmt(logging.Formatter):
             "time": time.replace("+00:00", "Z"),
             "level": record.levelname.lower(),
             "node": self.node,
+            "server": SERVER.get(),
             "version": self.version() or None,
             "logger": None if record.name == logger.name else record.name,
             "msg": record.getMessage(),

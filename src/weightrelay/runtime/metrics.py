@@ -60,7 +60,13 @@ ENGINE_LOADS = _histogram("weightrelay_engine_load_seconds", "Loads that succeed
 ENGINE_FAILURES = _counter(
     "weightrelay_engine_failures", "Loads that were refused, failed, or were lost afterwards."
 )
-OF_ENGINE = (ENGINE_DRAINS, ENGINE_LOADS, ENGINE_FAILURES)
+ENGINE_UP = _gauge("weightrelay_engine_up", "1 while this server is in service.", ["server"])
+ENGINE_VERSION = _gauge("weightrelay_engine_version", "Of its last load.", ["server"])
+ENGINE_REQUESTS = _gauge("weightrelay_engine_requests", "That run in this server.", ["server"])
+OF_ENGINE = (
+    *(ENGINE_DRAINS, ENGINE_LOADS, ENGINE_FAILURES),
+    *(ENGINE_UP, ENGINE_VERSION, ENGINE_REQUESTS),
+)
 
 # Prometheus can't see the first increase of a series that didn't exist before it.
 LINK_BYTES.labels("version"), LINK_BYTES.labels("keyframe")

@@ -78,6 +78,8 @@ class Load:
     patch: PatchFile | None = None
     # With a patch, the weights in `data`, `path` and `folder` are ready only after this returns.
     # The worker calls it itself, unless the engine says `awaits_data`: see `PatchingEngine`.
+    # It raises Unavailable once the host's other engines have needed the buffer for a later
+    # version. So an engine that remembers anything of the weights must call it after reading them.
     until_written: Callable[[], Awaitable[object]] = _at_once
     # For the tag.
     step: int | None = None
@@ -362,6 +364,14 @@ class Setup:
     host: str = "127.0.0.1"  # this machine, as other workers reach it
     # The workers' secrets of the moment, if the cluster has any. Any two have one in common.
     shared_keys: Callable[[], list[bytes]] = list
+    # Of a host with several engines, each of which has its own `data_dir`.
+    number: int | None = None
+    host_dir: Path | None = None  # the worker's data folder, for what they all may know
+    verdicts_dir: Path | None = None  # where the operator may have put the verdicts of self-checks
+
+    @property
+    def shared_dir(self) -> Path:
+        return self.host_dir or self.data_dir
 
     def options_as(self, kind: type[T]) -> T:
         try:

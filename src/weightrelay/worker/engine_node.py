@@ -1,13 +1,21 @@
-"""A worker with an engine. It serves and reports the engine's version, not its buffers'."""
+"""A worker with engines. It serves and reports their newest version, and not its buffers'."""
 
 import asyncio
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from aiohttp import web
 
-from weightrelay.config import Cluster, Settings, WorkerNode, split_address
+from weightrelay.config import (
+    VERDICTS,
+    Cluster,
+    EngineSettings,
+    Settings,
+    WorkerNode,
+    split_address,
+)
 from weightrelay.errors import BadConfig, Stale
 from weightrelay.net.access import ANYONE, API_KEY, OWN_REPLICA, Routes
 from weightrelay.net.client import Client
@@ -15,7 +23,7 @@ from weightrelay.net.keyring import Role
 from weightrelay.net.server import check_probe
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
-from weightrelay.runtime.logging import logger
+from weightrelay.runtime.logging import SERVER, logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.weights.parts import WHOLE
@@ -24,6 +32,7 @@ from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.building.in_place import InPlaceBuilder
 from weightrelay.worker.engine import (
     Engine,
+    Json,
     Load,
     MakeEngine,
     Setup,
@@ -32,31 +41,58 @@ from weightrelay.worker.engine import (
     describe,
 )
 from weightrelay.worker.node import Worker
+from weightrelay.worker.serving.dispatcher import Dispatcher
 from weightrelay.worker.serving.gateway import Gateway
 from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.stages import OwnStage
 from weightrelay.worker.single_buffer import SingleBuffer
 
 
-def engine_for(
+def engines_for(
     cluster: Cluster,
     node: WorkerNode,
     make_engine: MakeEngine,
     shared_keys: Callable[[], list[bytes]] = list,
-) -> Engine:
+    *,
+    is_live: bool = True,
+) -> list[Engine]:
+    """Makes this worker's engines. A worker for one version has only one."""
     settings = cluster.engine
     assert settings is not None
-    options = settings.options | settings.worker_options.get(node.name, {})
+    options, folder = settings.options_of(node.name), cluster.data_dir(node)
     part, host = node.model_part, split_address(node.address)[0]
-    engine = make_engine(
-        Setup(node.name, settings.model, options, cluster.data_dir(node), part, host, shared_keys)
-    )
-    if part != WHOLE and not isinstance(engine, SpanningEngine):
-        raise BadConfig(
-            f"the engine {settings.kind!r} needs the whole model on one host, and {node.name}"
-            " holds only a part: use vllm, or take the worker out of its replica"
-        )
-    return engine
+    setup = Setup(node.name, settings.model, options[0], folder, part, host, shared_keys)
+    setup = replace(setup, verdicts_dir=cluster.path_of(VERDICTS))
+    if len(options) == 1 or not is_live:
+        engine = make_engine(setup)
+        if part != WHOLE and not isinstance(engine, SpanningEngine):
+            raise BadConfig(
+                f"the engine {settings.kind!r} needs the whole model on one host, and {node.name}"
+                " holds only a part: use vllm, or take the worker out of its replica"
+            )
+        return [engine]
+    _check_can_share(settings, node, options)
+    engines = []
+    for number, own in enumerate(options):
+        its = replace(setup, options=own, data_dir=folder / f"server-{number}")
+        engines.append(make_engine(replace(its, number=number, host_dir=folder)))
+        if engines[-1].maps_buffer:
+            raise BadConfig(
+                f"the engine {settings.kind!r} serves from the worker's own buffer, so a worker can"
+                " have only one: leave out engine.servers"
+            )
+    return engines
+
+
+def _check_can_share(settings: EngineSettings, node: WorkerNode, options: list[Json]) -> None:
+    if settings.allow_attach:
+        raise BadConfig("several engine.servers share one buffer: leave out allow_attach")
+    if node.replica:
+        raise BadConfig(f"{node.name} is part of a replica, so it can't have several servers")
+    for key in ("url", "devices"):
+        given = [str(it[key]).rstrip("/") for it in options if key in it]
+        if twice := next((it for it in given if given.count(it) > 1), None):
+            raise BadConfig(f"two of engine.servers have the {key} {twice}: give each its own")
 
 
 class EngineWorker(Worker):
@@ -70,19 +106,31 @@ class EngineWorker(Worker):
     ) -> None:
         settings, drain_s = cluster.engine, cluster.settings.drain_s
         assert settings is not None
-        self._engine = engine_for(cluster, node, make_engine, client.keys.shared_keys)
-        self._is_single = not (self._engine.maps_buffer or settings.allow_attach)
+        keys, is_live = client.keys.shared_keys, version is None
+        self._engines = engines = engines_for(cluster, node, make_engine, keys, is_live=is_live)
+        self._is_single = not (engines[0].maps_buffer or settings.allow_attach)
         super().__init__(cluster, node, client, version)
-        self._loader = Loader(
-            self._engine, settings, drain_s, self.admission, self._watcher, self._buffers
+        self._dispatcher = Dispatcher(
+            engines, settings, drain_s, self.admission, self._watcher, self._buffers
         )
-        self._patching = self._loader.patching
+        self._loaders = self._dispatcher.loaders
+        patching = self._loaders[0].patching
         self._stage = OwnStage(
-            self._engine, self._patching, self.replica, self._buffers, settings.load_timeout_s
+            engines[0], patching, self.replica, self._buffers, settings.load_timeout_s
         )
-        self._gateway = Gateway(self._engine, self._loader, settings)
+        self._gateway = Gateway(engines, self._dispatcher, settings)
         for metric in metrics.OF_ENGINE:
             metrics.REGISTRIES["worker"].register(metric)
+        for number, loader in enumerate(self._loaders if not self.replica.is_split else ()):
+            self._measure(number, loader)
+
+    def _measure(self, number: int, loader: Loader) -> None:
+        metrics.ENGINE_UP.labels(number).set_function(lambda: not self._why_out(loader))
+        metrics.ENGINE_VERSION.labels(number).set_function(lambda: loader.version)
+        metrics.ENGINE_REQUESTS.labels(number).set_function(lambda: len(loader.traffic.turns))
+
+    def _why_out(self, loader: Loader) -> str | None:
+        return self._dispatcher.why_out(loader, self._dispatcher.version)
 
     def _make_buffers(self, folder: Path, settings: Settings) -> Buffers:
         kind = SingleBuffer if self._is_single else Buffers
@@ -101,20 +149,27 @@ class EngineWorker(Worker):
 
     @property
     def _loaded(self) -> Load | None:
-        return self._loader.last if self.replica.is_first else self._stage.last
+        return self._dispatcher.last if self.replica.is_first else self._stage.last
 
     async def run(self) -> None:
-        staging = forever("stage a patch", self._patching.stage_next)
-        await gather_or_cancel(super().run(), self._run_engine(), staging)
+        loops = [self._run_engine(*it) for it in enumerate(self._loaders)]
+        if len(loops) > 1:
+            loops.append(forever("share the buffer", self._dispatcher.sharing.look))
+        await gather_or_cancel(super().run(), *loops)
 
-    async def _run_engine(self) -> None:
-        if isinstance(engine := self._engine, StartingEngine):
+    async def _run_engine(self, number: int, loader: Loader) -> None:
+        SERVER.set(number if len(self._loaders) > 1 else None)
+        staging = forever("stage a patch", loader.patching.stage_next)
+        await gather_or_cancel(self._keep_loaded(loader), staging)
+
+    async def _keep_loaded(self, loader: Loader) -> None:
+        if isinstance(engine := loader.engine, StartingEngine):
             has_version = self._buffers.changes.until(lambda: self._buffers.manifest)
             await first_of(self._start_ahead(engine), has_version)
-        await forever("load the engine", self._loader.run)
+        await forever("load the engine", loader.run)
 
     async def _start_ahead(self, engine: StartingEngine) -> None:
-        self._buffers.first_files = asyncio.Future()
+        self._buffers.first_files = self._buffers.first_files or asyncio.Future()
         layout, files = await self._buffers.first_files
         try:
             await engine.start_ahead(layout, files)
@@ -122,33 +177,49 @@ class EngineWorker(Worker):
             logger.info("the engine can't start before its first load: %s", describe(error))
 
     async def close(self) -> None:
-        await self._engine.close()
+        await asyncio.gather(*(it.close() for it in self._engines))
         await super().close()
 
     async def _drain_rollouts(self, timeout_s: float) -> None:
-        await gather_or_cancel(super()._drain_rollouts(timeout_s), self._loader.drain(timeout_s))
+        in_engines = self._dispatcher.drain(timeout_s)
+        await gather_or_cancel(super()._drain_rollouts(timeout_s), in_engines)
 
     def status(self, ready: bool) -> dict[str, Any]:
-        load = self._loaded
+        load, loaders = self._loaded, self._loaders
+        current = [it for it in loaders if it.version == self._dispatcher.version]
+        # A patch is the usual load, so any other kind is the one to show.
+        last_loads = sorted((it.patching.last_load for it in current), key=lambda it: it == "patch")
+        servers = {"servers": list(map(self._status_of, loaders))} if len(loaders) > 1 else {}
         return super().status(ready) | {
             "version": load.version if load else 0,
             "hash": load.hash if load else None,
             "state": self._state(ready, has_served=load is not None),
-            "last_load": self._patching.last_load,
+            "last_load": last_loads[0],
             "buffer_version": self._buffers.version,
-            "swap_pause_s": self._loader.swap_pause_s,
-            "delay": self._loader.delay() or self._builder.delay(),
+            "swap_pause_s": max(it.swap_pause_s for it in current),
+            "delay": self._dispatcher.delay() or self._builder.delay(),
+            **servers,
+        }
+
+    def _status_of(self, loader: Loader) -> dict[str, Any]:
+        return {
+            "version": loader.version,
+            "reason": self._why_out(loader),
+            "delay": loader.delay(),
+            "requests": len(loader.traffic.turns),
+            "last_load": loader.patching.last_load,
+            "swap_pause_s": loader.swap_pause_s,
         }
 
     async def check_ready(self) -> None:
         if self.replica.is_first:
-            await self._loader.check_ready()
+            await self._dispatcher.check_ready()
         else:
             await self.admission.check_ready(self._check_stage().version)
 
     def _check_now(self) -> None:
         if self.replica.is_first:
-            self._loader.check(now_s())
+            self._dispatcher.check(now_s())
         else:
             self.admission.check(now_s(), self._check_stage().version)
 
@@ -177,5 +248,5 @@ class EngineWorker(Worker):
         """Routers send rollouts wherever this succeeds, so a live engine is not enough, nor is a
         replica's later host that is ready."""
         check_probe(self._node, request)
-        await self._loader.check_ready()
+        await self._dispatcher.check_ready()
         return web.Response()

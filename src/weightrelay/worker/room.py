@@ -136,14 +136,15 @@ def lack_for_engine(cluster: Cluster, name: str, folder: Path, coming_bytes: int
     engine = cluster.engine
     if not engine or engine.kind != "vllm" or not _DEV_SHM.is_dir():
         return None
-    if "url" in engine.options | engine.worker_options.get(name, {}):
+    need_bytes = _VLLM_QUEUES_BYTES * sum("url" not in it for it in engine.options_of(name))
+    if not need_bytes:
         return None
     is_shared = folder.stat().st_dev == _DEV_SHM.stat().st_dev
-    lack_bytes = _VLLM_QUEUES_BYTES + coming_bytes * is_shared - space_in(_DEV_SHM).free_bytes
+    lack_bytes = need_bytes + coming_bytes * is_shared - space_in(_DEV_SHM).free_bytes
     if lack_bytes <= 0:
         return None
     return (
-        f"vLLM needs {math.ceil(_VLLM_QUEUES_BYTES / 1e6)} MB of {_DEV_SHM} for itself, unless it"
+        f"vLLM needs {math.ceil(need_bytes / 1e6)} MB of {_DEV_SHM} for itself, unless it"
         f" runs on a single GPU: make that {math.ceil(lack_bytes / 1e6):,} MB larger"
     )
 

@@ -117,7 +117,9 @@ def fix_at_version(
     options = engine_options
     if engine := cluster.engine:
         options = engine.options | engine.worker_options.get(node.name, {}) | engine_options
-        live = (engine.options, *engine.worker_options.values())
+        if engine.servers:  # It has one engine, and the live servers' devices are taken.
+            options.pop("servers", None)
+        live = [it for name in ("", *engine.worker_options) for it in engine.options_of(name)]
         if "url" in options and any(options["url"] == it.get("url") for it in live):
             raise BadConfig(
                 f"the server at {options['url']} is a live worker's: with --version, start another"

@@ -54,6 +54,7 @@ from weightrelay.integrations.sglang.wire import (
 )
 from weightrelay.integrations.small_files import Comparer
 from weightrelay.integrations.streams import aborting, stall_s
+from weightrelay.integrations.verdicts import Verdicts
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.adapter import base_hash, base_hash_of_data, base_of, has_adapter
@@ -123,8 +124,8 @@ class SglangEngine:
         self._comparer = Comparer(self._options.python, heeds_all=True)
         self._held: _Held | None = None
         self._silence_s = 0.0
-        checked = setup.data_dir / "sglang" / "checked"
-        self._comparisons = Comparisons("SGLang", "Use another engine", checked)
+        verdicts = Verdicts.of(setup, "sglang")
+        self._comparisons = Comparisons("SGLang", "Use another engine", verdicts)
         self._scrub = Scrub()
         self._update: asyncio.Task[_Held] | None = None
         self._abort: asyncio.Task[None] | None = None
@@ -357,7 +358,9 @@ class SglangEngine:
         self._patches.forget("the engine held an adapter")
         await self._server.update(load.folder, label, manifest=plan.manifest)
         self._patches.last_load = FULL + "it has an adapter"
-        return public_name(label), await in_thread(None, base_hash_of_data, load.layout, load.data)
+        own_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
+        await load.until_written()  # It raises if the buffer has been written meanwhile.
+        return public_name(label), own_hash
 
     async def _try(self, held: _Held, plan: _Plan) -> None:
         try:
@@ -384,7 +387,8 @@ class SglangEngine:
         tokens, scores = await score(self._server, held.label, held.settings)
         if plan.settings.get("kv_cache_dtype") in PLAIN_CACHES:
             asked = Question(plan.fitness.folder.config, str(load.path), tokens)
-            reference = await reference_in(self._options.python, {}, asked)
+            compute = partial(reference_in, self._options.python, {}, asked)
+            reference = await self._comparisons.reference(asked, load, compute)
         else:
             reference = Reference(unknown="its cache is quantized")
         self._comparisons.judge(setup, load, scores, reference)

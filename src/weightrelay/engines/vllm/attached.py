@@ -54,6 +54,7 @@ from weightrelay.weights.difference import some_of
 from weightrelay.worker.engine import Load, Setup
 
 _SOCKET = "unix:"
+_PASSED = b"null"  # A verdict is JSON, and says why the reload is wrong.
 
 
 class AttachedOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -139,7 +140,8 @@ class AttachedVllm(Vllm[Connection]):
 
     def _adapter_folder(self, load: Load) -> Path:
         """Shared memory is the only place that the server must see."""
-        return load.path.with_name("vllm-adapter")
+        number = self._setup.number
+        return load.path.with_name("vllm-adapter" if number is None else f"vllm-adapter-{number}")
 
     async def _fit(self, model: Model) -> Fit:
         asked = {"config": model.config, "shapes": shapes_in(model.layout)}
@@ -152,10 +154,8 @@ class AttachedVllm(Vllm[Connection]):
                 " host, in the worker's group, with its shm_dir mounted under the same path"
             )
         if self._options.self_check and not self._told.is_checked:
-            if self._failure[0] != self._told.server_id and (why := await self._check_reload(load)):
-                self._failure = self._told.server_id, why
-            if self._failure[0] == self._told.server_id:
-                raise BadConfig(self._failure[1])
+            if not await self._has_passed() and (why := await self._why_wrong(load)):
+                raise BadConfig(why)
             await self._connection.call(CHECKED, self._told.server_id)
         return self._connection
 
@@ -166,27 +166,38 @@ class AttachedVllm(Vllm[Connection]):
         """The worker's own environment may have no transformers."""
         return msgspec.convert(await server.call(REFERENCE, asked), Reference)
 
+    async def _has_passed(self) -> bool:
+        """Looks at each try, so a server that waits for a verdict needs no restart to get one."""
+        return await in_thread(None, self._verdicts.find, self._told.setup_hash) == _PASSED
+
+    async def _why_wrong(self, load: Load) -> str | None:
+        if self._failure[0] != self._told.server_id and (why := await self._check_reload(load)):
+            self._failure = self._told.server_id, why
+        return self._failure[1] if self._failure[0] == self._told.server_id else None
+
     async def _check_reload(self, load: Load) -> str | None:
         """Says why its reload can't be trusted, if so.
 
         What a server keeps of the weights that it started on is right for those, so only a start on
         dummies shows all that is stale. Its verdict stands for later starts of the same setup.
         """
-        fresh = await self._fresh_answer(load)
-        verdict = self._folder / "verdicts" / self._told.setup_hash
+        setup_hash, fresh = self._told.setup_hash, await self._fresh_answer(load)
+        verdict = await in_thread(None, self._verdicts.find, setup_hash)
+        if verdict == _PASSED:  # Another server of this host has just shown it.
+            return None
         if self._told.began_on_dummies:
-            await _keep(verdict, why := await self._compare_with(fresh, load))
+            why = await self._compare_with(fresh, load)
+            await in_thread(None, self._verdicts.keep, setup_hash, json.dumps(why).encode())
             return why
-        try:
-            why = json.loads(await in_thread(None, verdict.read_bytes))
-        except (OSError, ValueError):
-            if untested := await self._connection.call(UNTESTED):
-                return (
-                    f"the self-check of {untested} needs a second start: restart vLLM once with the"
-                    " same folder and arguments, and --load-format dummy"
-                )
-            return await self._compare_with(fresh, load)
-        return why and f"at its last start with --load-format dummy, {why}"
+        with contextlib.suppress(ValueError):
+            return f"at its last start with --load-format dummy, {json.loads(verdict or b'')}"
+        if untested := await self._connection.call(UNTESTED):
+            return (
+                f"the self-check of {untested} needs a second start: restart vLLM once with the"
+                " same folder and arguments, and --load-format dummy. Or put the verdict of a host"
+                f" that has done so into {self._verdicts.given}"
+            )
+        return await self._compare_with(fresh, load)
 
     async def _compare_with(self, fresh: Findings, load: Load) -> str | None:
         """It goes by the weights in the server's own folder, since the version that those were has

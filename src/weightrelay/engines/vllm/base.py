@@ -37,6 +37,7 @@ from weightrelay.integrations.reference import Comparisons, Question, Reference
 from weightrelay.integrations.rotary_lengths import with_long_frequencies
 from weightrelay.integrations.scrub import Scrub
 from weightrelay.integrations.streams import getting
+from weightrelay.integrations.verdicts import Verdicts
 from weightrelay.integrations.vllm.conditions import Conditions
 from weightrelay.integrations.vllm.wire import (
     CHECKSUMS,
@@ -75,7 +76,8 @@ class Vllm(ABC, Generic[S]):
         self._placeless: object = None  # the last configuration and layers that it refused
         self._folder = setup.data_dir / "vllm"
         advice = "Give it --model-impl transformers, or use another engine"
-        self._comparisons = Comparisons(_NAME, advice, self._folder / "checked")
+        self._verdicts = Verdicts.of(setup, "vllm")
+        self._comparisons = Comparisons(_NAME, advice, self._verdicts)
         self._scrub = Scrub()
         self._patches = Patches()
         self._sufficient: Offer | None = None  # a patch that the ranks can take without the buffer
@@ -215,7 +217,8 @@ class Vllm(ABC, Generic[S]):
         if server.told.has_quantized_cache:
             reference = Reference(unknown="its cache is quantized")
         else:
-            reference = await self._reference(asked, server, load)
+            compute = partial(self._reference, asked, server, load)
+            reference = await self._comparisons.reference(asked, load, compute)
         if adapter and model.arguments and (how := reference.departure(prompt + later)):
             raise BadWeights(f"{NO_PLACE} some of these layers: {how}")
         self._comparisons.judge(setup, load, prompt + later, reference)
@@ -248,7 +251,9 @@ class Vllm(ABC, Generic[S]):
         if keeps_base:
             server.base_hash = wanted
         elif is_apart:
-            server.base_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
+            own_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
+            await load.until_written()  # It raises if the buffer has been written meanwhile.
+            server.base_hash = own_hash
 
     async def _fill(
         self, server: S, load: Load, adapter: Json | None = None, keeps_base: bool = False

@@ -57,9 +57,7 @@ class VllmEngine(Vllm[Server]):
         self._comparer = Comparer(self._options.python, self._options.environment)
         self._others = OtherStages(setup)
         self._would_restart = False
-        self._self_check = SelfCheck(
-            self._options, setup.data_dir / "vllm" / "checked", setup.part.count
-        )
+        self._self_check = SelfCheck(self._options, self._verdicts, setup.part.count)
         self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
         self._obstacle: tuple[object, str | None] = None, None  # to LoRA, likewise
 
@@ -136,7 +134,7 @@ class VllmEngine(Vllm[Server]):
         return await self._server_for(model, load)
 
     async def _compared_setup(self, model: Model) -> object:
-        return (await self._self_check.mark_of(model)).name if self._options.self_check else None
+        return await self._self_check.mark_of(model) if self._options.self_check else None
 
     async def _reference(self, asked: Question, server: Server, load: Load) -> Reference:
         asked = msgspec.structs.replace(asked, is_last=self._setup.part.count == 1)
@@ -157,6 +155,7 @@ class VllmEngine(Vllm[Server]):
         try:
             reloaded = await examine(server, load.token, may_see(fresh))
             fresh = fresh or await self._ask_fresh(model, load)
+            await load.until_written()  # It raises if the buffer has been written meanwhile.
             self._self_check.judge(load, reloaded, fresh)
         except BaseException:
             server.kill()

@@ -10,6 +10,7 @@ They are also compared by their logprobs, which show state that only a kernel ca
 
 import base64
 import json
+import re
 import secrets
 from collections.abc import Sequence
 from dataclasses import replace
@@ -26,6 +27,7 @@ from weightrelay.errors import BadConfig, Rejected, Unavailable
 from weightrelay.integrations.fit import ask_python
 from weightrelay.integrations.reference import LATER_TOKENS
 from weightrelay.integrations.streams import posting
+from weightrelay.integrations.verdicts import Verdicts
 from weightrelay.integrations.vllm.wire import HALVED, IS_PROBE, PROTOCOL, TENSORS, TOKEN_HEADER
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.difference import some_of
@@ -36,6 +38,8 @@ USUAL_PROMPT = list(range(10, 42))
 PROBED_TOKENS = USUAL_PROMPT + USUAL_PROMPT[:1] * LATER_TOKENS
 # In mean logprob. On a CPU the two are equal, but on a GPU each start may tune other kernels.
 _TOLERANCE = 0.03
+# These variables say where a server runs, and not what it computes.
+_PLACEMENT = re.compile(r"\w+_VISIBLE_DEVICES|VLLM_CPU_OMP_THREADS_BIND|VLLM_PORT")
 _PACKAGES = (
     "import importlib.metadata as m;"
     " print(sorted(f'{d.name} {d.version}' for d in m.distributions()))"
@@ -56,10 +60,10 @@ class Findings(msgspec.Struct, frozen=True):
 
 
 class SelfCheck:
-    def __init__(self, options: Options, folder: Path, hosts: int = 1) -> None:
-        self._options, self._folder, self._hosts = options, folder, hosts
+    def __init__(self, options: Options, verdicts: Verdicts, hosts: int = 1) -> None:
+        self._options, self._verdicts, self._hosts = options, verdicts, hosts
         self._software = b""
-        self._mark = folder  # of the configuration that was last asked about
+        self._mark = ""  # of the configuration that was last asked about
         self._failure: tuple[object, str] = None, ""  # the last: of what, and why
 
     async def is_due(self, model: Model, load: Load) -> bool:
@@ -69,28 +73,29 @@ class SelfCheck:
         self._mark = await self.mark_of(model)
         if self._failure[0] == (self._mark, load.hash):
             raise BadConfig(self._failure[1])
-        return not self._mark.exists()
+        return self._verdicts.find(self._mark) is None
 
     async def is_needless(self, model: Model) -> bool:
         if not self._options.self_check:
             return True
-        return self._folder.exists() and (await self.mark_of(model)).exists()
+        verdicts = self._verdicts
+        return verdicts.exist() and verdicts.find(await self.mark_of(model)) is not None
 
-    async def mark_of(self, model: Model) -> Path:
+    async def mark_of(self, model: Model) -> str:
         options = self._options
         if not self._software:
             command = ["-c", _PACKAGES]
             self._software = await ask_python(options.python, command, None, options.environment)
         arguments = model.server_options(options).arguments
-        setup = json.dumps([model.config, model.dtype, arguments, options.environment, self._hosts])
-        return self._folder / hash_chunk(self._software + f"{PROTOCOL} {setup}".encode()).hex()
+        variables = {k: v for k, v in options.environment.items() if not _PLACEMENT.fullmatch(k)}
+        setup = json.dumps([model.config, model.dtype, arguments, variables, self._hosts])
+        return hash_chunk(self._software + f"{PROTOCOL} {setup}".encode()).hex()
 
     def judge(self, load: Load, reloaded: Findings, fresh: Findings) -> None:
         if why := mismatch(reloaded, fresh, self._options.scratch_tensors):
             self._failure = (self._mark, load.hash), why
             raise BadConfig(why)
-        self._folder.mkdir(exist_ok=True)
-        self._mark.touch()
+        self._verdicts.keep(self._mark)
 
 
 def mismatch(reloaded: Findings, fresh: Findings, scratch: Sequence[str] = ()) -> str | None:

@@ -22,7 +22,7 @@ import sys
 from collections.abc import Iterator
 from itertools import takewhile
 from pathlib import Path
-from typing import BinaryIO
+from typing import Annotated, BinaryIO
 
 import aiohttp
 import msgspec
@@ -63,6 +63,8 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # More for vLLM's command line, as `vllm serve` takes them.
     arguments: list[str] = []
     environment: dict[str, str] = {}
+    # The server's GPUs, as CUDA_VISIBLE_DEVICES lists them. By default it sees the worker's.
+    devices: Annotated[str, msgspec.Meta(min_length=1)] | None = None
     # One that has vLLM and weightrelay installed.
     python: str = sys.executable
     # Where the configuration and the tokenizer are, for versions that don't carry them.
@@ -247,12 +249,13 @@ class Server(Connection):
         if self.start_on:
             command += ("--load-format", START_ON)
             ours[START_ON] = str(self.start_on.absolute())
+        devices = {"CUDA_VISIBLE_DEVICES": self._options.devices} if self._options.devices else {}
         self._process = subprocess.Popen(
             command,
             stdin=subprocess.PIPE,
             stdout=log,
             stderr=log,
-            env=os.environ | ours | self._options.environment,
+            env=os.environ | ours | self._options.environment | devices,
             pass_fds=[self._folder_fd],
         )
 

@@ -9,11 +9,10 @@ twice, since only long draws meet a cut, and a second draw would favour short re
 import asyncio
 import contextlib
 import math
-import re
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Sequence
 from functools import partial
-from typing import Any, NoReturn, get_args
+from typing import Any, NoReturn, cast, get_args
 
 from aiohttp import web
 from msgspec.structs import replace
@@ -50,8 +49,9 @@ from weightrelay.worker.serving.asked import (
     take_resumed,
     versions_of,
 )
+from weightrelay.worker.serving.dispatcher import Dispatcher
+from weightrelay.worker.serving.engine_metrics import merged
 from weightrelay.worker.serving.heartbeats import with_heartbeats
-from weightrelay.worker.serving.loader import Loader
 from weightrelay.worker.serving.replies import Passed, Progressing, Reply, Stream, Whole, tag_of
 from weightrelay.worker.serving.resuming import without_resumed
 from weightrelay.worker.serving.routers import (
@@ -76,14 +76,17 @@ _Outcome = tuple[Reply, WeightRelayError | None]
 
 
 class Gateway:
-    def __init__(self, engine: Engine, loader: Loader, settings: EngineSettings) -> None:
-        self._engine = engine
-        self._passing = engine if isinstance(engine, PassingEngine) else None
-        self._loader = loader
+    def __init__(
+        self, engines: Sequence[Engine], dispatcher: Dispatcher, settings: EngineSettings
+    ) -> None:
+        """The engines are all of one kind, so the first tells what they can do."""
+        self._engines, first = engines, engines[0]
+        self._other_routes = first.other_routes if isinstance(first, PassingEngine) else {}
+        self._can_pause = isinstance(first, PausingEngine)
+        self._dispatcher = dispatcher
         self._settings = settings
         self._created = int(time.time())
         self._request_count = self._bodies_bytes = 0
-        self._answered_at_s = 0.0  # by the event loop's clock, of any request
 
     def routes(self, open_requests: OpenRequests) -> list[web.RouteDef]:
         return [
@@ -99,7 +102,7 @@ class Gateway:
                 web.get(path, partial(self._tell_state, path))
                 if kind == "state"
                 else web.post(path, open_requests.counted(partial(self._call, path, kind)))
-                for path, kind in (self._passing.other_routes if self._passing else {}).items()
+                for path, kind in self._other_routes.items()
                 if path != _METRICS  # The worker's own page has those too.
             ),
             web.get("/v1/models", self._list_models),
@@ -108,24 +111,17 @@ class Gateway:
         ]
 
     async def engine_metrics(self) -> bytes:
-        """Its own series, whose names have a colon. The rest would clash with the worker's."""
-        with contextlib.suppress(WeightRelayError):
-            if self._passing and _METRICS in self._passing.other_routes:
-                _, page = await self._state(_METRICS)
-                return b"".join(re.findall(rb"(?m)^(?:# \w+ )?\w+:.*\n", page))
-        return b""
+        async def page_of(engine: Engine) -> bytes:
+            with contextlib.suppress(WeightRelayError):
+                return (await _state(engine, _METRICS))[1]
+            return b""
+
+        engines = self._engines if _METRICS in self._other_routes else ()
+        return merged(await asyncio.gather(*map(page_of, engines)))
 
     async def _tell_state(self, path: str, _: web.Request) -> web.Response:
-        content_type, body = await self._state(path)
+        content_type, body = await _state(self._dispatcher.foremost.engine, path)
         return web.Response(body=body, headers={"Content-Type": content_type})
-
-    async def _state(self, path: str) -> tuple[str, bytes]:
-        assert self._passing is not None
-        try:
-            async with asyncio.timeout(_STATE_S):
-                return await self._passing.state(path)
-        except TimeoutError:
-            raise Unavailable("the engine does not answer") from None
 
     async def _list_models(self, _: web.Request) -> web.Response:
         return web.json_response({"object": "list", "data": [self._model()]})
@@ -135,10 +131,10 @@ class Gateway:
         return web.json_response(self._model())
 
     def _model(self) -> Json:
-        tag = tag_of(self._loader.last) if self._loader.last else {}
+        tag = tag_of(last) if (last := self._dispatcher.last) else {}
         model = {"id": self._settings.model, "object": "model", "created": self._created}
-        if isinstance(self._engine, CachingEngine):
-            tag["has_plain_cache"] = self._engine.has_plain_cache()
+        if caching := [it for it in self._engines if isinstance(it, CachingEngine)]:
+            tag["has_plain_cache"] = all(it.has_plain_cache() for it in caching)
         return model | {"owned_by": "weightrelay"} | tag
 
     async def _complete(self, route: Route, suffix: str, http: web.Request) -> web.StreamResponse:
@@ -155,8 +151,6 @@ class Gateway:
             return await with_heartbeats(http, answer())
 
     async def _call(self, path: str, kind: Kind, http: web.Request) -> web.StreamResponse:
-        passing = self._passing
-        assert passing is not None
         with self._room() as take_room:
             is_rollout, can_end_early = kind != "reading", kind != "uncuttable"
             sent = await read(http, take_room)
@@ -172,7 +166,7 @@ class Gateway:
                 check_files(turn.load, asked)
                 call = Call(turn.load.token, path, body, asyncio.Event())
                 reply = Passed(http, turn.load, call)
-                answers = passing.pass_on(call)
+                answers = cast(PassingEngine, turn.traffic.engine).pass_on(call)
                 failure = await self._pass_on(turn, call, answers, reply, can_end_early)
             if isinstance(failure, Unavailable) and turn.is_cut and not can_end_early:
                 failure = Unavailable(f"a swap has cut this reply, and {path} has no partial ones")
@@ -182,7 +176,7 @@ class Gateway:
         self, http: web.Request, asked: Asked, demand: Demand, is_rollout: bool = True
     ) -> Turn:
         with counted() if is_rollout else contextlib.nullcontext():
-            return await self._loader.admit(versions_of(http, asked), demand)
+            return await self._dispatcher.admit(versions_of(http, asked), demand)
 
     async def _take_body(
         self, http: web.Request, sent: bytes, take_room: Callable[[int], None], is_rollout: bool
@@ -200,7 +194,7 @@ class Gateway:
                 )
             if may_have_lost_fields(http.headers, body):
                 # The head satisfies any minimum that a trainer had published before it asked.
-                asked = replace(asked, min_weights_version=await self._loader.read_head())
+                asked = replace(asked, min_weights_version=await self._dispatcher.read_head())
         return without_added_defaults(body), asked
 
     async def _answer(
@@ -227,18 +221,17 @@ class Gateway:
                 resumed_ids=resumed,
             )
             reply, began_s = _reply_to(http, turn, request, asked, choice_count), now_s()
-            answers = (
-                self._decode(request, decoding) if decoding else self._engine.generate(request)
-            )
+            engine = turn.traffic.engine
+            answers = _decode(engine, request, decoding) if decoding else engine.generate(request)
             answers = without_resumed(answers, resumed) if resumed else answers
             failure = await self._pass_on(turn, request, answers, reply)
         if not (failure or decoding or resumed):
-            self._loader.pace.note(reply.token_count / choice_count, now_s() - began_s)
+            turn.traffic.pace.note(reply.token_count / choice_count, now_s() - began_s)
         draws_tokens = not (decoding or body.get("use_beam_search"))
         return reply, _final_if_cut(turn, failure) if draws_tokens else failure
 
     def _demand(self, route: Route, body: Json, asked: Asked) -> Demand:
-        if asked.across_versions and not isinstance(self._engine, PausingEngine):
+        if asked.across_versions and not self._can_pause:
             raise Rejected(
                 f"the engine {self._settings.kind!r} can't pause a request: leave out"
                 " across_versions, and let weightrelay.segments continue what a swap cuts"
@@ -273,10 +266,6 @@ class Gateway:
             self._request_count -= 1
             self._bodies_bytes -= taken_bytes
 
-    async def _decode(self, request: Request, given: Decoding) -> AsyncGenerator[Json, None]:
-        choice = await self._engine.decode(request, given.prompt_token_ids, given.token_ids)
-        yield request.new_envelope() | {"choices": [{"index": 0} | choice]}
-
     async def _pass_on(
         self,
         turn: Turn,
@@ -297,12 +286,12 @@ class Gateway:
                 async for answer in answers:
                     if turn.unsound:
                         break
-                    self._answered_at_s = asyncio.get_running_loop().time()
+                    turn.traffic.answered_at_s = asyncio.get_running_loop().time()
                     await reply.add(answer)
         except Rejected as error:
             failure = error
         except Exception as error:
-            self._loader.suspect()
+            turn.traffic.suspect()
             if not reply.is_complete:
                 is_late = turn.is_cut and isinstance(error, TimeoutError)
                 when = " in time after a cut" if is_late else ""
@@ -327,19 +316,19 @@ class Gateway:
             if can_end_early:
                 request.cut.set()
                 reply.stop_waiting()
-            give_up_if_silent(loop.time(), loop.time(), self._worked_s())
+            give_up_if_silent(loop.time(), loop.time(), _worked_s(turn))
 
         def give_up_if_silent(cut_at_s: float, heard_at_s: float, worked_s: float) -> None:
             nonlocal timer
-            if self._worked_s() - worked_s > _BUSY_SHARE * _SILENCE_S:
+            if _worked_s(turn) - worked_s > _BUSY_SHARE * _SILENCE_S:
                 heard_at_s = loop.time()
-            heard_at_s = max(heard_at_s, self._answered_at_s)
+            heard_at_s = max(heard_at_s, turn.traffic.answered_at_s)
             due_s = min(heard_at_s + _SILENCE_S, cut_at_s + turn.patience_s)
             if turn.unsound or not can_end_early or loop.time() >= due_s:
                 deadline.reschedule(0)
             else:
                 timer = loop.call_at(
-                    due_s, give_up_if_silent, cut_at_s, heard_at_s, self._worked_s()
+                    due_s, give_up_if_silent, cut_at_s, heard_at_s, _worked_s(turn)
                 )
 
         async with asyncio.timeout(None) as deadline:
@@ -351,8 +340,23 @@ class Gateway:
                 if timer:
                     timer.cancel()
 
-    def _worked_s(self) -> float:
-        return self._engine.worked_s() if isinstance(self._engine, MeteredEngine) else 0.0
+
+def _worked_s(turn: Turn) -> float:
+    engine = turn.traffic.engine
+    return engine.worked_s() if isinstance(engine, MeteredEngine) else 0.0
+
+
+async def _state(engine: Engine, path: str) -> tuple[str, bytes]:
+    try:
+        async with asyncio.timeout(_STATE_S):
+            return await cast(PassingEngine, engine).state(path)
+    except TimeoutError:
+        raise Unavailable("the engine does not answer") from None
+
+
+async def _decode(engine: Engine, request: Request, given: Decoding) -> AsyncGenerator[Json, None]:
+    choice = await engine.decode(request, given.prompt_token_ids, given.token_ids)
+    yield request.new_envelope() | {"choices": [{"index": 0} | choice]}
 
 
 def _final_if_cut(turn: Turn, failure: WeightRelayError | None) -> WeightRelayError | None:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from blake3 import blake3
 
-from weightrelay.errors import WeightRelayError
+from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
@@ -14,6 +14,18 @@ from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.engine import CheckingEngine, Engine, Load, check_takes
 from weightrelay.worker.serving.rollouts import step_of
+
+OVERTAKEN = "it was too slow, and the host's other servers needed the buffer for the next version"
+
+
+def make_void(pin: Pin) -> None:
+    """Takes the buffer from a check or a load, whose result must then be ignored."""
+    pin.revoked.set()
+    pin.release()
+
+
+def is_void(pin: Pin) -> bool:
+    return pin.revoked.is_set() and not pin.unsound
 
 
 async def make_ready(engine: Engine, load: Load) -> None:
@@ -36,7 +48,7 @@ async def objection_of(
     except WeightRelayError as error:
         return " ".join(str(error).split())[:500]
     except Exception:  # An engine's bug must not end the worker, which feeds others.
-        if pin.buffer.look_for_files():
+        if pin.buffer.look_for_files() and not is_void(pin):
             logger.exception("the engine could not check version %d", pin.version)
     return None
 
@@ -46,10 +58,16 @@ def load_of(pin: Pin) -> Load:
     layout, file = buffer.layout.weights, buffer.map_privately()
     data = file.view[len(buffer.header) :]
     folder, names = buffer.folder, tuple(buffer.layout.files)
+
+    async def until_written() -> None:
+        await buffer.written.wait()
+        if is_void(pin):
+            raise Unavailable(OVERTAKEN)
+
     return Load(
         *(token, pin.version, pin.hash, buffer.path, layout, data, folder, names, file.drop_pages),
         chunk_hashes=pin.manifest.chunk_hashes,
-        until_written=buffer.written.wait,
+        until_written=until_written,
         step=step_of(pin.manifest),
         run=pin.manifest.attempt.fence,
         files_hash=_hash_files(pin.manifest),

@@ -1,8 +1,11 @@
-"""Gives this host's engine its loads, each with a patch if the engine can take one.
+"""Gives an engine its loads, each with a patch if the engine can take one.
 
 A patch changes only what differs from its base, so it would keep any damage that the engine holds.
 It is therefore offered only if the engine's last load was of that base and succeeded, and nothing
 has cast doubt on that load since.
+
+The next delta can't be proved while the last patch is kept. So that patch is dropped as soon as
+none of the host's engines may still take it.
 """
 
 from dataclasses import replace
@@ -25,13 +28,22 @@ class Patching:
         self._rot_count = 0  # of the buffer, when the last load began
         self._staging: PatchFile | None = None
         self._staged: PatchFile | None = None
+        self._given: PatchFile | None = None  # with the last load
+        self._is_taking = False  # The engine is loading that patch, and is not late.
         self._why_no_base = "it is the engine's first"
+        self.of_host = [self]  # one for each engine
         self.last_load: str | None = None  # for `status`
 
     def doubt(self) -> None:
         """The engine has failed, so its next load is a full one."""
         if self._held_hash:
             self._held_hash, self._why_no_base = None, "the engine had failed"
+            self._drop_if_spent()
+
+    def stop_keeping_patch(self) -> None:
+        """Lets the patch go although the engine may be loading it, since that load may hang."""
+        self._is_taking = False
+        self._drop_if_spent()
 
     async def objection(self, pin: Pin, timeout_s: float) -> str | None:
         """Returns why the version won't load, if the engine can tell. Requests go on meanwhile, so
@@ -43,7 +55,8 @@ class Patching:
         return await objection_of(self._engine, pin, timeout_s, self._load_of)
 
     async def give(self, load: Load) -> None:
-        patches, patch, why = self._patches, self._offer(load.hash), self._why_no_patch()
+        patch, why = self._offer(load.hash), self._why_no_patch()
+        self._given, self._is_taking = patch, patch is not None
         self._held_hash, self._why_no_base = None, "the last load had failed"
         self._rot_count, self._staged = self._buffers.rot_count, None
         self._changes.announce()
@@ -54,8 +67,7 @@ class Patching:
             await self._engine.load(load)
             self._held_hash = load.hash
         finally:
-            if patches and patches.proof and patches.proof.gives:
-                patches.drop("the engine has been given the patch before")
+            self.stop_keeping_patch()
             self._changes.announce()
         # Without a patch, an engine may still have loaded less than all, such as only an adapter.
         said = self._engine.last_load if isinstance(self._engine, PatchingEngine) else "full"
@@ -86,6 +98,18 @@ class Patching:
 
     async def _until_unusable(self, patch: PatchFile) -> None:
         await self._changes.until(lambda: self._usable() is not patch)
+
+    def _drop_if_spent(self) -> None:
+        """Drops the patch only after its swap, because the builder needs it until then."""
+        patches, buffers = self._patches, self._buffers
+        if not (patches and (proof := patches.proof) and proof.gives):
+            return
+        is_swapped = buffers.active and proof.base is not buffers.manifest
+        if is_swapped and not any(it._may_take(proof.file) for it in self.of_host):
+            patches.drop("the engine has been given the patch before")
+
+    def _may_take(self, patch: PatchFile) -> bool:
+        return self._is_taking if self._given is patch else self._usable() is patch
 
     def _load_of(self, pin: Pin) -> Load:
         return replace(load_of(pin), patch=self._offer(pin.hash))

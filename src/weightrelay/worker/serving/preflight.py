@@ -8,6 +8,9 @@ A version that needs a new server is skipped in the same way until it is this wo
 Meanwhile readers get the engine's version too, for as long as it is in a buffer.
 """
 
+import math
+from collections.abc import Callable
+
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -15,6 +18,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.engine import Engine, RestartingEngine
 from weightrelay.worker.replica import Replica
+from weightrelay.worker.serving.loads import is_void, make_void
 from weightrelay.worker.serving.patching import Patching
 from weightrelay.worker.serving.stages import objection_of_others
 
@@ -29,11 +33,13 @@ class Preflight:
         buffers: Buffers,
         timeout_s: float,
         replica: Replica,
+        can_pin: Callable[[], bool],
     ) -> None:
-        self._patching, self._replica = patching, replica
+        self._patching, self._replica, self._can_pin = patching, replica, can_pin
         self._engine, self._buffers, self._timeout_s = engine, buffers, timeout_s
         self._serving: Pin | None = None  # the engine's own, from `begin` to `end`
-        self._checked_version = 0
+        self._checking: Pin | None = None
+        self._checked_version, self._checked_at_s = 0, math.inf
         # The newest version that passed. It stays pinned, since the next one may not pass.
         self.approved: Pin | None = None
         self.refusal: str | None = None  # why the newest version is skipped
@@ -43,6 +49,23 @@ class Preflight:
     @property
     def is_pending(self) -> bool:
         return self._serving is not None and self._buffers.version > self._checked_version
+
+    @property
+    def skipped_at_s(self) -> float:
+        """When the buffers' version was refused. It is infinite if that version was not."""
+        is_skipped = self.refusal and self._checked_version == self._buffers.version
+        return self._checked_at_s if is_skipped else math.inf
+
+    @property
+    def has_pin(self) -> bool:
+        return any(pin and pin in pin.buffer.pins for pin in (self._checking, self.approved))
+
+    def give_way(self) -> None:
+        """Releases the buffer. Whichever version it holds next is checked again."""
+        for pin in filter(None, (self._checking, self.approved)):
+            make_void(pin)
+        if self.approved and self._serving:
+            self.approved, self._checked_version = None, self._serving.version
 
     def begin(self, serving: Pin) -> None:
         """The engine has loaded this version."""
@@ -63,7 +86,7 @@ class Preflight:
         """Waits for a new version, and approves or refuses it."""
         buffers = self._buffers
         while not await buffers.changes.until(
-            lambda: self.approved if buffers.damaged else self.is_pending and buffers.active,
+            lambda: self.approved if buffers.damaged else self.is_pending and self._can_pin(),
             _ASK_FOR_TURN_S if self._waiting else None,
         ):
             if self._waiting and await self._has_turn(*self._waiting) and self._serving:
@@ -73,10 +96,11 @@ class Preflight:
             self.approved.release()
             self.approved, self._checked_version = None, self._serving.version
             return
-        pin = self._pin_active()
+        pin = self._checking = self._pin_active()
         try:
             await self._check(pin, self._serving)
         finally:
+            self._checking = None
             if pin is not self.approved:
                 pin.release()
             self._buffers.changes.announce()
@@ -86,10 +110,12 @@ class Preflight:
         can_serve = pin.version - serving.version <= MAX_BEHIND
         why = await self._ask(pin) if can_serve else None
         must_wait = can_serve and why is None and await self._must_wait(pin)
+        if is_void(pin):
+            return
         if pin.unsound or not pin.buffer.look_for_files():
             self._buffers.notice_deletion()
             return  # It is checked again once it has been repaired.
-        self._checked_version = pin.version
+        self._checked_version, self._checked_at_s = pin.version, now_s()
         # An engine that goes on mapping its buffer would leave no room to build a better version.
         if (why is None and not must_wait) or self._engine.maps_buffer:
             if self.approved:

@@ -6,10 +6,14 @@ import math
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
 
 from weightrelay.errors import Unavailable
 from weightrelay.worker.engine import PROGRESS, SPANS, Json, Load
 from weightrelay.worker.serving.replies import tag_of
+
+if TYPE_CHECKING:
+    from weightrelay.worker.serving.traffic import Traffic
 
 LEAST_CUT_S = 3.0  # for an engine to answer a request that was cut, however late the version is
 _RECENT_REQUESTS = 64
@@ -31,15 +35,15 @@ UNBOUNDED = Demand()
 class Turn:
     """One request's use of one load, or of several in a row if it goes on across versions."""
 
-    def __init__(self, load: Load, ended: Callable[["Turn"], None]) -> None:
+    def __init__(self, load: Load, traffic: "Traffic") -> None:
         self.load = load  # the latest
+        self.traffic = traffic  # of the engine that it is in
         self.across_versions = False
         self.is_cut = False
         self.is_cut_by_fault = False  # of the engine, and not by a swap or a planned stop
         self.patience_s = LEAST_CUT_S  # from its cut, for an engine that is busy making replies
         self.unsound = False  # The weights were found damaged, so even its tokens are suspect.
         self.on_cut: Callable[[], None] = lambda: None
-        self._ended = ended
         self._tags: dict[str, Json] = {}  # by each load's token
         self._is_settled = asyncio.Event()  # No load is under way that it may yet go on with.
         self.resume(load)
@@ -48,7 +52,7 @@ class Turn:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._ended(self)
+        self.traffic.end_turn(self)
 
     def pause(self) -> None:
         if not self.is_cut:

@@ -1,0 +1,72 @@
+"""Divides the 30 s in which a version is due between the waits that come before its load."""
+
+import math
+
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.serving.turns import LEAST_CUT_S
+
+_DUE_S = 30.0
+_MOST_DUE = 7  # versions that can be in time at once, with commits 5 s apart
+# If no version seems due. One may come, and the last load's time may have included a start.
+_LONGEST_CUT_S = 8.0
+_LEAST_CATCH_UP_S = 1.0
+# Of the time until a load must begin, what each wait before it may take. The rest is for the next
+# wait, for hearing of a version late, and for a load that is slower than the last.
+_DRAIN_SHARE, _CUT_SHARE, _CATCH_UP_SHARE = 0.3, 0.6, 0.9
+
+
+class Deadlines:
+    """The limits of one engine, whose loader keeps the public fields up to date."""
+
+    def __init__(self, drain_s: float, watcher: HeadWatcher, buffers: Buffers) -> None:
+        self._drain_s, self._watcher, self._buffers = drain_s, watcher, buffers
+        self.version = 0  # the engine's
+        self.load_s = 0.0  # how long the last load took
+        self.pinned_drain_s = 0.0  # the last drain, if the engine kept its buffer meanwhile
+
+    def catch_up_s(self) -> float:
+        """Returns how long a load may wait for the builder, which the last pin may have held up.
+
+        Reaching the head saves a load and a drain, so the builder gets as long as one of those,
+        unless a version that it has already built is due.
+        """
+        saves_s = max(self.load_s, self.pinned_drain_s, _LEAST_CATCH_UP_S)
+        spare_s = self._time_to_spare_s(self._buffers.version)
+        return min(saves_s, self._drain_s, _CATCH_UP_SHARE * spare_s)
+
+    def drain_s(self, coming: int | None) -> float:
+        """Returns how long running requests may delay the load of the `coming` version.
+
+        A version that came during a load has used up some of its 30 s. The drain is shortened if
+        that lets it be in time, but lasts until `drain_s` after the old version was replaced.
+        """
+        if coming is None:
+            return self._drain_s
+        since_s = self._watcher.timeline.since_s
+        owed_s = self._drain_s - since_s(coming, "build")
+        allowed_s = _DRAIN_SHARE * self._time_to_spare_s(coming)
+        unserved = self._unserved(coming)
+        if self._buffers.is_single and any(since_s(it, "drain") for it in unserved):
+            # The last load held up the build, so the engine was behind from its start. It would be
+            # too far behind one lease after the next commit, if the trainer is at its quickest.
+            replaced_s = max(since_s(it, "hear") for it in unserved)
+            owed_s, read = self._drain_s - replaced_s, self._watcher.read
+            if read and (fresh_s := read.lease_s - replaced_s - self.load_s) > 0:
+                allowed_s = min(allowed_s, _DRAIN_SHARE * fresh_s)
+        return min(self._drain_s, max(owed_s, allowed_s))
+
+    def cut_s(self) -> float:
+        """Returns how long the engine may take to answer the requests that are cut now."""
+        spare_s = self._time_to_spare_s(self._watcher.version)
+        return max(LEAST_CUT_S, min(_CUT_SHARE * spare_s, _LONGEST_CUT_S))
+
+    def _time_to_spare_s(self, newest: int) -> float:
+        """Returns the time until a load must begin, for the oldest version that can still be in
+        time. Hurrying for one that can't would only keep a slow engine from serving anybody."""
+        ages_s = (self._watcher.timeline.since_s(it, "hear") for it in self._unserved(newest))
+        spares_s = (_DUE_S - age_s - self.load_s for age_s in ages_s)
+        return min((it for it in spares_s if it > 0), default=math.inf)
+
+    def _unserved(self, newest: int) -> range:
+        return range(self.version + 1, newest + 1)[-_MOST_DUE:]

@@ -1,0 +1,56 @@
+"""Lets the engines of a host share one buffer and one patch, without waiting long for each other.
+
+Each engine pins the buffer from its check of a version until its load has ended, and the next
+version can't be written meanwhile. An engine is *late* once another has been done with the buffer's
+version for longer than a drain and a cut take. A late engine keeps its pin until the next version
+is committed, and then gives way. See journal/several-engines.md.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from functools import partial
+
+from weightrelay.runtime.clock import now_s
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.serving.loader import Loader
+
+_GRACE_IN_DRAINS = 1.3
+_LOOK_S = 0.25
+
+
+class Sharing:
+    def __init__(
+        self, loaders: Sequence[Loader], drain_s: float, watcher: HeadWatcher, buffers: Buffers
+    ) -> None:
+        self._loaders, self._watcher, self._buffers = loaders, watcher, buffers
+        self._grace_s = _GRACE_IN_DRAINS * drain_s
+        self._late: list[Loader] = []  # as of the last look
+        for loader in loaders:
+            loader.may_pin = partial(self._may_pin, loader)
+            loader.patching.of_host = [it.patching for it in loaders]
+
+    def is_late(self, loader: Loader) -> bool:
+        others_s = (it.done_at_s for it in self._loaders if it is not loader)
+        is_done = loader.done_at_s <= now_s()
+        return not is_done and any(now_s() - at_s > self._grace_s for at_s in others_s)
+
+    async def look(self) -> None:
+        """Waits a moment, or until a commit finds late engines in its way, and has them yield."""
+        await self._watcher.changes.until(self._in_the_way, _LOOK_S)
+        for loader in self._in_the_way():
+            loader.give_way()
+        late = [it for it in self._loaders if self.is_late(it)]
+        for loader in late:
+            loader.patching.stop_keeping_patch()
+        if late != self._late:  # Requests may have been waiting for them.
+            self._late = late
+            self._buffers.changes.announce()
+        await asyncio.sleep(0)
+
+    def _in_the_way(self) -> list[Loader]:
+        return [it for it in self._loaders if it.has_pin and not self._may_pin(it)]
+
+    def _may_pin(self, loader: Loader) -> bool:
+        is_needed = self._watcher.version > self._buffers.version or self._buffers.damaged
+        return not (is_needed and self.is_late(loader))
