@@ -28,6 +28,7 @@ from tests.faults.machines import (
     LASTING_VARIABLE,
     PRIVATE_MOUNTS,
     REPLICAS_VARIABLE,
+    SERVERS_VARIABLE,
     provided,
 )
 from tests.faults.rig import CROWD_VARIABLE
@@ -50,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--gateway", action="store_true", help="give every worker an engine, and fail that too")
     add("--lasting", action="store_true", help="as --gateway, with servers that outlive workers")
     add("--attach", action="store_true", help="as --gateway, with readers and so two buffers")
+    add("--servers", action="store_true", help="as --gateway, with three engines on each worker")
     add("--bucket", action="store_true", help="keep versions in an S3 server, and fail that too")
     add(
         "--replicas",
@@ -63,7 +65,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--output", type=Path, default=Path("results/faults.json"))
     add("--keep", action="store_true", help="keep logs and histories even without a violation")
     options = parser.parse_args()
-    options.gateway |= options.lasting or options.attach
+    options.gateway |= options.lasting or options.attach or options.servers
+    if options.servers and (options.lasting or options.attach):
+        parser.error("--servers goes with neither --lasting nor --attach")
     if options.replicas:
         if options.crowds or options.gateway:
             parser.error("--replicas goes with neither --crowds nor --gateway")
@@ -154,6 +158,8 @@ def main() -> int:
         os.environ[GATEWAY_VARIABLE] = "yes"
     if options.attach:
         os.environ[ATTACH_VARIABLE] = "yes"
+    if options.servers:
+        os.environ[SERVERS_VARIABLE] = "yes"
     if options.lasting:
         os.environ[LASTING_VARIABLE] = "yes"
     if options.bucket:
@@ -178,6 +184,7 @@ def main() -> int:
         + " --gateway" * options.gateway
         + " --attach" * options.attach
         + " --lasting" * options.lasting
+        + " --servers" * options.servers
         + " --bucket" * options.bucket
         + " --replicas" * options.replicas
         + " --quantize" * options.quantize

@@ -49,6 +49,7 @@ class Damage:
     starved: Names = frozenset()  # workers whose link can't carry the versions
     rotted: Names = frozenset()  # workers with bad bits in memory
     skewed: Names = frozenset()  # stores whose wall clocks the bucket refuses
+    lost_a_server: Names = frozenset()  # workers with several engines
 
     def __or__(self, other: "Damage") -> "Damage":
         return Damage(*(getattr(self, f.name) | getattr(other, f.name) for f in fields(self)))
@@ -70,6 +71,7 @@ class Excuses(TypedDict):
     publishing_may_fail: bool
     publishing_must_fail: bool
     exports_may_fail: bool
+    lost_a_server: list[str]
 
 
 def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
@@ -110,6 +112,7 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
         publishing_may_fail=not can_publish or BUCKET in damage.down,
         publishing_must_fail=BUCKET in damage.down or max(map(len, spares_down)) > 1,
         exports_may_fail=len(sound) < 2,
+        lost_a_server=sorted(own.lost_a_server),
     )
 
 

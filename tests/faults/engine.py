@@ -22,7 +22,8 @@ class FrailEngine(CopyingStandin):
     """`fail-load` and `hang-load` do so half way. `restart` makes it forget its weights, once, and
     `freeze` stops its answers. `unfit-N` makes version N one that it knows it can't load. It says
     what it does in `loading` and `running`. `hang-check-N` keeps it from telling. With
-    `stall` it says that it is stalled. It trusts a patch, so that a wrong one shows."""
+    `stall` it says that it is stalled. `die-in-patch` and `freeze-in-patch` strike once it has
+    written half of a patch. It trusts a patch, so that a wrong one shows."""
 
     maps_buffer = takes_adapters = False
 
@@ -47,10 +48,25 @@ class FrailEngine(CopyingStandin):
         if (self._folder / "fail-load").exists():
             raise RuntimeError("out of memory")
         await self._while("hang-load")
+        if load.patch and any(
+            (self._folder / f"{it}-in-patch").exists() for it in ("die", "freeze")
+        ):
+            await self._write_half_of(load)
+            await self._while("freeze-in-patch")
+            raise Unavailable("connection reset")
         await self._while("freeze")
         await super().load(
             replace(load, data=memoryview(first_half + load.data[half:])) if half else load
         )
+
+    async def _write_half_of(self, load: Load) -> None:
+        """It goes on believing that it has the base."""
+        assert load.patch
+        await self.stage(load.patch)
+        if staged := self._staged:
+            staged.changes = dict(list(staged.changes.items())[::2])
+            self._patch(load)
+            self._staged = None
 
     def _is_exact(self, load: Load) -> bool:
         return True

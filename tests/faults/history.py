@@ -91,6 +91,7 @@ class Run(Record, frozen=True):
     keyframe_every: int = 2  # So many of the last versions must be kept.
     replicas: list[list[str]] = []  # the hosts of each that has several, the first host first
     parts: dict[str, str] = {}  # of each such host: "I/N", or a regular expression
+    servers: int = 1  # the engines of each worker
 
 
 class Part(msgspec.Struct, frozen=True):
@@ -244,6 +245,9 @@ class Fault(Record, frozen=True):
     publishing_must_fail: bool = False
     # More than one machine of the trainer's region is gone, or out of the auditor's reach.
     exports_may_fail: bool = False
+    # Workers that lose one of their several engines, and have noticed that by `struck`. Requests
+    # that began before then may fail in that engine, or be cut. Nothing else is excused.
+    lost_a_server: Sequence[str] = ()
     # Too few stores have room, or only the head's chain is promised to outlast this. Versions that
     # are older than the head once it has healed may be gone.
     older_may_go: bool = False

@@ -110,6 +110,12 @@ def engine_fault(how: str, rng: Random) -> Fault:
     return Fault([worker], Damage(starved=Names([worker])), inject)
 
 
+def server_fault(how: str, rng: Random) -> Fault:
+    worker, number = _one(rng, "worker"), rng.randrange(3)
+    inject = partial(engines.server_failing, worker=worker, number=number, how=how)
+    return Fault([worker], Damage(lost_a_server=Names([worker])), inject)
+
+
 def in_mid_patch(how: patches.How, rng: Random) -> Fault:
     worker, seed = _one(rng, "worker"), rng.getrandbits(32)
     inject = partial(patches.struck_in_mid_patch, worker=worker, how=how, seed=seed)
@@ -430,6 +436,12 @@ KINDS: dict[str, Kind] = {
     **{
         f"{how}_in_mid_patch": Kind(partial(in_mid_patch, how), "one buffer", "any", alone=True)
         for how in get_args(patches.How)
+    },
+    **{
+        f"server_{how.replace('-', '_')}": Kind(
+            partial(server_fault, how), "servers", alone=True, is_extra=True
+        )
+        for how in engines.SERVER_FAULTS
     },
     "kill_bucket": Kind(lambda _: all_killed([BUCKET]), "bucket"),
     "freeze_bucket": Kind(lambda _: all_frozen([BUCKET]), "bucket"),

@@ -12,11 +12,12 @@ from typing import Literal
 from weightrelay.local.namespaces import can_make_namespaces
 from weightrelay.local.network import Host, LinkBytes, Network, Placement
 
-Need = Literal["root", "libfaketime", "gateway", "bucket", "two buffers", "one buffer"]
+Need = Literal["root", "libfaketime", "gateway", "bucket", "two buffers", "one buffer", "servers"]
 
 GATEWAY_VARIABLE = "FAULTS_GATEWAY"
 ATTACH_VARIABLE = "FAULTS_ATTACH"
 LASTING_VARIABLE = "FAULTS_LASTING"
+SERVERS_VARIABLE = "FAULTS_SERVERS"
 BUCKET_VARIABLE = "FAULTS_BUCKET"
 REPLICAS_VARIABLE = "FAULTS_REPLICAS"
 DISK_BYTES = 512 << 20
@@ -29,6 +30,7 @@ def provided() -> frozenset[Need]:
     found["gateway"] = os.environ.get(GATEWAY_VARIABLE)
     found["one buffer"] = found["gateway"] and not os.environ.get(ATTACH_VARIABLE)
     found["two buffers"] = not found["one buffer"]
+    found["servers"] = os.environ.get(SERVERS_VARIABLE)
     found["bucket"] = os.environ.get(BUCKET_VARIABLE)
     return frozenset(need for need, there in found.items() if there)
 

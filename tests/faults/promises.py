@@ -361,6 +361,10 @@ def available(t: Timeline) -> Verdicts:
 def _unanswered(t: Timeline, rollout: Rollout) -> Verdict:
     active = t.served[rollout.worker].at(rollout.start - t.slack_s)
     head = t.head_at_most(rollout.at)
+    if _may_have_been_in_lost_server(t, rollout) and (
+        rollout.reason.startswith("the engine failed") or rollout.spans == ()
+    ):
+        return Verdict("failed_in_lost_server")
     if rollout.outcome == "refused" and head - active > MAX_BEHIND:
         return Verdict("refused_while_perhaps_behind")
     if rollout.outcome == "refused" and any(
@@ -375,6 +379,11 @@ def _unanswered(t: Timeline, rollout: Rollout) -> Verdict:
     return Verdict("asked_while_connected", rollout.at, wrong)
 
 
+def _may_have_been_in_lost_server(t: Timeline, rollout: Rollout) -> bool:
+    outages = (it for it in t.outages if rollout.worker in it.fault.lost_a_server)
+    return any(t.overlap(rollout.start, rollout.at, it.fault.at, it.struck) for it in outages)
+
+
 def pinned(t: Timeline) -> Verdicts:
     """A pin is revoked neither before its time nor never."""
     for answer in t.answers + [it for it in t.history.of(Rollout) if it.spans == ()]:
@@ -384,7 +393,9 @@ def pinned(t: Timeline) -> Verdicts:
 
 def _given_its_time(t: Timeline, answer: Rollout) -> Verdicts:
     run, what = t.run, f"{answer.worker}'s pin on version {answer.version}"
-    if answer.spans is not None:
+    if not answer.finished and _may_have_been_in_lost_server(t, answer):
+        yield Verdict("cut_in_lost_server")
+    elif answer.spans is not None:
         wrong = f"{answer.worker} cut a rollout across versions, though nothing had failed"
         yield hold("never_cut", answer.at, answer.finished, wrong)
     elif answer.via == "gateway":
@@ -402,14 +413,16 @@ def _given_its_time(t: Timeline, answer: Rollout) -> Verdicts:
 
 
 def _drained(t: Timeline, answer: Rollout) -> Verdicts:
-    """An engine has one version: a rollout gets `drain_s`, and is over before the next serves."""
+    """An engine has one version: a rollout gets `drain_s`, and is over before the next serves.
+    Another engine of its host may serve the next version while this one drains."""
     what = f"{answer.worker}'s rollout on version {answer.version}"
     if not answer.finished:
         drained = t.head_at_most(answer.at - t.run.drain_s / CLOCK_RATE) > answer.version
         yield hold("cuts", answer.at, drained, f"{what} was cut early")
     if (replaced := t.served[answer.worker].reaches(answer.version + 1)) < answer.at:
         wrong = f"{what} went on {answer.at - replaced:.0f} s into the next"
-        yield hold("ends_at_swap", answer.at, answer.at <= replaced + REPLY_S + t.slack_s, wrong)
+        limit = replaced + (t.run.servers > 1) * t.run.drain_s + REPLY_S + t.slack_s
+        yield hold("ends_at_swap", answer.at, answer.at <= limit, wrong)
 
 
 def graceful(t: Timeline) -> Verdicts:

@@ -23,6 +23,7 @@ from tests.faults.machines import (
     ATTACH_VARIABLE,
     LASTING_VARIABLE,
     REPLICAS_VARIABLE,
+    SERVERS_VARIABLE,
     OwnClocks,
     own_disks,
     provided,
@@ -57,7 +58,10 @@ SETTINGS = Settings(
 )
 # With --gateway.
 ENGINE = EngineSettings(
-    FRAIL, load_timeout_s=4.0, allow_attach=bool(os.environ.get(ATTACH_VARIABLE))
+    FRAIL,
+    load_timeout_s=4.0,
+    allow_attach=bool(os.environ.get(ATTACH_VARIABLE)),
+    servers=[{}] * 3 if os.environ.get(SERVERS_VARIABLE) else [],
 )
 TRAINER_PAUSE_S = 1.5
 LONG_ROLLOUT_S = 5.0
@@ -351,4 +355,5 @@ def _describe_run() -> history.Run:
         keyframe_every=SETTINGS.keyframe_every,
         replicas=FLEET.replicas,
         parts=FLEET.parts,
+        servers=len(ENGINE.servers) or 1,
     )

@@ -17,7 +17,7 @@ _CAMPAIGN = [
     *("service:300", "ambush:200", "roles:2:900"),
     *("crowd:500", "peer:300", "hostile:100", "amnesia:300", "resumes:300", "keeps:300"),
     *("replicas:1000", "stages:300", "replicas:50:30", "stages:50:30"),
-    *("patches:1000", "loads:300"),
+    *("patches:1000", "loads:300", "hosts:1000", "laggards:300"),
 ]
 
 

@@ -17,6 +17,7 @@ from functools import partial
 from tests.simulation.crowd import FALSE_ADVICE, PEER_LIES, SYBIL, Crowd, CrowdSchedule, worst_lag_s
 from tests.simulation.engines import Engines, EnginesSchedule, SplitEngines
 from tests.simulation.fleet import STORES, Shape
+from tests.simulation.hosts import Hosts, HostsSchedule
 from tests.simulation.keeping import Keeping
 from tests.simulation.quantizing import Quantizing
 from tests.simulation.replicas import Replicas, ReplicasSchedule
@@ -227,6 +228,24 @@ def _loads(world: World, shape: Shape) -> Counter[str]:
     return fleet.ledger.counts
 
 
+def _hosts(world: World, shape: Shape) -> Counter[str]:
+    """A storm among workers with several engines each, which also fail one by one."""
+    with Hosts.running(world, shape) as fleet:
+        (schedule := HostsSchedule(fleet)).storm()
+        schedule.expect_every_engine()
+    return fleet.ledger.counts
+
+
+def _laggards(world: World, shape: Shape) -> Counter[str]:
+    """Engines that are dead, frozen or slow keep no version from the others of their host."""
+    with Hosts.running(world, replace(shape, lease_s=15.0)) as fleet:
+        (schedule := HostsSchedule(fleet)).ail_all_but_the_first()
+        for worker, refusal in fleet.refusals.items():
+            world.require(False, f"5: with a sound engine, {worker} refused {refusal}")
+        schedule.expect_every_engine()
+    return fleet.ledger.counts
+
+
 def _with_engines(world: World, shape: Shape) -> tuple[type[Engines], Shape]:
     is_split = world.rng.random() < 0.5
     return (SplitEngines, _in_replicas(world, shape)) if is_split else (Engines, shape)
@@ -248,6 +267,8 @@ TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "stages": _stages,
     "patches": _patches,
     "loads": _loads,
+    "hosts": _hosts,
+    "laggards": _laggards,
 }
 
 

@@ -15,7 +15,7 @@ from tests.simulation.runs import run
         *(("protocol", 500, None), ("protocol", 1, 900), ("roles", 10, None), ("service", 6, None)),
         *(("amnesia", 6, None), ("crowd", 2, 10), ("resumes", 6, None), ("keeps", 4, None)),
         *(("replicas", 6, None), ("stages", 3, None), ("fp8", 2, None)),
-        *(("patches", 8, None), ("loads", 3, None)),
+        *(("patches", 8, None), ("loads", 3, None), ("hosts", 4, None), ("laggards", 2, None)),
     ],
 )
 def test_no_schedule_breaks_a_rule(tier: str, schedules: int, workers: int | None) -> None:

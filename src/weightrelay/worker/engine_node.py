@@ -1,6 +1,7 @@
 """A worker with engines. It serves and reports their newest version, and not its buffers'."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
@@ -74,7 +75,7 @@ def engines_for(
     _check_can_share(settings, node, options)
     engines = []
     for number, own in enumerate(options):
-        its = replace(setup, options=own, data_dir=folder / f"server-{number}")
+        its = replace(setup, options=own, data_dir=_folder_of(cluster, node, number))
         engines.append(make_engine(replace(its, number=number, host_dir=folder)))
         if engines[-1].maps_buffer:
             raise BadConfig(
@@ -82,6 +83,10 @@ def engines_for(
                 " have only one: leave out engine.servers"
             )
     return engines
+
+
+def _folder_of(cluster: Cluster, node: WorkerNode, number: int) -> Path:
+    return cluster.data_dir(node) / f"server-{number}"
 
 
 def _check_can_share(settings: EngineSettings, node: WorkerNode, options: list[Json]) -> None:
@@ -158,7 +163,11 @@ class EngineWorker(Worker):
         await gather_or_cancel(super().run(), *loops)
 
     async def _run_engine(self, number: int, loader: Loader) -> None:
-        SERVER.set(number if len(self._loaders) > 1 else None)
+        if len(self._loaders) > 1:
+            loader.number = number
+            SERVER.set(number)
+            with contextlib.suppress(OSError):  # A full disk must not keep it from serving.
+                _folder_of(self._client.cluster, self._node, number).mkdir(exist_ok=True)
         staging = forever("stage a patch", loader.patching.stage_next)
         await gather_or_cancel(self._keep_loaded(loader), staging)
 

@@ -24,6 +24,7 @@ class Deadlines:
         self.version = 0  # the engine's
         self.load_s = 0.0  # how long the last load took
         self.pinned_drain_s = 0.0  # the last drain, if the engine kept its buffer meanwhile
+        self.shares_buffer = False  # with other engines
 
     def catch_up_s(self) -> float:
         """Returns how long a load may wait for the builder, which the last pin may have held up.
@@ -47,9 +48,10 @@ class Deadlines:
         owed_s = self._drain_s - since_s(coming, "build")
         allowed_s = _DRAIN_SHARE * self._time_to_spare_s(coming)
         unserved = self._unserved(coming)
-        if self._buffers.is_single and any(since_s(it, "drain") for it in unserved):
-            # The last load held up the build, so the engine was behind from its start. It would be
-            # too far behind one lease after the next commit, if the trainer is at its quickest.
+        was_held_up = self._buffers.is_single and any(since_s(it, "drain") for it in unserved)
+        if was_held_up or self.shares_buffer:
+            # The last load held up the build, or this drain may hold up other engines. The host
+            # would be too far behind one lease after the next commit, with the quickest trainer.
             replaced_s = max(since_s(it, "hear") for it in unserved)
             owed_s, read = self._drain_s - replaced_s, self._watcher.read
             if read and (fresh_s := read.lease_s - replaced_s - self.load_s) > 0:

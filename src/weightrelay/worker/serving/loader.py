@@ -59,13 +59,14 @@ class Loader:
         buffers: Buffers,
     ) -> None:
         self.engine = engine
+        self.number: int | None = None  # among the engines of a host that has several
         self._settings = settings
         self._replica = admission.replica
         self._watcher = watcher
         self._buffers = buffers
         self._changes = buffers.changes
-        self._deadlines = Deadlines(drain_s, watcher, buffers)
-        self.traffic = Traffic(engine, admission, self._deadlines, buffers.changes)
+        self.deadlines = Deadlines(drain_s, watcher, buffers)
+        self.traffic = Traffic(engine, admission, self.deadlines, buffers.changes)
         self.patching = Patching(engine, buffers)
         self.may_pin: Callable[[], bool] = lambda: True  # as far as the host's other engines go
         self.preflight = Preflight(
@@ -190,7 +191,7 @@ class Loader:
     async def _pin_newest(self) -> _Held:
         buffers, head, preflight = self._buffers, self._watcher.version, self.preflight
         if not (buffers.is_single and preflight.approved):  # That pin holds the builder up.
-            await self._changes.until(lambda: buffers.version >= head, self._deadlines.catch_up_s())
+            await self._changes.until(lambda: buffers.version >= head, self.deadlines.catch_up_s())
         while True:
             await self._changes.until(lambda: self._can_pin() and not preflight.is_pending)
             pin = preflight.end()
@@ -238,15 +239,15 @@ class Loader:
         if held.is_rotten or is_void(held.pin):
             return False
         self._loaded_at_s = now_s()
-        self._deadlines.version, self._deadlines.load_s = load.version, now_s() - began_s
-        metrics.ENGINE_LOADS.observe(self._deadlines.load_s)
+        self.deadlines.version, self.deadlines.load_s = load.version, now_s() - began_s
+        metrics.ENGINE_LOADS.observe(self.deadlines.load_s)
         self._watcher.timeline.mark(load.version, "load")
         if self.last and traffic.closed_at_s:
             self.swap_pause_s = now_s() - traffic.closed_at_s
         say = logger.info if traffic.failure else logger.debug
         self.last = load
         traffic.open(load)
-        say("the engine has version %d, after %.2f s", load.version, self._deadlines.load_s)
+        say("the engine has version %d, after %.2f s", load.version, self.deadlines.load_s)
         return True
 
     async def _serve(self, held: _Held) -> None:
@@ -284,10 +285,10 @@ class Loader:
 
     async def _drain(self) -> None:
         began_s, coming = self.traffic.closed_at_s or now_s(), self.preflight.approved
-        limit_s = self._deadlines.drain_s(coming.version if coming else None)
+        limit_s = self.deadlines.drain_s(coming.version if coming else None)
         await self.traffic.drain(limit_s, self._can_go_on_with(coming))
         metrics.ENGINE_DRAINS.observe(now_s() - began_s)
-        self._deadlines.pinned_drain_s = now_s() - began_s if self.engine.maps_buffer else 0.0
+        self.deadlines.pinned_drain_s = now_s() - began_s if self.engine.maps_buffer else 0.0
 
     async def _watch(self, held: _Held, is_drained: asyncio.Event) -> None:
         """Ends once the engine has lost its load, or has said after the drain that it has not."""
@@ -312,7 +313,8 @@ class Loader:
 
     def _fail(self, failure: str) -> None:
         if failure != self.traffic.failure:
-            logger.error("%s", failure, extra={"version": self._held and self._held.load.version})
+            where = {"server": self.number, "version": self._held and self._held.load.version}
+            logger.error("%s", failure, extra=where)
         metrics.ENGINE_FAILURES.inc()
         self.patching.doubt()
         self.traffic.fail(failure)

@@ -2,14 +2,17 @@
 
 Each engine pins the buffer from its check of a version until its load has ended, and the next
 version can't be written meanwhile. An engine is *late* once another has been done with the buffer's
-version for longer than a drain and a cut take. A late engine keeps its pin until the next version
-is committed, and then gives way. See journal/several-engines.md.
+version for longer than a drain and a cut take, or at once if one more commit would make that other
+engine stale. A late engine keeps its pin until the next version is committed, and then gives way.
+See journal/several-engines.md.
 """
 
 import asyncio
+import math
 from collections.abc import Sequence
 from functools import partial
 
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.runtime.clock import now_s
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.head_watcher import HeadWatcher
@@ -28,12 +31,13 @@ class Sharing:
         self._late: list[Loader] = []  # as of the last look
         for loader in loaders:
             loader.may_pin = partial(self._may_pin, loader)
+            loader.deadlines.shares_buffer = len(loaders) > 1
             loader.patching.of_host = [it.patching for it in loaders]
 
     def is_late(self, loader: Loader) -> bool:
-        others_s = (it.done_at_s for it in self._loaders if it is not loader)
-        is_done = loader.done_at_s <= now_s()
-        return not is_done and any(now_s() - at_s > self._grace_s for at_s in others_s)
+        is_urgent = self._watcher.version - self._buffers.version >= MAX_BEHIND
+        due_s = now_s() - (0 if is_urgent else self._grace_s)
+        return loader.done_at_s == math.inf and any(it.done_at_s <= due_s for it in self._loaders)
 
     async def look(self) -> None:
         """Waits a moment, or until a commit finds late engines in its way, and has them yield."""
