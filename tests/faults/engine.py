@@ -23,7 +23,8 @@ class FrailEngine(CopyingStandin):
     `freeze` stops its answers. `unfit-N` makes version N one that it knows it can't load. It says
     what it does in `loading` and `running`. `hang-check-N` keeps it from telling. With
     `stall` it says that it is stalled. `die-in-patch` and `freeze-in-patch` strike once it has
-    written half of a patch. It trusts a patch, so that a wrong one shows."""
+    written half of a patch, and last while their file does. It trusts a patch, so that a wrong one
+    shows."""
 
     maps_buffer = takes_adapters = False
 
@@ -31,6 +32,7 @@ class FrailEngine(CopyingStandin):
         super().__init__(setup)
         self._folder = setup.data_dir
         self._running = self._running_across = 0
+        self._is_struck = False
         self._count(0)
 
     async def check(self, load: Load) -> None:
@@ -48,9 +50,9 @@ class FrailEngine(CopyingStandin):
         if (self._folder / "fail-load").exists():
             raise RuntimeError("out of memory")
         await self._while("hang-load")
-        if load.patch and any(
-            (self._folder / f"{it}-in-patch").exists() for it in ("die", "freeze")
-        ):
+        is_doomed = any((self._folder / f"{it}-in-patch").exists() for it in ("die", "freeze"))
+        self._is_struck = is_doomed and (self._is_struck or load.patch is not None)
+        if self._is_struck:
             await self._write_half_of(load)
             await self._while("freeze-in-patch")
             raise Unavailable("connection reset")
@@ -61,9 +63,9 @@ class FrailEngine(CopyingStandin):
 
     async def _write_half_of(self, load: Load) -> None:
         """It goes on believing that it has the base."""
-        assert load.patch
-        await self.stage(load.patch)
-        if staged := self._staged:
+        if load.patch:
+            await self.stage(load.patch)
+        if load.patch and (staged := self._staged):
             staged.changes = dict(list(staged.changes.items())[::2])
             self._patch(load)
             self._staged = None

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import secrets
+import shutil
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +20,7 @@ from weightrelay.engines.vllm import attached, self_check
 from weightrelay.engines.vllm.attached import AttachedVllm
 from weightrelay.engines.vllm.self_check import Answer
 from weightrelay.errors import BadConfig, Unavailable
+from weightrelay.integrations import verdicts
 from weightrelay.integrations.vllm import door, gate, wire
 from weightrelay.integrations.vllm.wire import AS_STARTED
 from weightrelay.weights.dtypes import DTYPES
@@ -40,7 +42,8 @@ class Lab:
     def worker(self, name: str = "one", key: str = KEY, checks: bool = False) -> AttachedVllm:
         (key_file := self.folder / key).write_text(key)
         options = {"url": self.url, "api_key_file": str(key_file), "self_check": checks}
-        engine = AttachedVllm(Setup(name, "policy", options, self.folder / name))
+        setup = Setup(name, "policy", options, self.folder / name, verdicts_dir=self.folder / "given")
+        engine = AttachedVllm(setup)
         self.stack.push_async_callback(engine.close)
         return engine
 
@@ -244,6 +247,24 @@ async def test_an_untested_model_is_served_after_one_start_on_dummies(lab: Lab) 
     await start_on(lab, "own", folder_hash="of a later step")
     with pytest.raises(BadConfig, match="needs a second start"):
         await start_on(lab, "own", setup_hash="of a later release")
+
+
+@in_lab
+async def test_a_new_host_needs_no_second_start_with_the_operators_verdict(lab: Lab) -> None:
+    with pytest.raises(BadConfig, match="needs a second start"):
+        await start_on(lab, "own")
+    await start_on(lab, "dummy")
+    (lab.folder / "one/vllm/verdicts").rename(lab.folder / "given")
+    for weights in "own", "dummy":
+        shutil.rmtree(lab.folder / "one", ignore_errors=True)
+        await start_on(lab, weights)
+    with pytest.raises(BadConfig, match="needs a second start"):
+        await start_on(lab, "own", setup_hash="of other arguments")
+    with (
+        patch.object(verdicts, "hardware", return_value="another GPU"),
+        pytest.raises(BadConfig, match="needs a second start"),
+    ):
+        await start_on(lab, "own")
 
 
 @in_lab
