@@ -75,6 +75,7 @@ def parse_arguments() -> argparse.Namespace:
     elif replica_kinds.KINDS.keys() & set(options.kinds or ()):
         parser.error("the faults of a replica's hosts need --replicas")
     usual = [it for it in KINDS if it not in replica_kinds.KINDS and not KINDS[it].is_extra]
+    usual += [it for it in KINDS if KINDS[it].needs == "servers" and options.servers]
     options.kinds = options.kinds or usual
     return options
 

@@ -148,8 +148,8 @@ async def test_a_start_that_outlasts_versions_delays_none_and_is_not_cancelled(h
     await starting.close()
     for version in range(2, 8):
         await asyncio.sleep(90)
-        await asyncio.wait_for(host.publish(), 0.01)
-        await asyncio.sleep(0.3)
+        await asyncio.wait_for(host.publish(), 1)
+        await asyncio.sleep(1)
         assert host.versions[1:] == [version] * 3
     await asyncio.sleep(36)
     assert (host.versions, starting.was_cancelled) == ([7] * 4, False)

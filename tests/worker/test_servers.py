@@ -60,8 +60,9 @@ def test_a_worker_may_have_other_servers_than_the_rest() -> None:
     ],
 )
 def test_servers_that_cannot_share_a_worker_are_refused(given: dict[str, Any], why: str) -> None:
+    given.setdefault("servers", TWO)
     with pytest.raises(BadConfig, match=why):
-        setups_of(**{"servers": TWO} | given)
+        setups_of(**given)
 
 
 def test_a_worker_for_one_version_takes_no_live_server() -> None:

@@ -42,7 +42,9 @@ class Lab:
     def worker(self, name: str = "one", key: str = KEY, checks: bool = False) -> AttachedVllm:
         (key_file := self.folder / key).write_text(key)
         options = {"url": self.url, "api_key_file": str(key_file), "self_check": checks}
-        setup = Setup(name, "policy", options, self.folder / name, verdicts_dir=self.folder / "given")
+        setup = Setup(
+            name, "policy", options, self.folder / name, verdicts_dir=self.folder / "given"
+        )
         engine = AttachedVllm(setup)
         self.stack.push_async_callback(engine.close)
         return engine

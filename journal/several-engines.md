@@ -1,0 +1,45 @@
+# Several engines behind one worker
+
+## The problem
+
+A host with eight GPUs often runs eight servers. Each needed its own worker, so the host held and built the model eight times.
+With [one buffer](one-copy.md), though, every check and load pins the memory that the next version must be written to. A server that starts for ten minutes, or hangs, would stop the other seven.
+
+## The design
+
+Each engine has its own loader, check, drain and record of its patch's base. They share the buffer, the patch and one dispatcher.
+
+| Question | Chosen | The other options |
+|---|---|---|
+| Where the engines are joined | Above the loader | One `Engine` that wraps them all needs no change to the worker, but all would drain and fail together. |
+| A late engine holds the buffer | Its pin is released and its load is ignored. `Load.until_written` raises at its next step. | Cancelling a load kills the worker's own vLLM, so a server whose start outlasts a version would never come back. A private copy costs the memory that this design saves. |
+| Who counts as late | An engine that is not done 1.3 drains after a sound one was | If a failed load counted as done, one broken GPU would void the first start of all the others. With no sound engine, a load holds the buffer as it does alone. |
+| The oldest version that is admitted | The newest that any engine has loaded | The newest that was answered with is slightly looser, but `/status` and `weightrelay wait` would then promise a version that a later request might not get. |
+| Which engine gets a request | The one that runs the fewest, leaving out any that has been silent for a second | Choosing by a prompt's prefix would keep more of the caches. It was not built. |
+| The first engine to finish a swap | It takes its share of the waiting requests, and at least 32 | With no limit it would queue them all, and the others would open to nothing. |
+| When the patch is dropped | Once no engine may still take it, not counting a late one's load | The next delta can't be proved until then. |
+
+A void load may have read two versions. The worker never counts it, but vLLM and SGLang remember things about the weights: an adapter's base, the trial's verdict and the self-check's. Each of those now calls `until_written` after it has read the buffer.
+
+## What the simulation found
+
+The tier `laggards` makes two of each host's three engines dead, frozen or slow, while the trainer commits as fast as it may. The sound engine must have every version in time, and the worker may refuse nothing.
+
+| Rule | Runs that failed |
+|---|---|
+| Late after 13 s | 12 of 30: three commits fit into that wait and the drain after it, so the sound engine went stale. |
+| Also late once the host is 2 versions behind | 1 of 30: a sound engine's own full drain made it late, and it lost its load. |
+| Also late once the host is 3 behind | 1 of 30, again with a refusal |
+| The same, and drains count from the commit and not from the build | 0 of 100 |
+
+## What it costs
+
+An engine whose full load takes longer than the time between versions can't rejoin while another serves. Giving it the buffer for longer would break the others' 30 s. Undoing patches into a private view would let it finish, and was not built.
+The self-check of the worker's own vLLM needs one version for two starts. Servers with the same arguments share a verdict, so it is enough that one finishes. A server with other arguments than the rest may need the operator's verdict.
+
+## New hosts
+
+The worker's own vLLM already started while the weights arrived, but only if this host had passed the self-check before, which a new host never has. A server that the user starts needed a second start by hand on each host, and the manual's advice for Kubernetes was to turn the check off.
+
+Verdicts are now files in one folder, and the operator may copy them beside `cluster.toml`. Fetching them from peers would need no operator, but one broken worker could then turn off the region's checks.
+A verdict's name had nothing of the hardware, since it never left its host. It now covers the PCI ids of the accelerators and the processor's vector instructions. The maps for patches are still learned and tried by each server.
