@@ -41,7 +41,7 @@ class WatchingEngine(StandinEngine):
 
     def __init__(self, setup: Setup) -> None:
         super().__init__(setup)
-        self._folder = setup.data_dir
+        self._folder = setup.data_dir if setup.number else setup.shared_dir  # The first is timed.
 
     async def stage(self, patch: PatchFile) -> None:
         with patch.path.open("rb") as file:
@@ -85,7 +85,12 @@ def _watching_memory(local: LocalCluster) -> Iterator[list[int]]:
 
 def _check(local: LocalCluster, model: Model, version: int) -> str:
     """Waits for the version, compares every byte, and returns how the engine got it."""
-    wait(lambda: local.status(WORKER)["version"] == version)
+
+    def has_it() -> bool:
+        status = local.status(WORKER)
+        return all(it["version"] == version for it in status.get("servers", [status]))
+
+    wait(has_it)
     [path] = local.cluster.shm_dir(WORKER).glob("*.safetensors")
     held = np.memmap(path, np.uint8, "r")[-model.size_bytes :].reshape(len(model.tensors), -1)
     with ThreadPoolExecutor(8) as pool:
@@ -126,6 +131,7 @@ def main(
     threads: int = 4,
     repeats: int = 3,
     dense: bool = True,
+    engines: int = 1,
     folder: Path = Path("/var/tmp"),
 ) -> None:
     """It needs 2.5 times the size in memory and 5 GB more, and four times the size on disk, or
@@ -135,7 +141,7 @@ def main(
     bare = BareKernel(model, min(8, 1 + threads // 2))
     os.sched_setaffinity(0, every_core[threads:] or every_core)
     settings = Settings(keyframe_every=100)
-    engine = EngineSettings("benchmarks.one_copy:WatchingEngine")
+    engine = EngineSettings("benchmarks.one_copy:WatchingEngine", servers=[{}] * engines)
     with (
         tempfile.TemporaryDirectory(dir=folder) as root,
         LocalCluster(root, 1, 1, settings, cpus={WORKER: cores}, engine=engine) as local,
@@ -169,7 +175,8 @@ def main(
                     1, 4, len(model.tile) // 2, "u1"
                 )
                 assert "too many" in _check(local, model, publish(local, publisher, model))
-    print(f"{model.size_bytes / 1e9:.1f} GB in {tensors} tensors, on {threads} threads")
+    size = f"{model.size_bytes / 1e9:.1f} GB in {tensors} tensors"
+    print(f"{size}, on {threads} threads, for {engines} engines")
     print("peak memory", *peaks, sep="\n  ")
     names = "bare proof", "until proved", "until the load", "until written", "processor time"
     for name, times_s in zip(names, (bare_s, *zip(*times, strict=True)), strict=True):

@@ -7,6 +7,10 @@ admitting rollouts until it admits them on the new version. The traffic goes on 
 no drain is part of that. After the last patch, every parameter and the logprobs are compared with
 those of a server that was started on the same weights. The full loads go to a new server that takes
 no patches. vLLM runs from .venv-engines, on the CPU, with its linear layers unpacked as on a GPU.
+
+With `--servers` the worker feeds that many, and each of them is compared. A pause is then the
+longest of theirs. `staging_s` has how long the worker's proof took while the delta arrived, and how
+much later the last server had staged it.
 """
 
 import contextlib
@@ -25,6 +29,7 @@ import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from operator import itemgetter
 from pathlib import Path
 from statistics import median
 from typing import Annotated, Any
@@ -34,6 +39,7 @@ import typer
 
 import weightrelay
 from benchmarks import command
+from benchmarks.swaps.engine import STAGING
 from benchmarks.swaps.model import VOCABULARY, Model
 from tests.ports import reserved_port
 from weightrelay.config import EngineSettings
@@ -64,6 +70,7 @@ class Swaps:
     loads: list[str] = field(default_factory=list)  # each one's `last_load`
     shares: list[float] = field(default_factory=list)
     rank_s: list[float] = field(default_factory=list)  # the rank's own part of each pause
+    stagings: list[dict[str, float]] = field(default_factory=list)  # the slowest server's
     token_count: int = 0
     failures: list[str] = field(default_factory=list)  # of the traffic
     memory_bytes: int = 0
@@ -92,13 +99,19 @@ def _environment(folder: Path, threads: int) -> dict[str, str]:
     return own | {"VLLM_NO_USAGE_STATS": "1", "GLOO_SOCKET_IFNAME": "lo", "HF_HUB_OFFLINE": "1"}
 
 
-def _examine(http: _Client, folder: Path) -> object:
-    """Returns the logprobs of a prompt and of 32 tokens after it, and each parameter's hash."""
-    (folder / "watched/asked").touch()
-    [choice] = http.complete(_PROBE)["choices"]
-    hashes = json.loads((path := folder / "watched/hashes").read_text())
-    path.unlink()
-    return choice["prompt_logprobs"], choice["logprobs"]["top_logprobs"], hashes
+def _examine(http: _Client, folders: list[Path]) -> list[object]:
+    """Returns the logprobs of a prompt and of 32 tokens after it, and each parameter's hash, for
+    each server. Requests that come together go to different servers, and a missing file shows if
+    they did not."""
+    for folder in folders:
+        (folder / "watched/asked").touch()
+    with ThreadPoolExecutor(len(folders)) as pool:
+        choices = [it["choices"][0] for it in pool.map(http.complete, [_PROBE] * len(folders))]
+    hashes = [json.loads((it / "watched/hashes").read_text()) for it in folders]
+    return [
+        (choice["prompt_logprobs"], choice["logprobs"]["top_logprobs"], own)
+        for choice, own in zip(choices, hashes, strict=True)
+    ]
 
 
 def _examine_fresh(folder: Path, threads: int) -> object:
@@ -117,7 +130,7 @@ def _examine_fresh(folder: Path, threads: int) -> object:
         try:
             while it.poll() is None:
                 try:
-                    return _examine(_Client(f"http://127.0.0.1:{port}"), folder / "fresh")
+                    return _examine(_Client(f"http://127.0.0.1:{port}"), [folder / "fresh"])[0]
                 except urllib.error.URLError as error:
                     if not isinstance(error.reason, ConnectionRefusedError):
                         raise
@@ -191,8 +204,19 @@ class _Lab:
 
     def wait_for_start(self, version: int) -> float:
         began_s = time.monotonic()
-        self.local.wait_for_version(version, timeout_s=_START_S)
+        self._wait_for(version)
         return round(time.monotonic() - began_s, 1)
+
+    def _wait_for(self, version: int) -> list[dict[str, Any]]:
+        """Returns the status of each server, once they all have that version."""
+        self.local.wait_for_version(version, timeout_s=_START_S)
+        deadline_s = time.monotonic() + _START_S
+        while time.monotonic() < deadline_s:
+            servers: list[Any] = (status := self.local.status(_WORKER)).get("servers", [status])
+            if all(it["version"] == version for it in servers):
+                return servers
+            time.sleep(0.05)
+        raise Unavailable(f"a server has not loaded version {version}: {servers}")
 
     def swap(self, count: int, share: float, clients: int) -> tuple[int, Swaps]:
         """Returns the last version, and the swaps."""
@@ -200,14 +224,15 @@ class _Lab:
         with _under_traffic(self.local, self.http, clients, swaps):
             for _ in range(count):
                 swaps.shares.append(self.model.step(share))
-                self.local.wait_for_version(version := self.publish(), timeout_s=_START_S)
-                status = self.local.status(_WORKER)
-                swaps.pauses_s.append(status["swap_pause_s"])
-                swaps.loads.append(status["last_load"])
+                servers = self._wait_for(version := self.publish())
+                swaps.pauses_s.append(max(it["swap_pause_s"] for it in servers))
+                swaps.loads.append(min(it["last_load"] for it in servers))  # "full" comes first.
+                noted = (it.read_text() for it in self.local.data_dir(_WORKER).rglob(STAGING))
+                swaps.stagings += sorted(map(json.loads, noted), key=itemgetter("after_s"))[-1:]
                 print(
                     f"version {version}: {swaps.pauses_s[-1]:.3f} s, {swaps.loads[-1]}", flush=True
                 )
-        logged = map(json.loads, (self.folder / "watched/steps").read_text().splitlines())
+        logged = map(json.loads, (self.folder / "0/watched/steps").read_text().splitlines())
         swaps.rank_s = [end - start for start, end, step in logged if start > began_s and not step]
         return version, swaps
 
@@ -219,6 +244,7 @@ def main(
     full_loads: Annotated[int, typer.Option(min=1)] = 5,
     clients: Annotated[int, typer.Option(min=0)] = 4,
     threads: Annotated[int, typer.Option(min=1, help="vLLM's.")] = max(1, min(8, core_count() - 1)),
+    servers: Annotated[int, typer.Option(min=1, help="Behind the one worker.")] = 1,
     seed: Annotated[int | None, typer.Option(show_default="a new one")] = None,
     out: Path = Path("results/swaps.json"),
 ) -> None:
@@ -229,11 +255,11 @@ def main(
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         model.write_files((folder := Path(name)) / "model")
         options = {"python": str(_PYTHON), "arguments": _ARGUMENTS, "self_check": False}
-        options |= {
-            "environment": _environment(folder, threads),
-            "trusted_settings": ["--worker-cls"],
-        }
-        engine = EngineSettings("vllm", options=options, load_timeout_s=_START_S)
+        options["trusted_settings"] = ["--worker-cls"]
+        folders = [folder / str(number) for number in range(servers)]
+        own = [{"environment": _environment(it, threads)} for it in folders]
+        kind = "benchmarks.swaps.engine:TimedVllm"
+        engine = EngineSettings(kind, options=options, servers=own, load_timeout_s=_START_S)
         local = stack.enter_context(LocalCluster(folder / "cluster", 1, 1, relays=1, engine=engine))
         # Versions would come 5 s apart, lest a worker fall behind. Here each is awaited.
         stack.enter_context(
@@ -245,7 +271,7 @@ def main(
 
         start_s = lab.wait_for_start(lab.publish())
         version, patched = lab.swap(patches, changed, clients)
-        found = _examine(http, folder)
+        found = _examine(http, folders)
         local.stop(_WORKER)
         model.write_weights(folder / "model")
         with patch.dict(os.environ, {patch_reserve.VARIABLE: "0"}):
@@ -253,7 +279,7 @@ def main(
         with ThreadPoolExecutor(1) as pool:
             fresh = pool.submit(_examine_fresh, folder, threads)
             full_start_s = lab.wait_for_start(version)
-        is_exact = found == fresh.result()
+        is_exact = found == [fresh.result()] * servers
         (folder / "model/model.safetensors").unlink()
         _, full = lab.swap(full_loads, changed, clients)
 
@@ -265,6 +291,10 @@ def main(
         "pause_s": for_both(lambda it: round(median(it.pauses_s), 4)),
         "worst_pause_s": for_both(lambda it: round(max(it.pauses_s), 4)),
         "rank_s": for_both(lambda it: round(median(it.rank_s), 4)),
+        "staging_s": {
+            name: round(median(it[name] for it in patched.stagings), 4)
+            for name in ("proof_s", "after_s")
+        },
         "start_s": {"patched": start_s, "full": full_start_s},
         "tokens": for_both(lambda it: it.token_count),
         "model_bytes": model.size_bytes,
@@ -273,7 +303,7 @@ def main(
         "patch_count": patched.loads.count(PATCHED),
         "failed_rollouts": len(failures),
         "all_exact": is_exact and not failures,
-        **{"cores": core_count(), "threads": threads, "seed": seed},
+        **{"cores": core_count(), "threads": threads, "servers": servers, "seed": seed},
     }
     out.parent.mkdir(parents=True, exist_ok=True)
     out.write_text(json.dumps(results | {"pauses_s": for_both(lambda it: it.pauses_s)}, indent=1))

@@ -113,7 +113,7 @@ class UsersServer:
         wait_until(lambda: _is_up(self._process, self.http), "the server", START_TIMEOUT_S)
 
     def processes(self) -> dict[str, Any]:
-        return _processes_of(psutil.Process(self._process.pid))
+        return processes_of(psutil.Process(self._process.pid))
 
 
 def _is_up(server: subprocess.Popen[bytes], client: httpx.Client) -> bool:
@@ -150,18 +150,18 @@ def is_loading(rank: Any) -> bool:
 def processes_under(pid: int) -> dict[str, Any]:
     """The server that this process has started: its "api", its "core" and its first "rank"."""
     # By their places in the tree, since in some environments vLLM fails to set their titles.
-    [api] = (child for child in psutil.Process(pid).children() if _is_server(child))
-    return _processes_of(api)
+    [api] = (child for child in psutil.Process(pid).children() if is_server(child))
+    return processes_of(api)
 
 
-def _processes_of(api: Any) -> dict[str, Any]:
+def processes_of(api: Any) -> dict[str, Any]:
     for child in api.children():
         if ranks := child.children():
             return {"api": api, "core": child, "rank": ranks[0]}
     return {"api": api}
 
 
-def _is_server(process: Any) -> bool:
+def is_server(process: Any) -> bool:
     with contextlib.suppress(psutil.Error):
         return "weightrelay.integrations.vllm.launch" in process.cmdline()
     return False
