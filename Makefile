@@ -79,10 +79,11 @@ test-known: setup
 test-deploy: deploy-tools
 	PATH="$$PATH:$(CURDIR)/$(BIN)" $(BIN)/python -m pytest -n auto $(or $(ARGS),tests/deploy)
 
-# A server or a trainer keeps up to two cores busy. A class's or a file's tests share theirs.
+# A server or a trainer keeps up to two cores busy. tests/engines/conftest.py deals the tests out.
 test-engines: engines
 	PATH="$$PATH:$(CURDIR)/$(BIN)" HF_HUB_OFFLINE=1 $(ENGINES)/bin/python -m pytest --timeout 1800 \
-		-n $$(( ($$(nproc) + 1) / 2 )) --maxprocesses 8 --dist loadscope $(or $(ARGS),tests/engines)
+		-n $$(( ($$(nproc) + 1) / 2 )) --maxprocesses 8 --dist loadgroup --no-loadscope-reorder \
+		$(or $(ARGS),tests/engines)
 
 test-verl: engines $(ENGINES)/verl/.installed
 	PATH="$$PATH:$(CURDIR)/$(BIN)" PYTHONPATH=$(CURDIR):$(CURDIR)/$(ENGINES)/verl \
