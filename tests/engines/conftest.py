@@ -10,11 +10,11 @@ from pathlib import Path
 import pytest
 
 _STARTING_SERVERS = (
-    *("sglang", "vllm", "vllm_exactness", "vllm_lora"),
+    *("fp8", "sglang", "vllm", "vllm_exactness", "vllm_lora"),
     *("vllm_pair", "vllm_stages", "vllm_worker"),
 )
 _WITH_FEW_LONG_TESTS = ("example", "lora_faults", "patching_engines", "trl", "uneven_ranks")
-_QUICK = ("fp8", "head_precision", "small_files", "vllm_corrections", "vllm_settings")
+_QUICK = ("small_files", "vllm_corrections", "vllm_settings")
 
 
 def _place_of(item: pytest.Function) -> tuple[int, str]:
