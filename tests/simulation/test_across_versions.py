@@ -8,7 +8,7 @@ from dataclasses import replace
 from itertools import islice
 from pathlib import Path
 from typing import Any
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import pytest
 
@@ -112,7 +112,7 @@ class Worker:
         sent = json.dumps({"prompt": "hi", "return_token_ids": True} | options).encode()
         reply: Any
         reply, failure = await self.gateway._answer(
-            Mock(headers={}, get={}.get), "completions", *parse(sent), None
+            MagicMock(headers={}, get={}.get), "completions", *parse(sent), None
         )
         if failure:
             raise failure
@@ -199,7 +199,7 @@ async def test_a_request_that_has_no_partial_reply_waits_for_the_swap(worker: Wo
 
     async def version_from(kind: Kind) -> object:
         with patch.object(gateway, "read", AsyncMock(return_value=b'{"max_tokens": 1}')):
-            reply = await worker.gateway._call("/own", kind, Mock(headers={}, get={}.get))
+            reply = await worker.gateway._call("/own", kind, MagicMock(headers={}, get={}.get))
         return reply.headers["X-Weights-Version"]
 
     draining = await worker.begin(**LONG)
@@ -242,7 +242,7 @@ async def test_a_client_that_can_go_on_gets_the_first_tokens_of_such_a_one(worke
     sent = b'{"prompt": "hi", "max_tokens": 8, "token_interval_s": 2, "return_token_ids": true}'
     reply: Any
     with patch.object(Progressing, "_flush", AsyncMock()):
-        http = Mock(headers={"Accept": LINES}, get={}.get)
+        http = MagicMock(headers={"Accept": LINES}, get={}.get)
         reply, _ = await worker.gateway._answer(http, "completions", *parse(sent), None)
     [choice] = (whole := json.loads(reply._body))["choices"]
     assert (choice["finish_reason"], whole["weights_version"]) == ("abort", 1)
@@ -256,7 +256,7 @@ async def test_a_resumed_reply_has_tags_only_for_its_new_tokens(worker: Worker) 
     body, read = parse(json.dumps(asked | {"token_ids": [*b"abc"]}).encode())
     resumed = take_resumed("completions", body, read)
     answering: Any = worker.gateway._answer(
-        Mock(headers={}, get={}.get), "completions", body, read, None, resumed
+        MagicMock(headers={}, get={}.get), "completions", body, read, None, resumed
     )
     answering = asyncio.create_task(answering)
     await asyncio.sleep(3)
