@@ -169,11 +169,10 @@ def main(
             versions = [publish(local, publisher, model) for _ in range(3)]
             local.resume(WORKER)
             _check(local, model, versions[-1])
-        if dense:
-            with measured("all changed"):
-                model.tile[::2] ^= np.random.default_rng(1).integers(
-                    1, 4, len(model.tile) // 2, "u1"
-                )
+        for what, limit in [("all changed", 4), ("all low bytes replaced", 256)] * dense:
+            with measured(what):
+                low_bytes = model.tile[::2]
+                low_bytes ^= np.random.default_rng(1).integers(1, limit, len(low_bytes), "u1")
                 assert "too many" in _check(local, model, publish(local, publisher, model))
     size = f"{model.size_bytes / 1e9:.1f} GB in {tensors} tensors"
     print(f"{size}, on {threads} threads, for {engines} engines")

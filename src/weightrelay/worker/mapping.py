@@ -46,6 +46,7 @@ _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _SLICE_BYTES = 4 << 20
 _KEPT_SLICES = 16  # in one call: pages that exist are mapped sooner than the GIL is won back
 _COLLAPSED_SLICES = 8  # in one call, since each call waits for every core of the machine
+_PRIVATE_DROP_BYTES = 256 << 20  # in one call. Each load waits for this, and few pages are mapped.
 _HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000  # Linux's values, which the mmap module lacks
 _POPULATE_READ, _POPULATE_WRITE, _COLLAPSE = 22, 23, 25  # the same, for madvise
@@ -227,9 +228,10 @@ class MappedFile:
 
     def drop_pages(self) -> None:
         """Each is read from the file again when it is next touched."""
+        step_bytes = _PRIVATE_DROP_BYTES if self._is_private else _SLICE_BYTES
         for run in self.uncopied([range(self._size_bytes)]):
-            for start in run[::_SLICE_BYTES]:
-                size_bytes = min(_SLICE_BYTES, run.stop - start)
+            for start in run[::step_bytes]:
+                size_bytes = min(step_bytes, run.stop - start)
                 _libc.madvise(self._address + start, size_bytes, mmap.MADV_DONTNEED)
 
     @property
