@@ -39,3 +39,22 @@ A patch has no room for dense deltas, so the proof always lists. Other codings a
 | Streaming the result out a few lines at a time from within the hash, in place of 8 KiB at once | 1.01 to 1.02 | 1.04 | We had guessed that the bursts stall the core. They don't. |
 
 With AVX2 the hash is now 43% of the proof, and the two checks 17%. The hash's loop has about 1,250 instructions for the 1,008 that BLAKE3's rounds need, so little is left there.
+
+We also merged the patch's stores into the pass that reads the buffer back, 4 KiB at a time. That took 0.85 of the time if the check fetched 8 KiB ahead, which slowed every other check by 3 to 9%, and 1.05 otherwise.
+The write is off the critical path, so it stays as it was.
+
+## After the proof
+
+A trace of a whole worker with 6 GB showed 5 ms from the proof's end to the swap, and then up to 90 ms until the engine had its load. The worker undoes an engine's writes to its private mapping before the check and again before the load.
+That took a call of `madvise` for each 4 MiB, and each call queued for the GIL and a core behind the 16 threads that write the patch. At 140 GB it would have been 67,000 calls. A call now covers 256 MiB.
+
+## Memory with a dense delta
+
+`python -m benchmarks.one_copy --size-gb 4 --threads 16 --repeats 1` ran once on the busy VM. The limit is 1.15 times the model plus 0.5 GB.
+
+| The delta | Its size | The peak, over 1.15 times the model |
+|---|---|---|
+| 3% changed | 1.2% | 0.13 GB |
+| Three such versions behind | | 0.22 GB |
+| All changed a little | 16% | 0.45 GB, and the same at 3 GB |
+| Every low byte replaced | 55% | 0.47 GB |
