@@ -131,3 +131,18 @@ def test_with_two_buffers_a_version_that_an_engine_has_loaded_is_checked_once_it
         assert on_condemned.call_args_list == [call(first, manifest)] * rots
 
     asyncio.run(play())
+
+
+def test_a_buffer_that_has_been_repaired_is_not_reported_again(tmp_path: Path) -> None:
+    async def play() -> None:
+        buffers = Buffers(tmp_path, settings := Settings(threads=1))
+        Builder(settings, MagicMock(), Mock(), Mock(), buffers, Mock())
+        first = await serve(buffers, 1, MODEL.base)
+        first.map_privately()
+        first.data[0] ^= 1
+        buffers.condemn(first, None)
+        await serve(buffers, 1, MODEL.base)
+        await buffers.check_replaced_version()
+        assert buffers.rot_count == 1
+
+    asyncio.run(play())

@@ -65,7 +65,7 @@ class Buffer:
         self.pins: set[Pin] = set()
         self.pins_taken = 0
         self.pins_checked = 0  # These had ended when the last search for rot began.
-        self.was_loaded = False  # An engine has been given it, and may keep what it has read.
+        self.was_loaded = False  # An engine may keep what it has read here, and knows of no rot.
         # This is clear only while the buffer is patched after its swap.
         self.written = asyncio.Event()
         self.written.set()

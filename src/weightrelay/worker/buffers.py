@@ -266,7 +266,8 @@ class Buffers:
             await self.changes.until(lambda: not standby.pins)
             if standby.look_for_edits():
                 self.condemn(standby, None)
-            await self.look_for_rot(standby)
+            else:
+                await self.look_for_rot(standby)
             standby.was_loaded = False
 
     def unseal_standby(self) -> Buffer | None:
@@ -426,6 +427,7 @@ class Buffers:
             self.rot_count += 1
         if row is not None:
             buffer.contents.forget(row)
+        buffer.was_loaded = False  # A second report would cut rollouts on the repaired version.
         for pin in buffer.pins:
             pin.unsound = True
         self._revoke(buffer)
