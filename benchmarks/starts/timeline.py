@@ -20,10 +20,12 @@ def stages(log: Path, began_s: float) -> dict[str, float]:
 
 def describe_threads(pid: int) -> str:
     """Gives the processor seconds of a process's busiest threads, and the kernel's share of all."""
-    times_s = []
+    times_s, queued_s = [], 0.0
     for task in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(OSError):  # The thread has ended.
-            times_s.append(int((task / "schedstat").read_text().split()[0]) / 1e9)
+            running_ns, queued_ns = map(int, (task / "schedstat").read_text().split()[:2])
+            times_s.append(running_ns / 1e9)
+            queued_s += queued_ns / 1e9
     busy = sorted((it for it in times_s if it > _BUSY_S), reverse=True) or [0.0]
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     kernel_s, faults = int(fields[12]) / os.sysconf("SC_CLK_TCK"), int(fields[7])
@@ -31,5 +33,6 @@ def describe_threads(pid: int) -> str:
     return (
         f"{len(busy)} threads of {busy[0]:.1f} to {busy[-1]:.1f} s,"
         f" kernel {kernel_s:.1f} s, {faults // 1000}k faults,"
-        f" {int(huge[1]) * 1024 / 1e9 if huge else 0:.1f} GB in huge pages"
+        f" {int(huge[1]) * 1024 / 1e9 if huge else 0:.1f} GB in huge pages,"
+        f" {queued_s:.1f} s queued for a core"
     )

@@ -30,12 +30,17 @@ _LEAST_SPAN_BYTES = 1 << 20
 # may be only a connection that was closed for a new certificate.
 _BACKOFFS_S = (0.0, 4.0, 16.0, 60.0)
 _MOST_WRONG_SPANS = 2  # in a row. A sound donor's buffer may be patched under a span or two.
+# Each period of `Coding` leaves out the spans that were requested before it, and times the next.
+_SETTLING_SPANS, _TIMED_SPANS, _PERIODS_PER_TRIAL = 24, 40, 32
+_FAST_BYTES_PER_S = 1e9  # Below this, coding costs the donors less than one core.
+_RAW_SHARE = 0.85  # of the coded rate. Behind a full NIC, raw spans reach 0.67 of it.
 
 
 class CopyRequest(Request, frozen=True, tag=60):
     """Asks a donor for one span. If it has moved on to `or_later`, it may send that version's."""
 
     or_later: Attempt | None = None
+    is_raw: bool = False  # Coding it would not make the copy quicker.
 
 
 class Copy(Block, frozen=True, tag=61):
@@ -50,6 +55,40 @@ class Copy(Block, frozen=True, tag=61):
 
 CopyRequests = Annotated[list[CopyRequest], msgspec.Meta(max_length=MOST_OWED_SPANS)]
 CopyReplies = Annotated[list[Copy | Refusal], msgspec.Meta(max_length=MOST_OWED_SPANS)]
+
+
+class Coding:
+    """Chooses between coded and raw spans, by timing both in turn.
+
+    A coded span has two thirds of the bytes, which wins where a NIC is the limit. Where cores are
+    the limit a raw one is as quick, and leaves the donor's cores to its rollouts. Neither end can
+    see which is the case, so a fast copy tries the other way now and then.
+    """
+
+    def __init__(self) -> None:
+        self.is_raw = False
+        self._bytes_per_s: dict[bool, float] = {}  # of the weights, by whether they were raw
+        self._spans = self._size_bytes = self._periods = 0
+        self._began_s = 0.0
+
+    def stored(self, size_bytes: int, now_s: float) -> None:
+        """Counts a span that has this size in the buffer, whichever way it came."""
+        self._spans += 1
+        self._size_bytes += size_bytes
+        if self._spans == _SETTLING_SPANS:
+            self._size_bytes, self._began_s = 0, now_s
+        elif self._spans >= _SETTLING_SPANS + _TIMED_SPANS and now_s > self._began_s:
+            self._bytes_per_s[self.is_raw] = self._size_bytes / (now_s - self._began_s)
+            self._spans, self.is_raw = 0, self._choose()
+
+    def _choose(self) -> bool:
+        raw, coded = self._bytes_per_s.get(True, 0.0), self._bytes_per_s[False]
+        if self._bytes_per_s[self.is_raw] < _FAST_BYTES_PER_S:
+            return False
+        self._periods += 1
+        if self._periods % _PERIODS_PER_TRIAL == 1:
+            return not self.is_raw
+        return raw > _RAW_SHARE * coded
 
 
 class _Donor(Source):

@@ -254,11 +254,11 @@ class Buffer:
         return self.contents.has(manifest, span)
 
     @contextlib.asynccontextmanager
-    async def writing(self, rows: slice) -> AsyncIterator[ByteRows]:
-        """As `Contents.writing`, and their pages are there."""
+    async def writing(self, rows: slice, *, takes_pages: bool = True) -> AsyncIterator[ByteRows]:
+        """As `Contents.writing`. Unless it `takes_pages`, the writer must call `take_pages`."""
         async with self.contents.writing(rows) as held:
             assert self.manifest is None and not self.pins
-            if self.lacks_pages(rows):
+            if takes_pages and self.lacks_pages(rows):
                 await in_thread(None, self.take_pages, rows)
             yield held
 

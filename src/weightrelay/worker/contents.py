@@ -47,9 +47,12 @@ class Contents:
         runs = [np.arange(run.start, run.stop) for run in (range(0), *selection.runs)]
         self.chunks: Column = np.concatenate(runs)  # each row's index in the whole
         self.selection = selection
+        self._is_whole = len(self.chunks) == selection.whole.chunk_count
 
     def rows(self, span: range) -> slice:
-        """Those of the part's chunks among these."""
+        """Returns the rows of the part's chunks among these."""
+        if self._is_whole:  # A search gives up the GIL, which takes long to win back in a join.
+            return slice(min(span.start, len(self.chunks)), min(span.stop, len(self.chunks)))
         return slice(*self.chunks.searchsorted((span.start, span.stop)).tolist())
 
     def chunks_of(self, rows: slice) -> range | Column:
@@ -116,8 +119,11 @@ class Contents:
         return rows[~self.hashes.view(np.uint64)[rows].any(axis=1)]
 
     def has(self, manifest: Manifest, span: range) -> bool:
-        is_alike = self.selection.whole == manifest.layout
-        return is_alike and not len(self.unlike(manifest, self.rows(span)))
+        if self.selection.whole != manifest.layout:
+            return False
+        rows = self.rows(span)
+        wanted = manifest.hashes[rows if self._is_whole else self.chunks[rows]]
+        return self.hashes[rows].tobytes() == wanted.tobytes()
 
     def unlike(self, manifest: Manifest, rows: slice) -> Column:
         """Those of these rows that don't have this version's hash."""

@@ -128,10 +128,16 @@ static bool is_sound(Table *table, size_t i) {
     return !row[2].at || size_of(row[2]) == SHORT_CHECK_BYTES || refuse("a base's check is short");
 }
 
-static bool add_to_body(Table *table, size_t size) {
+#define MOST_ROOM_AHEAD_BYTES (20 << 20)
+
+/* `realloc` copies under the heap's lock, and a thread of low priority would then keep every other
+ * waiting. So a snapshot's body gets room at once for `rows_left` more rows like this one. */
+static bool add_to_body(Table *table, size_t size, size_t rows_left) {
     if (size == 0) return true;
     if (table->body_bytes + size > table->room_bytes) {
-        byte *larger = realloc(table->body, table->room_bytes = 2 * (table->body_bytes + size));
+        size_t needed = table->body_bytes + size, more = size * rows_left / 8 * 9;
+        if (table->verb != ENCODE || more > MOST_ROOM_AHEAD_BYTES || more < needed) more = needed;
+        byte *larger = realloc(table->body, table->room_bytes = needed + more);
         if (!larger) return false;
         table->body = larger;
     }
@@ -219,7 +225,7 @@ static PyObject *run_rows(Table *table, byte *results) {
     for (size_t i = 0; has_memory && i < table->row_count; i++) {
         Result result = run_row(table, i);
         memcpy(results + i * sizeof result, &result, sizeof result);
-        has_memory = add_to_body(table, result.coded_bytes);
+        has_memory = add_to_body(table, result.coded_bytes, table->row_count - i - 1);
     }
     fence_streams();
     __atomic_thread_fence(__ATOMIC_RELEASE); /* Records come before the entries that name them. */

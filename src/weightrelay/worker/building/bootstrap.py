@@ -373,15 +373,17 @@ class Bootstrap:
                 raise Corrupt(f"a chunk of {start.piece(number)} does not match its hash")
 
         def decode(copy: Copy) -> None:
+            standby.take_pages(rows)
             out = contents.places(rows)
             inputs = inputs_of(copy, span, contents.chunks[rows], np.asarray(out.sizes))
             made = decode_rows(*inputs, out, standby.layout.chunk_dtypes[rows])
             contents.note(rows, made.hashes, made.checks)
 
         async def store(copy: Copy) -> None:
-            async with standby.writing(rows):
+            async with standby.writing(rows, takes_pages=False):
                 await in_thread(self._passes.pool, decode, copy)
-            check()
+            if not standby.has(start.manifest, span):
+                check()
 
         async def prove(piece: Piece) -> None:
             await self._passes.apply(piece, None, standby)

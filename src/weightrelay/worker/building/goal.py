@@ -36,7 +36,7 @@ class Goal:
         """The log as it was when the goal was its head. The first use sets a goal."""
         assert self._watcher.state is not None
         due = self._swarm.ended_chain.due(self._watcher.state)
-        if self._state and self._may_stay(self._state, due):
+        if self._state and (self._state is due or self._may_stay(self._state, due)):
             return self._state
         self._move_to(due)
         return due

@@ -31,7 +31,7 @@ from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
 from weightrelay.protocol.announcements import ItemSet, Refusal, Series, locate
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.donors import SIZE_TYPE, Copy, CopyReplies, CopyRequest, Donors
+from weightrelay.protocol.donors import SIZE_TYPE, Coding, Copy, CopyReplies, CopyRequest, Donors
 from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel, gather_or_cancel, mark_seen
@@ -126,6 +126,7 @@ class Copier:
         self._full: set[str] = set()  # the donors that have declined a further connection
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_dispatch_due, self._ticked_at_s = False, clock_s()
+        self.coding = Coding()  # The caller tells it of each span that has been stored.
         self.on_copied: Callable[[str, PieceName, int], None] = lambda *_: None
         donors.on_dropped = self._close_all_to
 
@@ -195,7 +196,7 @@ class Copier:
     def _dispatch(self) -> None:
         self._is_dispatch_due = False
         for donor, name in self._donors.requests(self._clock_s()):
-            request = CopyRequest(*locate(name), self._wants[name].or_later)
+            request = CopyRequest(*locate(name), self._wants[name].or_later, self.coding.is_raw)
             self._connection_to(donor).request(request)
 
     def _connection_to(self, donor: str) -> _Connection:
@@ -226,6 +227,7 @@ class Copier:
                 del self._arrivals[name]
         if not (self._connections or self._wants):
             self._donors.forget_pace()
+            self.coding = Coding()
 
     # Connections.
 

@@ -1,9 +1,9 @@
 """Sends spans of this worker's buffers to the peers that copy them. `copier.py` is the other end.
 
 A coded span has two thirds of the bytes, and costs this worker twice the processor time of a raw
-one. So spans are coded ahead of their turn, on threads that give way to everything else, and a span
-goes raw only if its connection would otherwise stand idle. Where the network is the limit all of
-them are therefore coded, and where this worker's cores are the limit most are raw.
+one. So the peer asks for raw spans if it has found them to be as quick. Others are coded ahead of
+their turn, on threads that give way to everything else, and go raw only if their connection would
+otherwise stand idle.
 
 Nothing is pinned, since a peer must never hold up a build. A span that changes while it is read
 fails the receiver's hashes, and is fetched again.
@@ -150,8 +150,10 @@ class Donations:
 
     def _begin_coding(self, queue: _Queue) -> None:
         room = _MOST_CODED - sum(len(it.coding) for it in self._queues)
-        for _ in range(min(room, _CODED_PER_CONNECTION - len(queue.coding), len(queue.waiting))):
-            queue.coding.append(task := asyncio.create_task(self._coded(queue.waiting.popleft())))
+        room = min(room, _CODED_PER_CONNECTION - len(queue.coding))
+        for request in [it for it in queue.waiting if not it.is_raw][: max(room, 0)]:
+            queue.waiting.remove(request)
+            queue.coding.append(task := asyncio.create_task(self._coded(request)))
             task.add_done_callback(lambda _: queue.changes.announce())
 
     def _find(self, request: CopyRequest) -> tuple[Buffer, Manifest, range] | None:

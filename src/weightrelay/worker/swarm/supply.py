@@ -315,6 +315,8 @@ class Swarm:
                 return await take()
             if self._copier.offers(name) and not (prefers_relays and has_relay()):
                 if await self._copier.copy(name, store, or_later):
+                    size_bytes = step.size_bytes(index)
+                    self._copier.coding.stored(size_bytes, self._fetcher.clock_s())
                     return None
             elif piece := await first_of(take(), until_only_peers_offer_it()):
                 return piece
