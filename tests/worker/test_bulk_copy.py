@@ -18,7 +18,7 @@ from weightrelay.errors import Corrupt, Declined, Unavailable
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Series, bitmap_of
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.donors import Copy, Donors
+from weightrelay.protocol.donors import Coding, Copy, Donors
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.tasks import first_of, map_bounded
@@ -145,6 +145,30 @@ def test_spans_are_coded_while_the_donor_s_coders_keep_up(tmp_path: Path) -> Non
         assert all(it.sizes and len(it.data) < 0.7 * CHUNK_BYTES for it in pair.copies)
 
     play(tmp_path, scenario)
+
+
+def test_a_donor_codes_nothing_for_a_peer_that_asks_for_raw_spans(tmp_path: Path) -> None:
+    async def scenario(pair: Pair, manifest: Manifest) -> None:
+        pair.copier.coding.is_raw = True
+        await pair.copy_all(manifest)
+        assert not any(it.sizes for it in pair.copies)
+
+    play(tmp_path, scenario)
+
+
+@pytest.mark.parametrize(
+    ("coded_gb_per_s", "raw_gb_per_s", "least", "most"),
+    [(0.5, 0.9, 0, 0), (4.5, 3.0, 0.01, 0.05), (3.0, 2.9, 0.9, 0.99), (3.0, 4.0, 0.9, 0.99)],
+)
+def test_spans_are_raw_only_where_that_is_as_quick(
+    coded_gb_per_s: float, raw_gb_per_s: float, least: float, most: float
+) -> None:
+    coding, now_s, raw, spans = Coding(), 0.0, 0, 8000
+    for _ in range(spans):
+        raw += coding.is_raw
+        now_s += 0.016 / (raw_gb_per_s if coding.is_raw else coded_gb_per_s)
+        coding.stored(16_000_000, now_s)
+    assert least <= raw / spans <= most
 
 
 async def _at_once(_: object, work: Callable[[], Any]) -> Any:

@@ -246,6 +246,7 @@ class Stalled(_Message, frozen=True, tag=3):
     is_late: bool = False
     is_the_rest: bool = False  # of a keyframe, nearly all of which the worker has found on its host
     is_repeated: bool = False  # An urgent report of a second or two ago has brought nothing.
+    is_ahead: bool = False  # It is no stall: these are the next pieces that a `Lacking` asked for.
 
 
 class Waiting(_Message, frozen=True, tag=20):
@@ -321,9 +322,14 @@ class PeerList(_Message, frozen=True, tag=7):
 
 
 class Lacking(_Message, frozen=True, tag=30):
-    """A relay holds none of what a worker asked for `only_if_held`, so it needn't wait for that."""
+    """A relay holds none of what a worker asked for `only_if_held`, so it needn't wait for that.
+
+    With `ahead_bytes`, the series is a keyframe that the relay has no room to keep. The worker is
+    then to say which pieces it needs next, up to that many bytes ahead.
+    """
 
     series: Series
+    ahead_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 40)] = 0
 
 
 class PendingVersion(_Message, frozen=True, tag=8):

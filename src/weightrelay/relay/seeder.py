@@ -79,6 +79,9 @@ class Seeder(Uploader):
         self._on_lacking, self._on_waiting = on_lacking, on_waiting
         # In place of `on_lacking`, for a worker that needs no other item of the series.
         self.on_lacking_the_rest: Callable[[Series, int], None] = lambda *_: None
+        # These two are for a keyframe that the relay has no room to keep.
+        self.ahead_bytes: Callable[[Series], int] = lambda _: 0
+        self.on_needed_ahead: Callable[[Series, int], None] = lambda *_: None
         # What each stalled worker last asked for that had not arrived yet. Each bitmap is unpacked
         # once: comparing it then costs no more than the length of what is really held.
         self._waiting_for: dict[Subscriber, tuple[Stalled, int]] = {}
@@ -220,6 +223,10 @@ class Seeder(Uploader):
             self._on_waiting(message)
             if message.has_nothing:
                 self._note_empty(subscriber, message.series)
+            if len(self._tracker_of(subscriber)) == 1:  # No peer can have its part.
+                self._ask_what_is_next(subscriber, message.series)
+        elif isinstance(message, Stalled) and message.is_ahead:
+            self.on_needed_ahead(message.series, unpack(message.needed))
         elif isinstance(message, Stalled) and message.is_late:
             series, needed = message.series, unpack(message.needed)
             self._late[series] = None
@@ -240,10 +247,16 @@ class Seeder(Uploader):
                 subscriber.send(Lacking(series))
             if not message.only_if_held and (lacking := needed & ~self._held[series]):
                 needs_later = message.needs_later and self._do_most_await(series.version)
+                self._ask_what_is_next(subscriber, series)
                 if message.is_the_rest:
                     self.on_lacking_the_rest(series, lacking)
                 else:
                     self._on_lacking(series, lacking, needs_later)
+
+    def _ask_what_is_next(self, subscriber: Subscriber, series: Series) -> None:
+        """Otherwise only the few pieces that the worker awaits would cross, after each stall."""
+        if ahead_bytes := self.ahead_bytes(series):
+            subscriber.send(Lacking(series, ahead_bytes))
 
     def _join(self, subscriber: Subscriber, hello: Hello) -> None:
         if subscriber not in self._part_tags and len(self._part_tags) >= MAX_WORKERS:

@@ -61,7 +61,7 @@ class MemoryCache:
     ) -> None:
         """`write` is called in a thread with a pack, and returns the items that the disk has taken.
         `on_lost` is told of each unwritable item that is evicted."""
-        self._limit_bytes, self._write, self._on_lost = limit_bytes, write, on_lost
+        self.limit_bytes, self._write, self._on_lost = limit_bytes, write, on_lost
         self._entries: dict[Item, _Entry] = {}
         # Each entry is in one of these four. The first two hold the queued ones.
         self._waiting = OrderedDict[_Entry, None]()
@@ -103,7 +103,7 @@ class MemoryCache:
     def write_behind(self, item: Item, data: Data, readers: int) -> bool:
         """Holds the item and queues its write. Returns False, and does neither, if the queue is
         full. The caller must then write the item itself, which slows its source down."""
-        if self._queued_bytes + len(data) > _QUEUED_SHARE * self._limit_bytes:
+        if self._queued_bytes + len(data) > _QUEUED_SHARE * self.limit_bytes:
             return False
         self._waiting[self._add(item, data, readers)] = None
         self._queued_bytes += len(data)
@@ -116,7 +116,7 @@ class MemoryCache:
     def hold_written(self, item: Item, data: Data, readers: int) -> None:
         """Holds an item that is on the disk already for its expected readers, if there is room."""
         self.discard(item)
-        if readers and self.size_bytes + len(data) <= self._limit_bytes:
+        if readers and self.size_bytes + len(data) <= self.limit_bytes:
             self._linger([self._add(item, data, readers)])
 
     def hold_unwritable(self, item: Item, data: Data) -> None:
@@ -152,7 +152,7 @@ class MemoryCache:
 
     def _add(self, item: Item, data: Data, readers: int) -> _Entry:
         self.discard(item)
-        while self.size_bytes + len(data) > self._limit_bytes:
+        while self.size_bytes + len(data) > self.limit_bytes:
             if self._written:
                 self._remove(next(iter(self._written)))
             elif self._unwritable:

@@ -26,7 +26,7 @@ spans need only deltas.
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial, reduce
 from itertools import compress
 from operator import or_
@@ -51,6 +51,7 @@ from weightrelay.runtime.waiting import Turns
 from weightrelay.storage.chain import find_route, manifests_after, named_manifest
 from weightrelay.storage.compaction import pieces_under
 from weightrelay.storage.matching import find_starts, numbers_of, starts_among
+from weightrelay.weights.layout import Layout
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.checkpoints import read_checkpoint
@@ -91,6 +92,7 @@ class Bootstrap:
         self._trials = 0  # of the keyframe, while peers were slow
         self._is_trial_due = self._prefers_keyframe = False
         self._seen_keyframes: set[Keyframe] = set()  # that have been partly on offer
+        swarm.stalls.upcoming = self._upcoming
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
@@ -407,6 +409,12 @@ class Bootstrap:
         pieces = offered(keyframe.entry.attempt, compacted=keyframe.compacted)
         counts = pieces.bit_count() >= len(self._spans)
         return reduce(or_, (offered(it, compacted=True) for it in kept), 0), pieces if counts else 0
+
+    def _upcoming(self, layout: Layout) -> Iterator[range]:
+        if (target := self._target) and target.layout == layout:
+            offered, _ = self._offered(target, list(filter(None, (target.entry, target.base))))
+            lacking = (it for it in self._spans if it not in self._built)
+            yield from (target.spans[it] for it in lacking if not offered >> it & 1)
 
     def _is_keyframe_offered(self, target: Manifest, number: int) -> bool:
         return bool(self._offered(target, [])[1] >> number & 1)

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from weightrelay.codec.piece import (
+    Attempt,
     Item,
     Piece,
 )
@@ -73,6 +74,8 @@ class Cache:
             self._untaken_bytes -= len(cached.data)
             self._taken_bytes += len(cached.data)
             self._pace_prefetching()
+        elif isinstance(item, Attempt):  # Each span of a long build needs its manifests again.
+            self.taken[item] = self.taken.pop(item)
         return self.taken[item].opened
 
     def evict(self, items: list[Item]) -> None:

@@ -12,7 +12,8 @@ cause, and `relay/seeder.py` answers them.
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -43,6 +44,7 @@ from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.weights.layout import Layout
 from weightrelay.weights.parts import Part, select
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.head_watcher import HeadWatcher
@@ -75,6 +77,35 @@ class Stalls:
         self._lateness = Lateness()
         self._rest_of: Series | None = None
         self.detour = Detour()
+        # The runs of chunks that a bootstrap has yet to get and that no peer offers, in its order.
+        self.upcoming: Callable[[Layout], Iterable[range]] = lambda _: ()
+        self._ahead: tuple[Series, int] | None = None  # the arguments of `ask_ahead`
+        self._asked_ahead = 0
+
+    def swapped(self) -> None:
+        self._ahead = None
+        self.detour.swapped()
+
+    def ask_ahead(self, keyframe: Series, ahead_bytes: int) -> None:
+        """A relay has no room for this keyframe, and fetches only the pieces that it is asked for.
+        It says so while this worker waits, so what has been asked for may have been lost."""
+        self._ahead, self._asked_ahead = (keyframe, ahead_bytes), 0
+        self.ask_further_ahead()
+
+    def ask_further_ahead(self) -> None:
+        if not self._ahead:
+            return
+        series, room_bytes = self._ahead
+        needed = self._fetcher.awaited_of().get(series, 0)
+        if manifest := self._manifest_of(series.attempt):
+            step = Step(manifest, series.compacted)
+            for chunks in self.upcoming(manifest.layout):
+                if (room_bytes := room_bytes - manifest.layout.span_bytes(chunks)) < 0:
+                    break
+                needed |= bitmap_of(chain(*step.runs_of(chunks)))
+        if needed := needed & ~self._asked_ahead & ~self._scheduler.available(series):
+            self._asked_ahead |= needed
+            self._tell_relays(Stalled(series, pack(needed), is_ahead=True))
 
     def ask_relays_for(self, keyframe: Keyframe) -> None:
         """As a second source, beside peers that are too slow."""
@@ -104,6 +135,8 @@ class Stalls:
         if self.detour.way is Way.SNAPSHOTS or not has_relay:
             return
         (series, position), version = locate(item), self._buffers.version
+        if self._ahead and self._ahead[0] == series and not self._asked_ahead >> position & 1:
+            self.ask_further_ahead()
         is_urgent = series.compacted or 1 < self._watcher.version - version <= MAX_BEHIND
         if not version:
             is_urgent = self._buffers.is_resuming and not series.compacted

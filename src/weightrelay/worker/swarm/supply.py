@@ -262,6 +262,7 @@ class Swarm:
 
     def offer_span(self, manifest: Manifest, index: int) -> None:
         self._snapshots.offer_span(manifest, index)
+        self.stalls.ask_further_ahead()
 
     def on_swap(self, manifest: Manifest, former_version: int) -> None:
         """A keyframe's pieces go now, as the buffer can supply the same bits."""
@@ -280,7 +281,7 @@ class Swarm:
         ]:
             self._cache.take(item)
         self.used_peers = False
-        self.detour.swapped()
+        self.stalls.swapped()
         self._snapshots.offer_only(manifest, list(filter(is_spent, self._cache.taken)))
         self.pending.drop_ended()
 
@@ -418,6 +419,8 @@ class Swarm:
         if isinstance(message, PeerList):
             self._peers.take_list(source, message)
             self._review_urgency()  # This relay may have been out of reach when it was last told.
+        elif isinstance(message, Lacking) and message.ahead_bytes:
+            self.stalls.ask_ahead(message.series, message.ahead_bytes)
         elif isinstance(message, Lacking):
             relays = [it for it in self._fetcher.sources if it in self._relays.addresses]
             self.detour.lacking(source, message.series, relays)
