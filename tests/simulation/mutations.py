@@ -135,7 +135,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a worker never asks a relay for help", "hostile", "worker/peers.py",
      "self._fetcher.send(source, stalled)", "pass"),
     ("a relay unchokes nobody", "hostile", "protocol/tracker.py",
-     "if self._round.admit(worker, self._host_of(worker), extra):", "if False:"),
+     "self._round.admit(worker, self._host_of(worker), extra - is_compacted)", "False"),
     ("a relay believes its sibling's crossings for ever", "hostile", "protocol/scheduler.py",
      "= want.bits, now_s + self._timing.stall_s", "= 0, now_s + self._timing.stall_s"),
     ("what has been deleted is awaited for ever", "roles", "worker/swarm/supply.py",
