@@ -102,7 +102,7 @@ class Stalls:
             for chunks in self.upcoming(manifest.layout):
                 if (room_bytes := room_bytes - manifest.layout.span_bytes(chunks)) < 0:
                     break
-                needed |= bitmap_of(chain(*step.runs_of(chunks)))
+                needed |= bitmap_of([*chain(*step.runs_of(chunks))])
         if needed := needed & ~self._asked_ahead & ~self._scheduler.available(series):
             self._asked_ahead |= needed
             self._tell_relays(Stalled(series, pack(needed), is_ahead=True))
