@@ -169,3 +169,13 @@ def test_a_keyframe_that_is_recorded_in_mid_write_does_not_make_the_disk_seem_fu
     with patch.object(blobs.reservations, "put", overtaken):
         cache._write(LAST, bytes(300))
     assert not blobs.missing_pieces(STEP)
+
+
+@pytest.mark.parametrize(("disk_gb", "slack_bytes"), [(10, 200_000_000), (4000, 1_000_000_000)])
+def test_a_cache_leaves_some_of_its_file_system_to_other_programs(
+    tmp_path: Path, disk_gb: int, slack_bytes: int
+) -> None:
+    disk = Mock(f_blocks=disk_gb * 10**6, f_bavail=5 * 10**6, f_frsize=1000)
+    with patch("os.statvfs", return_value=disk):
+        store, relay = (DiskFiles(tmp_path, 1 << 40, durable=it) for it in (True, False))
+        assert store.free_bytes() - relay.free_bytes() == slack_bytes

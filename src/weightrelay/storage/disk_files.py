@@ -37,6 +37,8 @@ _SMALL_FILES_BYTES = 256 << 10
 # Nor the room of a member of etcd that `run` keeps beside it, which exits when a write fails. Its
 # WAL grows to six or seven files of 64 MB.
 ETCD_BYTES = 1_000_000_000
+# A cache also leaves this share of its file system, up to a limit, to logs and other programs.
+_CACHE_SLACK, _MOST_SLACK_BYTES = 0.02, 1_000_000_000
 _NAME_LOCKS = 64
 SET_ASIDE = "damaged-"  # before the name of a file that has failed a read
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
@@ -260,7 +262,9 @@ class DiskFiles:
         """One that doesn't tell its size is taken to have room, until it refuses a write."""
         with contextlib.suppress(OSError):
             if (status := os.statvfs(self.root.parent)).f_blocks:
-                return status.f_bavail * status.f_frsize - self._spared_bytes
+                share = 0 if self.durable else _CACHE_SLACK
+                slack_bytes = min(int(share * status.f_blocks * status.f_frsize), _MOST_SLACK_BYTES)
+                return status.f_bavail * status.f_frsize - self._spared_bytes - slack_bytes
         return self._limit_bytes
 
     # Changes.
