@@ -13,11 +13,10 @@ from weightrelay.codec.piece import (
     PieceName,
     decode_piece,
     decode_pieces,
-    fresh_places,
     piece_named_by,
     places_in,
 )
-from weightrelay.codec.tables import decode_rows
+from weightrelay.codec.tables import RecordSpace, prove_rows
 from weightrelay.errors import Corrupt
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
@@ -109,10 +108,11 @@ def prove_pack(
 
 
 def prove_chunks(manifest: Manifest, piece: Piece, indexes: Iterable[int]) -> None:
-    """Those of a compacted piece."""
+    """Decodes and hashes these chunks of a compacted piece in the cache, and keeps nothing."""
     layout, chunks = manifest.layout, np.fromiter(indexes, np.int64)
-    _, out = fresh_places(layout.chunk_sizes_bytes[chunks])
-    made = decode_rows([places_in([piece], chunks)], None, out, layout.chunk_dtypes[chunks])
+    sizes_bytes, dtypes = layout.chunk_sizes_bytes[chunks], layout.chunk_dtypes[chunks]
+    no_room = RecordSpace(memoryview(bytearray(8)), np.full(1, 8, np.int64), 0)
+    made = prove_rows([places_in([piece], chunks)], None, sizes_bytes, dtypes, chunks, no_room)
     for index in chunks[(made.hashes != manifest.hashes[chunks]).any(axis=1)]:
         coding_of(piece.chunk(index))  # An unknown coding has advice of its own.
         raise _mismatch(manifest, index)

@@ -72,7 +72,8 @@ class Compactions:
         replicator: Replicator,
     ) -> None:
         self._settings = cluster.settings
-        self._start_share = [it.name for it in cluster.stores].index(name) / len(cluster.stores)
+        turn, count = [it.name for it in cluster.stores].index(name), len(cluster.stores)
+        self._own_part = turn / count, (turn + 1) / count
         self._stores = Stores(cluster, client)
         self._cache = cache
         self._blobs = cache.blobs
@@ -123,10 +124,13 @@ class Compactions:
             await self._make_room_to_compact(state, compaction_bytes(state, step.manifest))
             raise
         missing = await in_thread(None, self._blobs.missing_pieces, step)
-        first = int(self._start_share * len(step.piece_chunks))
+        first, stop = (int(share * len(step.piece_chunks)) for share in self._own_part)
         missing.sort(key=lambda name: name.index < first)
+        own_count = sum(first <= name.index < stop for name in missing)
         try:
-            await map_bounded(missing, self._cache.obtain, width=COMPACTION_THREADS)
+            # Threads that ran ahead would make the very pieces that the next store has in hand.
+            for names in missing[:own_count], missing[own_count:]:
+                await map_bounded(names, self._cache.obtain, width=COMPACTION_THREADS)
         finally:
             self._cache.end_compaction()
         size_bytes = await in_thread(None, self._blobs.size_bytes, step)
