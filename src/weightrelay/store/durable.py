@@ -14,7 +14,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import BadLog, Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.log.etcd import Log
 from weightrelay.log.high_water_mark import HighWaterMark
@@ -33,6 +33,7 @@ from weightrelay.protocol.messages import Inventory, encode
 from weightrelay.protocol.retention import is_superseded
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage.blobs import BlobStore
 from weightrelay.storage.bucket_objects import BucketObject
 from weightrelay.storage.cache import PieceCache
@@ -43,6 +44,7 @@ from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads
 
 _DISK_WIDTH = 8
+_REFILL_PIECES, _REFILL_BYTES = 256, 256 << 20
 _RENEW_S = 1.0
 
 
@@ -93,7 +95,17 @@ class DurableDisk(DurableStore):
         return await in_thread(None, lambda: [it for step in steps for it in missing_items(step)])
 
     async def fill(self, items: list[Item]) -> None:
-        await map_bounded(items, self._cache.obtain, width=self.width)
+        """A store that refills awaits many pieces at once, so that its sources send them in packs."""
+        room = ByteSemaphore(_REFILL_BYTES)
+
+        async def obtain(item: Item) -> None:
+            size_bytes = 0
+            if isinstance(item, PieceName) and (it := self._cache.manifest_at_hand(item.attempt)):
+                size_bytes = Step(it, item.compacted).size_bytes(item.index)
+            async with room.claim(size_bytes):
+                await self._cache.obtain(item)
+
+        await map_bounded(items, obtain, width=min(len(items), _REFILL_PIECES))
 
     async def sync(self, steps: Sequence[Step]) -> None:
         await in_thread(

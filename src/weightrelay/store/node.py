@@ -111,7 +111,7 @@ class Store:
         )
         self._bucket_place = cluster.bucket.place if cluster.bucket else ""
         self._scheduler = Scheduler()
-        self._fetcher = Fetcher(
+        self._fetcher = Fetcher[object](
             client,
             self._scheduler,
             lambda _, item, data: self._cache.accept(item, data),
@@ -126,6 +126,7 @@ class Store:
             may_compact=lambda state, version: version > state.keyframes[-1].version,
             copy_compacted=partial(copy_compacted, self._fetcher, self._scheduler),
         )
+        self._fetcher.accept_pack = self._accept_pack
         self._disk = DurableDisk(cache, reader)
         self._bucket: DurableBucket | None = None
         if bucket:
@@ -427,6 +428,10 @@ class Store:
                 await self._fetcher.fetch(item)
             except WeightRelayError:
                 raise error from None
+
+    async def _accept_pack(self, _: str, pack: dict[Item, memoryview]) -> None:
+        """A store has no memory to write behind from, so several pieces become one synced file."""
+        await self._cache.accept_pack(pack, write_behind=len(pack) > 1)
 
     async def _put_pending_version(self, request: web.Request) -> web.Response:
         pending, last = messages.decode(await request.read(), PendingVersion), self._pending_version
