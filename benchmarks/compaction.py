@@ -58,7 +58,8 @@ def main() -> None:
         copied = (_sent_bytes(local) - sent_bytes) / keyframe_bytes
 
         def prove(store: str) -> None:
-            assert len(paths := files(store, "k*")) == count
+            paths = files(store, "k*")
+            assert len(paths) == count
             for path in paths:
                 prove_piece(step, int(path.name[1:]), path.read_bytes())
 

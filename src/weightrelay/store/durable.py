@@ -95,7 +95,7 @@ class DurableDisk(DurableStore):
         return await in_thread(None, lambda: [it for step in steps for it in missing_items(step)])
 
     async def fill(self, items: list[Item]) -> None:
-        """A store that refills awaits many pieces at once, so that its sources send them in packs."""
+        """Awaits many pieces at once, so that the other stores send them in packs."""
         room = ByteSemaphore(_REFILL_BYTES)
 
         async def obtain(item: Item) -> None:
