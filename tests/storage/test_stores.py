@@ -71,3 +71,24 @@ def test_stores_whose_data_is_on_one_file_server_are_one_copy(
     one, other = (StoreNode(name=it, address=f"{it}:1") for it in "ab")
     assert count_machines({one: "x 10.0.0.9", other: "y 10.0.0.9"}) == 1
     assert count_machines({one: "x 10.0.0.9", other: "y 10.0.0.8"}) == 2
+
+
+def test_a_store_that_lags_keeps_the_packs_that_it_has_begun() -> None:
+    nodes = [StoreNode(name=name, address=f"{name}:1") for name in ("one", "two", "slow")]
+    cluster = Cluster(cluster="test", etcd=[], stores=nodes)
+    stores, writes = Stores(cluster, Mock(cluster=cluster)), list[asyncio.Future[None]]()
+
+    async def write(address: str) -> Answerer:
+        if address == "slow:1":
+            writes.append(written := asyncio.Future[None]())
+            await written
+        return Answerer("")
+
+    async def put_six() -> list[bool]:
+        for _ in range(6):
+            await stores._on_two(write, 8 << 20)
+        are_dropped = [it.cancelled() for it in writes]
+        await stores.close()
+        return are_dropped
+
+    assert asyncio.run(put_six()) == [False] * 4 + [True] * 2

@@ -453,8 +453,14 @@ class Stores:
             self._let_straggle(task, max(size_bytes, _STRAGGLER_MIN_BYTES))
 
     def _let_straggle(self, task: asyncio.Future[Any], size_bytes: int) -> None:
+        """A large pack that finds no room is dropped itself. The older ones are nearly written, so
+        dropping those would leave a store that lags with no pack that it ever finishes."""
         task.add_done_callback(mark_seen)
         self._stragglers = deque(pair for pair in self._stragglers if not pair[0].done())
+        room_bytes = _STRAGGLING_BYTES - sum(size for _, size in self._stragglers)
+        if size_bytes > max(room_bytes, _STRAGGLER_MIN_BYTES):
+            task.cancel()
+            size_bytes = 0
         self._stragglers.append((task, size_bytes))
         while sum(size for _, size in self._stragglers) > _STRAGGLING_BYTES:
             self._stragglers.popleft()[0].cancel()
