@@ -160,6 +160,7 @@ class Store:
         self._recounting = asyncio.Lock()
         self._open_requests = OpenRequests()
         self._for_stores = Uploader(cache.held, self._open_requests.counted_blocks(cache.blocks))
+        self._for_stores.read_more = cache.read_more
         self._lender = Lender(
             cache, bucket, self._high_water, self._replicator, self._scheduler.is_available
         )
