@@ -126,7 +126,8 @@ class Store:
             may_compact=lambda state, version: version > state.keyframes[-1].version,
             copy_compacted=partial(copy_compacted, self._fetcher, self._scheduler),
         )
-        self._fetcher.accept_pack = self._accept_pack
+        if not bucket:  # A pack of its own making would become an object beside the trainer's.
+            self._fetcher.accept_pack = self._accept_pack
         self._disk = DurableDisk(cache, reader)
         self._bucket: DurableBucket | None = None
         if bucket:
