@@ -94,6 +94,9 @@ class Campaign:
         rig.is_calm = False
         for episode in episodes:
             self._play(episode, _TRIES)
+        if any(it.kind == "objects_then_stores_lost" for episode in episodes for it in episode):
+            # It may lose an older chain, which `status` reports until new versions release that.
+            rig.wait_for("the log to release what is lost", lambda: not rig.is_at_risk())
         rig.stop_clients(rig.trainer, audit)
         rig.converge()
         last_audit = rig.start_client("audit", *kept)
