@@ -142,7 +142,8 @@ class DiskBlobStore(BlobStore):
         waits = self._waits_for_compaction(next(iter(items)))
         is_elsewhere = self.files.holds if len(items) > 1 else self.files.pack_to_read
         with self._claim(items):
-            if lacking := {item: data for item, data in items.items() if not is_elsewhere(item)}:
+            held = set(filter(is_elsewhere, filter(self.files.may_hold, items)))
+            if lacking := {item: data for item, data in items.items() if item not in held}:
                 self.files.write(lacking, self.reservations.reserved_bytes if waits else 0)
         for item in filter(self.damage.is_set_aside, items):
             sync_folder(self.files.path(item).parent)

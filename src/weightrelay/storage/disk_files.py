@@ -77,6 +77,8 @@ class DiskFiles:
         self._namings = Counter[str]()
         self._synced_namings: dict[str, int] = {}
         self._packs: dict[Attempt, PackTable] = {}  # those that have been listed or written
+        self._older_folders = set(self.folders())  # An earlier process has written in these.
+        self._lone: dict[Attempt, set[int]] = {}  # the pieces that this one has written alone
         self.unmarked: set[PieceName] = set()  # packed pieces that are set aside without a file
         self.with_damage: set[Attempt] = set()  # Only these can have an item that is set aside.
         shutil.rmtree(self._partial, ignore_errors=True)
@@ -87,6 +89,12 @@ class DiskFiles:
 
     def holds(self, item: Item) -> bool:
         return self._is_in_pack(item) or self.has_file(item)
+
+    def may_hold(self, item: Item) -> bool:
+        """Returns False, without a system call, for a piece that was never written here."""
+        if isinstance(item, Attempt) or str(item.attempt) in self._older_folders:
+            return True
+        return item.index in self._lone.get(item.attempt, ()) or self.pack_of(item) is not None
 
     def has_file(self, item: Item) -> bool:
         return os.access(self.name(item), os.F_OK)
@@ -335,6 +343,7 @@ class DiskFiles:
         with self.rearranging:
             with self._alone():
                 self._packs.pop(attempt, None)
+                self._lone.pop(attempt, None)
                 try:
                     self._partial.mkdir(exist_ok=True)
                     (self.root / str(attempt)).rename(doomed)
@@ -384,6 +393,8 @@ class DiskFiles:
             partial.replace(name)
             if pack:
                 self._packs.setdefault(attempt, PackTable()).add(pack, is_new=True)
+            elif isinstance(first, PieceName):
+                self._lone.setdefault(attempt, set()).add(first.index)
             with self._lock:
                 self.used_bytes += added_bytes
                 self._named_bytes += size_bytes
