@@ -11,8 +11,8 @@ These things are not real, so that it fits one machine:
 
 - The trainer's ranks have coded each kind of chunk beforehand. They cut, sign and upload the pieces
   while the clock runs, over a network with no limit.
-- Outside the host's own experts the first version is zeros. One delta outweighs such a keyframe,
-  so the trainer calls off the compaction that a real keyframe would not yet be due for.
+- Outside the host's own experts the first version is zeros, in a ninth of the usual number of
+  pieces. One delta outweighs such a keyframe, so the trainer calls off its compaction.
 - The relays start with that keyframe on their disks, so the delta is the first to use the link.
 - The nodes' disks are in memory, and each fresh cluster carries one delta. A VM's first touch of a
   page costs several times the write itself, which no disk does. So the memory that the disks will
@@ -51,7 +51,12 @@ from benchmarks.process import deal_cores
 from benchmarks.timeline import Timeline
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.codec.placement import all_spans, plan_delta_pieces
+from weightrelay.codec.placement import (
+    MAX_RANGE_BYTES,
+    MAX_SPAN_CHUNKS,
+    all_spans,
+    plan_delta_pieces,
+)
 from weightrelay.config import Cluster, Settings
 from weightrelay.local.folder import write_config
 from weightrelay.local.launcher import LocalCluster
@@ -80,7 +85,9 @@ from weightrelay.weights.parts import Part
 _HOST, _RELAYS = "us-worker-1", ("us-relay-1", "us-relay-2")
 _STORES = "store-1", "store-2", "store-3"
 _NODES = *_STORES, *_RELAYS, _HOST
-_CORES = dict.fromkeys(_STORES, 4) | dict.fromkeys(_RELAYS, 5) | {_HOST: 3}
+# The ranks, etcd and the link's delay lines may use any core. Some kernels favour the first ones.
+_LEFT_FREE = "none"
+_CORES = {_LEFT_FREE: 5} | dict.fromkeys((*_STORES, *_RELAYS), 5) | {_HOST: 2}
 _CHANGED = 0.01
 _ROUND_TRIP_S = 0.15
 _TOUCHED_BLOCK_BYTES = 256 << 20
@@ -132,7 +139,7 @@ class _Model:
             False: self._code(bases, [None] * len(bases)),
             True: self._code(self._bits, [it.data for it in bases]),
         }
-        self.runs = {False: all_spans(layout), True: plan_delta_pieces(layout)}
+        self.runs = {False: self._keyframe_runs(), True: plan_delta_pieces(layout)}
         self.delta_bytes = int(np.array([*map(len, self._coded[True].chunks)])[self._kinds].sum())
 
     def codings(self, run: range, is_delta: bool) -> Codings:
@@ -148,6 +155,18 @@ class _Model:
             if not np.array_equal(last, bits):
                 return False
         return True
+
+    def _keyframe_runs(self) -> list[range]:
+        """The host's spans are pieces as usual. The zeros go in few pieces, to be sent sooner."""
+        runs: list[range] = []
+        for span in all_spans(self.layout):
+            both = range(runs[-1].start if runs else 0, span.stop)
+            fits = self.layout.span_bytes(both) <= MAX_RANGE_BYTES and len(both) <= MAX_SPAN_CHUNKS
+            if runs and fits and not self._is_hosts[both.start : both.stop].any():
+                runs[-1] = both
+            else:
+                runs.append(span)
+        return runs
 
     def _weights(self, count: int) -> Bits:
         """As if each block's largest were scaled to FP8's 448."""
@@ -247,8 +266,7 @@ def _bytes_of(*chain: Manifest) -> int:
 
 
 def _restart_relays_with_keyframe(local: _Cluster) -> None:
-    """Links a store's files into the relays' folders. The keyframe has three times as many pieces
-    as the delta, and sending those would take most of a run."""
+    """Links a store's files into the relays' folders, so the delta is the link's first use."""
     for name in _RELAYS:
         source, target = (local.data_dir(it) / "attempts" for it in (_STORES[0], name))
         shutil.copytree(source, target, copy_function=os.link, dirs_exist_ok=True)
