@@ -187,21 +187,58 @@ def test_the_30_seconds_hold_with_slow_builds_and_a_quick_trainer(
         raise TimeoutError(f"a version waited {waited_s:.0f} s")
 
 
-_T23 = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T23: a load holds the buffer")
-
-
 @pytest.mark.parametrize(
-    ("load_s", "build_s"),
-    [
-        *((0.25, 11), (9, 3), (7, 4), (1, 4)),
-        pytest.param(13, 1, marks=_T23),
-        pytest.param(14.8, 0.1, marks=_T23),
-    ],
+    ("load_s", "build_s"), [(0.25, 11), (9, 3), (7, 4), (1, 4), (13, 1), (14.8, 0.1)]
 )
 def test_the_30_seconds_hold_with_one_buffer(tmp_path: Path, load_s: float, build_s: float) -> None:
     worker = _SingleWorker(tmp_path, load_s, build_s, maps_buffer=False)
     if (waited_s := worker.longest_wait_s(_random_publishes_s())) > 30:
         raise TimeoutError(f"a version waited {waited_s:.0f} s")
+
+
+@pytest.mark.parametrize(
+    ("load_s", "is_sparse", "expects_patch", "loaded"),
+    [
+        (13, True, False, [1, 3]),
+        (1, True, False, [1, 2, 3]),
+        (13, False, False, [1, 2, 3]),
+        (13, True, True, [1, 2, 3]),
+    ],
+)
+def test_only_a_slow_full_load_skips_to_a_sparse_version_that_came_during_its_drain(
+    tmp_path: Path, load_s: float, is_sparse: bool, expects_patch: bool, loaded: list[int]
+) -> None:
+    worker = _SingleWorker(tmp_path, load_s, build_s=1, maps_buffer=False)
+    vars(worker._buffers).update(is_head_sparse=lambda: is_sparse)
+    vars(worker._loader.patching).update(expects_patch=lambda _: expects_patch)
+    worker.longest_wait_s([60, 66])
+    assert list(worker.served_s) == loaded
+
+
+@pytest.mark.parametrize("is_unfit", [False, True])
+def test_the_engine_serves_on_if_the_version_that_it_skips_to_is_unfit_or_slow(
+    tmp_path: Path, is_unfit: bool
+) -> None:
+    class Checking(_SingleWorker):
+        async def check(self, load: Load) -> None:
+            if is_unfit and load.version == 3:
+                raise Unavailable("it is unfit")
+
+        async def _ask(self) -> None:
+            await asyncio.sleep(50)
+            with await self._dispatcher.admit() as turn:
+                turn.on_cut = (cut := asyncio.Event()).set
+                await cut.wait()
+            with await self._dispatcher.admit() as turn:
+                admitted.append((turn.load.version, self.world.now_s))
+
+    admitted: list[tuple[int, float]] = []
+    worker = Checking(tmp_path, load_s=13, build_s=1, maps_buffer=False)
+    worker.arrives_s[3] = 0 if is_unfit else 100
+    worker.longest_wait_s([60, 66, 150])
+    [(version, at_s)] = admitted
+    assert version == 1 and at_s < 80
+    assert list(worker.served_s) == ([1, 4] if is_unfit else [1, 3, 4])
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T45: it waits for the first wave")

@@ -33,6 +33,8 @@ class SingleBuffer(Buffers):
         super().__init__(folder, settings, part)
         self.patches = Patches(folder, self._room, self.changes.announce)
         self.may_overwrite: Callable[[], object] = lambda: True  # as far as the replica goes
+        # Sparse deltas are proved before the buffer is written, so it stays whole if they are slow.
+        self.is_head_sparse: Callable[[], bool] = lambda: True
         self._overwritten: tuple[Manifest, Selection] | None = None
 
     @property

@@ -19,7 +19,7 @@ from weightrelay.codec.piece import Piece
 from weightrelay.codec.tables import Places
 from weightrelay.config import Settings
 from weightrelay.log.high_water_mark import HighWaterMark
-from weightrelay.protocol.catchup import Route, join_spans
+from weightrelay.protocol.catchup import Route, choose_keyframe, join_spans
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
@@ -40,6 +40,7 @@ from weightrelay.worker.room import PATCH_SHARE
 from weightrelay.worker.single_buffer import SingleBuffer
 from weightrelay.worker.swarm.supply import Swarm
 
+_SPARSE_SHARE = 0.025  # of the weights, as coded: two usual deltas
 _TOO_DENSE = f"too many weights changed for a patch of {PATCH_SHARE:.0%} of their size"
 _ROTTEN = "a chunk was found damaged in memory"
 
@@ -98,6 +99,7 @@ class InPlaceBuilder(Builder):
         self._to_apply: Proof | None = None  # It agrees with the version that is being built.
         self._begun_version = 0  # the last that it has begun to write
         buffer.may_overwrite = replica.may_overwrite
+        buffer.is_head_sparse = self._is_head_sparse
 
     async def work_once(self) -> None:
         single = self._single
@@ -116,6 +118,13 @@ class InPlaceBuilder(Builder):
             self._watcher.timeline.mark(self._watcher.version, "drain")
             await self._watcher.changes.until(is_due)
         return await super()._until_buildable()
+
+    def _is_head_sparse(self) -> bool:
+        state, held = self._watcher.state, self._single.manifest
+        if not (state and state.head and held) or choose_keyframe(state, held.entry):
+            return False
+        later_bytes = state.head.total_bytes - held.entry.total_bytes
+        return later_bytes <= _SPARSE_SHARE * held.layout.size_bytes
 
     def _due_before(self, state: LogState) -> Entry | None:
         """No delta leads back from the chunks that a later version has already overwritten."""

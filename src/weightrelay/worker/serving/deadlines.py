@@ -58,6 +58,20 @@ class Deadlines:
                 allowed_s = min(allowed_s, _DRAIN_SHARE * fresh_s)
         return min(self._drain_s, max(owed_s, allowed_s))
 
+    def skip_s(self, coming: int) -> float:
+        """Returns how long to wait for a newer version in place of the `coming` one, or 0.
+
+        With one buffer, a newer version is built only after this load. It is worth skipping to if
+        it would then be late, and if the coming version can afford to wait for its build.
+        """
+        if self._watcher.version <= coming or self.shares_buffer:
+            return 0.0
+        since_s = self._watcher.timeline.since_s
+        build_s = (since_s(coming, "drain") or since_s(coming, "hear")) - since_s(coming, "build")
+        needs_s = since_s(coming + 1, "hear") + build_s + 2 * self.load_s
+        patience_s = min(self._drain_s, _CATCH_UP_SHARE * self._time_to_spare_s(coming))
+        return patience_s if needs_s > _CATCH_UP_SHARE * _DUE_S and build_s < patience_s else 0.0
+
     def cut_s(self) -> float:
         """Returns how long the engine may take to answer the requests that are cut now."""
         spare_s = self._time_to_spare_s(self._watcher.version)

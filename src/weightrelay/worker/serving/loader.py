@@ -32,6 +32,7 @@ from weightrelay.worker.serving.patching import Patching
 from weightrelay.worker.serving.preflight import Preflight
 from weightrelay.worker.serving.stages import Stages
 from weightrelay.worker.serving.traffic import Traffic
+from weightrelay.worker.single_buffer import SingleBuffer
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
@@ -77,6 +78,7 @@ class Loader:
         self._stalling = engine if isinstance(engine, StallingEngine) else None
         self._asked_at_s = math.inf  # while the engine has yet to say whether it holds its load
         self._loaded_at_s = math.inf
+        self._is_skipping = False  # It leaves the buffer to the builder.
         self.last: Load | None = None  # the latest that succeeded
         self.swap_pause_s = 0.0
 
@@ -160,7 +162,7 @@ class Loader:
         return self._held is not None and self._held.pin in self._held.pin.buffer.pins
 
     def _can_pin(self) -> bool:
-        return self._buffers.can_load and self.may_pin()
+        return self._buffers.can_load and self.may_pin() and not self._is_skipping
 
     async def _keep_loading(self) -> None:
         retry_s = _RETRY_S
@@ -266,8 +268,12 @@ class Loader:
             return self.preflight.approved or traffic.failure or blocks_repair or maps_deleted
 
         async def serve_and_drain() -> None:
-            await self._changes.until(is_over)
-            await self._drain()
+            while True:
+                await self._changes.until(is_over)
+                await self._drain()
+                if not await self._skip_to_newer() or is_over():
+                    break
+                traffic.reopen()  # The newer version is refused or slow, and the other is gone.
             is_drained.set()
             self._changes.announce()
 
@@ -289,6 +295,30 @@ class Loader:
         await self.traffic.drain(limit_s, self._can_go_on_with(coming))
         metrics.ENGINE_DRAINS.observe(now_s() - began_s)
         self.deadlines.pinned_drain_s = now_s() - began_s if self.engine.maps_buffer else 0.0
+
+    async def _skip_to_newer(self) -> bool:
+        """Gives the only buffer to a version that came during the drain, if that would be late
+        behind a slow load. Returns whether it has, once the engine has checked what is there."""
+        buffers, preflight, coming = self._buffers, self.preflight, self.preflight.approved
+        is_sparse = isinstance(buffers, SingleBuffer) and buffers.is_head_sparse()
+        if not (coming and is_sparse) or buffers.damaged or self.traffic.failure:
+            return False
+        patience_s = self.deadlines.skip_s(coming.version)
+        if not patience_s or self.patching.expects_patch(coming.hash):
+            return False
+        self._is_skipping = True
+        try:
+            preflight.give_way()
+            await self._changes.until(
+                lambda: buffers.version > coming.version or self.traffic.failure, patience_s
+            )
+        finally:
+            self._is_skipping = False
+            self._changes.announce()
+        await self._changes.until(
+            lambda: self.traffic.failure or not (preflight.is_pending and self._can_pin())
+        )
+        return True
 
     async def _watch(self, held: _Held, is_drained: asyncio.Event) -> None:
         """Ends once the engine has lost its load, or has said after the drain that it has not."""

@@ -30,6 +30,7 @@ class Patching:
         self._staged: PatchFile | None = None
         self._given: PatchFile | None = None  # with the last load
         self._is_taking = False  # The engine is loading that patch, and is not late.
+        self._has_declined = False  # the last patch that it was given
         self._why_no_base = "it is the engine's first"
         self.of_host = [self]  # one for each engine
         self.last_load: str | None = None  # for `status`
@@ -44,6 +45,11 @@ class Patching:
         """Lets the patch go although the engine may be loading it, since that load may hang."""
         self._is_taking = False
         self._drop_if_spent()
+
+    def expects_patch(self, version_hash: str) -> bool:
+        """Returns whether the engine will be offered a patch, and took the last that it was."""
+        takes_patches = isinstance(self._engine, PatchingEngine) and not self._has_declined
+        return takes_patches and self._offer(version_hash) is not None
 
     async def objection(self, pin: Pin, timeout_s: float) -> str | None:
         """Returns why the version won't load, if the engine can tell. Requests go on meanwhile, so
@@ -71,6 +77,7 @@ class Patching:
             self._changes.announce()
         # Without a patch, an engine may still have loaded less than all, such as only an adapter.
         said = self._engine.last_load if isinstance(self._engine, PatchingEngine) else "full"
+        self._has_declined = said.startswith("full") if patch else self._has_declined
         self.last_load = f"full: {why}" if said.startswith("full") and not patch else said
 
     async def stage_next(self) -> None:

@@ -114,6 +114,11 @@ class Traffic:
         for turn in self.turns:
             turn.resume(load)
 
+    def reopen(self) -> None:
+        """Opens the door again after a drain that no load follows."""
+        self.closed_at_s = None
+        self._changes.announce()
+
     def fail(self, failure: str) -> None:
         self.failure, self.closed_at_s = failure, self.closed_at_s or now_s()
         self.cut(self.turns)
