@@ -16,3 +16,8 @@ def test_a_second_relay_counts_a_version_only_if_the_first_is_gone(
         raise error("no head")
     with timeline.reporting(condition) as report:
         assert report.told_version == told_version
+
+
+def test_no_time_has_passed_since_a_stage_that_has_not_ended() -> None:
+    """The loader takes any other answer for a sign that a load has held up a build."""
+    assert {Timeline().since_s(1, "drain") for _ in range(100)} == {0}

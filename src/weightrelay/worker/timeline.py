@@ -41,7 +41,9 @@ class Timeline:
         return version in self._senders
 
     def since_s(self, version: int, stage: str) -> float:
-        return now_s() - self._ended_at_s.get(version, {}).get(stage, now_s())
+        """Returns exactly 0 for a stage that has not ended."""
+        ended_at_s = self._ended_at_s.get(version, {}).get(stage)
+        return 0.0 if ended_at_s is None else now_s() - ended_at_s
 
     @contextlib.contextmanager
     def reporting(self, condition: Condition) -> Iterator[Report]:

@@ -40,7 +40,8 @@ from weightrelay.worker.room import PATCH_SHARE
 from weightrelay.worker.single_buffer import SingleBuffer
 from weightrelay.worker.swarm.supply import Swarm
 
-_SPARSE_SHARE = 0.025  # of the weights, as coded: two usual deltas
+# Two usual deltas are sparse: this share of the weights, and the framing of a tiny model.
+_SPARSE_SHARE, _SPARSE_BYTES = 0.025, 1 << 20
 _TOO_DENSE = f"too many weights changed for a patch of {PATCH_SHARE:.0%} of their size"
 _ROTTEN = "a chunk was found damaged in memory"
 
@@ -124,7 +125,7 @@ class InPlaceBuilder(Builder):
         if not (state and state.head and held) or choose_keyframe(state, held.entry):
             return False
         later_bytes = state.head.total_bytes - held.entry.total_bytes
-        return later_bytes <= _SPARSE_SHARE * held.layout.size_bytes
+        return later_bytes <= _SPARSE_BYTES + _SPARSE_SHARE * held.layout.size_bytes
 
     def _due_before(self, state: LogState) -> Entry | None:
         """No delta leads back from the chunks that a later version has already overwritten."""
