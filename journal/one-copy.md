@@ -41,23 +41,37 @@ Peers are offered the new version only after the write, since a snapshot piece t
 A load pins the only buffer, and its patch is the only patch, so the next version can't be built meanwhile. `tests/simulation/test_slow_engine.py` publishes 300 versions, 5 to 35 s apart, beside rollouts that never end.
 These are the longest waits for a version, on virtual time.
 
-| Load, s | Build, s | Two buffers | One buffer, at first | One buffer, as built |
-|---|---|---|---|---|
-| 0.25 | 1 | 12.2 | 18.4 | 11.4 |
-| 0.25 | 4 | 15.4 | 22.2 | 14.4 |
-| 0.25 | 7 | 21.9 | 29.1 | 22.6 |
-| 0.25 | 11 | 33.4 | 37.0 | 28.2 |
-| 5 | 5 | 25.1 | 33.9 | 26.4 |
-| 9 | 3 | 25.0 | 38.6 | 29.1 |
-| 11 | 1 | 24.4 | 38.6 | 29.1 |
-| 13 | 1 | 27.1 | 45.3 | 42.6 |
+| Load, s | Build, s | Two buffers | One buffer, at first | With shorter drains | And skipping, as built |
+|---|---|---|---|---|---|
+| 0.25 | 1 | 12.2 | 18.4 | 11.4 | 11.4 |
+| 0.25 | 4 | 15.4 | 22.2 | 14.4 | 14.4 |
+| 0.25 | 7 | 21.9 | 29.1 | 22.6 | 22.6 |
+| 0.25 | 11 | 33.4 | 37.0 | 28.2 | 28.2 |
+| 5 | 5 | 25.1 | 33.9 | 26.4 | 26.4 |
+| 9 | 3 | 25.0 | 38.6 | 29.1 | 27.7 |
+| 11 | 1 | 24.4 | 38.6 | 29.1 | 27.8 |
+| 13 | 1 | 27.1 | 45.3 | 42.6 | 28.7 |
+| 14.8 | 0.1 | under 30 | | over 30 | 29.8 |
+
+Two more seeds changed the last column by 0.3 s at most.
 
 At first a drain was counted from the moment when a second buffer would have had the version. The simulation then found a worker that refused with no fault, 4 versions behind: it had served a version that was already two behind, and drained that one in full.
 So once a load has held up a build, the drain counts from the commit that replaced the engine's version, and leaves time to load before the worker would be too far behind.
 
-The 30 s now need a load and a build to fit in 12 s, if versions may come only seconds apart. With versions a minute apart nothing changes.
+That left slow loads. A version that came during a drain waited for the rest of it, for the older version's load, and then for its own. Proving it during that load would save only its build, which may be 0.1 s.
+So when a drain ends, the loader **skips to a newer version** if that would otherwise be late, and if the older one can afford to wait for the build. It releases its pin, and the engine checks whatever the buffer then holds.
 
-Letting a newer version take the buffer during a drain would restore the old figures for slow loads. We did not build that: the engine would skip a version and so lose its patch, and an unfit version could displace a fit one.
+Skipping gives up a version that was ready, so it is kept to the cases where little can go wrong.
+
+| The risk | What is done |
+|---|---|
+| The engine would lose its patch. | An engine that takes patches never skips one. Its loads are quick. |
+| The newer version's pieces may be slow. | Only sparse deltas are skipped to. They are proved before the buffer is written, so the older version is still there when the wait ends. |
+| The newer version may be unfit. | The door opens again, and the engine serves on. The older version is lost then, which a second buffer would have kept. |
+| Other engines may be loading the older version. | A host with several engines doesn't skip, so there a load and a build must still fit in 12 s. |
+
+On real processes, with loads of 13 s and versions 5.5 and 8 s apart, the second version waited 17.4 s in place of 32.6. The first try did nothing there, although the simulation passed.
+The time since a stage that had not ended came from two readings of the clock, so it was a tiny negative number and not 0. For the same reason, every real drain on one buffer had been counted as if a load had held up its build.
 
 A first try gave 90 s for builds of 7 s. The builder could claim the buffer again before the loader had pinned the version that it had just built, so the loader starved.
 
