@@ -66,6 +66,8 @@ These figures are from a busy machine: every node shared 4 cores, at a load of 6
 Behind a NIC of 0.7 Gbit/s, a join of 1 GB from two peers took 1.08 times what the coded bytes need, counted from when the worker listened. Packet headers are 0.05 of that. The donors sent 0.67 of the model's size, so nothing went raw or came twice.
 Their rollouts took 3.7 ms at the median and 10.5 at the 99th percentile, against 3.5 and 10.8 with no join.
 
+[A later page](join-speed.md) has the runs on an idle machine, and the wave with 300 workers.
+
 **The next limit is the event loop.** The spike's loop took 0.02 s/GB, and the product's still takes 2 ms for each span on this machine, which is 0.13 s/GB with spans of 16 MiB. A profile is flat: choosing the span, its route, five tasks, two hops to a thread, and the scheduler's tables.
 One request for a run of several spans would share that cost. It was not built.
 
