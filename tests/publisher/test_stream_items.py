@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, product
 from typing import Any
 from unittest.mock import Mock
 
@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from weightrelay import BadWeights
+from weightrelay.codec.tables import copy_past_caches
 from weightrelay.publisher.stream.comparison import Checksums
 from weightrelay.publisher.stream.intake import Intake
 from weightrelay.publisher.stream.pairs import items_of
@@ -61,3 +62,13 @@ def test_checksums_are_the_same_on_a_device_and_however_the_elements_are_shared(
     for source in array, np.asfortranarray(array), on_device:
         assert checksums(source, 1 << 13, 1 << 16) == whole
     assert checksums(array[[1, 0, *range(2, 700)]]) != whole
+
+
+def test_a_snapshot_s_copy_is_exact_at_any_alignment_and_writes_nothing_else() -> None:
+    source = np.random.default_rng(0).integers(1, 256, 400, np.uint8)
+    for start, size in product(range(65), (0, 1, 63, 64, 65, 300)):
+        out = np.zeros(400, np.uint8)
+        copy_past_caches(out[start:][:size], source[3:][:size])
+        assert out.tobytes() == (bytes(start) + source[3:][:size].tobytes()).ljust(400, b"\0")
+    with pytest.raises(ValueError, match="as long"):
+        copy_past_caches(out[:1], source)

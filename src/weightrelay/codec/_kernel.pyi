@@ -85,6 +85,9 @@ def run_blocks(
 ) -> None:
     """Quantises into `out` by the blocks' scales, or else raises their maxima. See blocks.py."""
 
+def copy_past_caches(out: object, source: object, /) -> None:
+    """Copies between two buffers that don't overlap, for bytes that won't be read soon."""
+
 def scratch_bytes() -> int: ...
 def use_isa(wanted: int, /) -> int:
     """Returns the one now in use: the best that the processor has, up to `wanted`."""

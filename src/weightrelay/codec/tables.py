@@ -95,6 +95,9 @@ class Captured(NamedTuple):
     changed_bytes: Sizes  # in elements that differ from the base, or all if there is none
 
 
+copy_past_caches = _kernel.copy_past_caches
+
+
 def hash_rows(chunks: Places) -> ByteRows:
     return _run(_Verb.HASH, [chunks])[1]["hash"].copy()
 

@@ -5,6 +5,9 @@
 
 #include <errno.h>
 #include <sys/random.h>
+#ifdef __x86_64__
+#include <emmintrin.h>
+#endif
 
 Isa isa;
 
@@ -175,7 +178,36 @@ static PyObject *use_isa(PyObject *Py_UNUSED(module), PyObject *args) {
     return PyLong_FromLong(isa);
 }
 
+/* Non-temporal stores don't first read the memory that they overwrite. glibc uses them only for
+ * copies that are larger than a share of the last cache, which may be hundreds of megabytes. */
+static void copy_non_temporally(byte *to, const byte *from, size_t size) {
+    size_t done = 0;
+#if HAS_X86
+    done = -(uintptr_t)to % 64;
+    memcpy(to, from, done = done < size ? done : size);
+    for (; done + 64 <= size; done += 64) {
+        __builtin_prefetch(from + done + 1024);
+        for (size_t at = done; at < done + 64; at += 16)
+            _mm_stream_si128((void *)(to + at), _mm_loadu_si128((const void *)(from + at)));
+    }
+    _mm_sfence();
+#endif
+    memcpy(to + done, from + done, size - done);
+}
+
+static PyObject *copy_past_caches(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer to, from;
+    if (!PyArg_ParseTuple(args, "w*y*", &to, &from)) return NULL;
+    bool fits = to.len == from.len;
+    Py_BEGIN_ALLOW_THREADS
+    if (fits && to.len) copy_non_temporally(to.buf, from.buf, (size_t)to.len);
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&to), PyBuffer_Release(&from);
+    return fits ? Py_NewRef(Py_None) : refuse("a copy must be as long as its source");
+}
+
 static PyMethodDef methods[] = {
+    {"copy_past_caches", copy_past_caches, METH_VARARGS, NULL},
     {"encode_chunk", py_encode_chunk, METH_VARARGS, NULL},
     {"decode_chunk", py_decode_chunk, METH_VARARGS, NULL},
     {"run_table", py_run_table, METH_VARARGS, NULL},

@@ -21,7 +21,7 @@ import numpy as np
 import numpy.typing as npt
 
 from weightrelay.codec.placement import MAX_SPAN_CHUNKS
-from weightrelay.codec.tables import Buffer
+from weightrelay.codec.tables import Buffer, copy_past_caches
 from weightrelay.errors import BadWeights, WeightRelayError
 from weightrelay.publisher.base import Base, new_slab
 from weightrelay.publisher.casting import Rules, carrier_of, dtype_of
@@ -184,13 +184,11 @@ class Intake(Tensors):
     def _take_expected(self, part: Part, about: Description) -> None:
         number, threads = about.numbers[part.name], self._copier.threads
         dtype, start_bytes = DTYPES[about.holdings[number].dtype], about.starts_bytes.item(number)
-        all_bytes = part.size * (itemsize := carrier_of(dtype).itemsize)
+        all_bytes = part.size * carrier_of(dtype).itemsize
         chunks = (all_bytes - threads * _TAIL_BYTES) // CHUNK_BYTES  # that may be lent
-        may_lend = chunks > 0 and not self._is_snapshot and dtype.array_name == part.kind[0]
-        if not may_lend or (bits := bits_in_place(part.source)) is None:
+        if chunks <= 0 or self._is_snapshot or (bits := _published_bits(part, dtype)) is None:
             self._put_in_blocks(part, dtype, start_bytes, 0, all_bytes)
             return
-        bits = bits[part.first * itemsize :]
         count = threads * math.ceil(chunks * CHUNK_BYTES / (threads * _LENT_BLOCK_BYTES))
         edges = sorted({it * chunks // count * CHUNK_BYTES for it in range(count + 1)})
         for start, stop in pairwise(edges):
@@ -240,10 +238,14 @@ class Intake(Tensors):
 
     def _plan_copies(self, part: Part, dtype: DType, offset_bytes: int, out: Bits) -> None:
         carrier = carrier_of(dtype)
-        for start in range(0, len(out), _SLICE_BYTES):
-            first = part.first + (offset_bytes + start) // carrier.itemsize
-            into = out[start : start + _SLICE_BYTES].view(carrier)
-            self._copies.append(partial(read_elements, part.name, part.source, dtype, first, into))
+        bits = _published_bits(part, dtype) if self._is_snapshot else None
+        for start in range(offset_bytes, offset_bytes + len(out), _SLICE_BYTES):
+            into = out[start - offset_bytes :][:_SLICE_BYTES]
+            if bits is None:
+                where = part.first + start // carrier.itemsize, into.view(carrier)
+                self._copies.append(partial(read_elements, part.name, part.source, dtype, *where))
+            else:
+                self._copies.append(partial(copy_past_caches, into, bits[start:][: len(into)]))
 
     def _flush(self) -> None:
         """Make the planned copies, and hand the full blocks to the loop."""
@@ -326,6 +328,12 @@ class Intake(Tensors):
             self._error = error
             self._ended.set()
             self._ready.put_nowait(None)
+
+
+def _published_bits(part: Part, dtype: DType) -> Bits | None:
+    """Return the trainer's memory from the part's start on, if it needs no cast or reordering."""
+    bits = bits_in_place(part.source) if dtype.array_name == part.kind[0] else None
+    return None if bits is None else bits[part.first * carrier_of(dtype).itemsize :]
 
 
 def _run_all(copies: deque[Read]) -> None:
