@@ -32,13 +32,46 @@ A stream's items may come from collectives. So rank A must never wait, between t
 For the same reason the ranks agree on whether to expect their streams before any begins, and a stream is read to its end after a failure.
 
 Under `Replicated`, giving each tensor to one rank would make the ranks copy in turn, since they get each tensor together. So each large tensor is cut among the ranks, between chunks, starting at a rank that its name chooses.
-Hashing every replica, as a state dict's ranks do, would have every rank read the whole model. They compare the ends of each tensor instead.
+
+## Replicas that disagree
+
+At first the ranks compared only the 64 elements at each end of a tensor. Ranks that differed elsewhere published a mixture with no error, and verl's backend gave `Replicated` without asking its user.
+A step changes few weights, so even a whole tensor of the wrong step could pass.
+
+| Option | Verdict |
+|---|---|
+| Every rank hashes every tensor, as a state dict's replicas do | Each rank would fetch the whole model from its device. |
+| Each rank also checks its neighbour's share | It is cheap and even, but two groups that disagree are compared only where they meet. |
+| Say in the manual that it is the caller's word | A framework's user never gives that word. It stays as `compare=False`. |
+| Rank 0 takes checksums of all other ranks' shares | **Chosen.** The version then has exactly rank 0's bits, or there is none. |
+
+The checksums are the sums of rows and columns that patched engines use, so a device can take them itself. They add up, so rank 0 makes two passes for each tensor however many ranks there are. They find accidents, and are no hash.
+On a CPU that pass is not free: in the run below it added 0.33 s to a commit of 12 GB, and 0.34 s to the time for which a snapshot blocks. We expect far less on a GPU, and have not measured it.
+
+## A stream gets a state dict's checks
+
+A stream first had a copy of some of a state dict's checks, and the copy lacked those of DTensors. One rank could publish only its own experts, or enter a collective alone and hang. Both now run the same code.
+A DTensor that the ranks would have to exchange is refused in a stream, since they meet only before it, and a rank that failed within it would leave the others waiting.
+
+A stream that was not as expected also offered its cast tensors as if they had been given in that dtype, so rank 0 could not see that a scale had been rounded. It now offers what it was given.
 
 ## Copying before coding
 
-Coding a tensor where it lies would save a copy, but the stream would stand still meanwhile, and a tensor on a device has to be copied anyway. So every part goes through a few blocks of 8 MB.
+A tensor on a device has to be copied, and goes through a few blocks of 8 MB. At first every tensor did, but on an idle 32-core VM that copy made a stream of 12 GB take 1.6 to 1.8 times a state dict's time: eight ranks' copies are bound by memory, at 0.35 s.
+So a large tensor in host memory is now coded where it lies, while the stream waits. Only its last 2 MB for each thread are copied, which keeps the coder busy while the next item is made.
 
-## Figures
+`python -m benchmarks.streams --layers 7 --ranks 8 --threads 3` then ran once on that VM:
+
+| Way | Seconds to the commit | Times a state dict's |
+|---|---|---|
+| A state dict | 1.33 | |
+| A stream to each rank | 1.19 | 0.89 |
+| A stream to all ranks, with `compare=False` | 1.20 | 0.90 |
+| A stream to all ranks | 1.53 | 1.15 |
+
+**These ratios don't show that the target of 1.2 is met.** The state dict had taken 0.70 s in [the earlier run](packs-and-patches-timed.md#the-rest), and the streams 1.12 and 1.25 s. So something other than coding set the commits' pace this time.
+
+## The first figures
 
 `python -m benchmarks.streams --hidden 4096 --layers 2 --ranks 3` publishes 0.86 GB from three ranks of one thread each, with the other nodes on one core. Each figure is the median of three deltas, **on a very busy machine**.
 Each cell has two runs, of which the second had `--fleet`.
