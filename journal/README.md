@@ -21,6 +21,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [patches](patches.md): proving a delta without writing it, the form of a patch, and the steps to one copy in a worker
 - [one-copy](one-copy.md): a worker with one buffer and a patch, and what that costs
 - [proof-speed](proof-speed.md): the base is checked in the proof's own pass, which visits only the changed words
+- [pinned-standby](pinned-standby.md): a worker hashes a delta while pins keep it from its standby buffer
 - [several-engines](several-engines.md): one worker for all the engines of a host, and verdicts that new hosts share
 - [packs-and-patches-timed](packs-and-patches-timed.md): packs, patches, joins and streams on an idle machine
 - [bundles](bundles.md): four answers in one step of rANS, and what else we tried with AVX2

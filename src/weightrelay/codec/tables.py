@@ -128,6 +128,25 @@ def decode_rows(
     return Decoded(made["is_ok"].copy(), made["hash"].copy(), made["check"].copy())
 
 
+def foresee_rows(links: Sequence[Places], base: Places, dtypes: Column) -> Digests:
+    """Returns the digests that `decode_rows` would, and writes nothing."""
+    no_room = RecordSpace(memoryview(bytearray()), np.ones(1, np.int64), 0)
+    proved = prove_rows(links, base, base.sizes, dtypes, base.sizes, no_room)
+    return Digests(proved.hashes, proved.checks)
+
+
+def restore_rows(
+    links: Sequence[Places], base: Places | None, out: Places, dtypes: Column, foreseen: Digests
+) -> Decoded:
+    """Does `decode_rows` in about half the time, by computing no hash.
+
+    A row gets its foreseen hash if its bytes have the foreseen check, and zeros otherwise.
+    """
+    _, made = _run(_Verb.RESTORE, [out, base or _absent(out), *links], dtypes)
+    is_foreseen = (made["check"] == foreseen.checks).all(axis=1, keepdims=True)
+    return Decoded(made["is_ok"].copy(), foreseen.hashes * is_foreseen, made["check"].copy())
+
+
 def prove_rows(
     links: Sequence[Places],
     base: Places | None,
@@ -184,7 +203,7 @@ def capture_rows(source: Places, kept: Places, dtypes: Column, checks: ByteRows 
 
 
 # These three are as in kernel/module_tables.c.
-_Verb = IntEnum("_Verb", "HASH CHECK DIGEST DECODE ENCODE CAPTURE PROVE APPLY", start=0)
+_Verb = IntEnum("_Verb", "HASH CHECK DIGEST DECODE RESTORE ENCODE CAPTURE PROVE APPLY", start=0)
 _WIDTHS = np.array(
     [
         bytes([len(widths), *widths.ljust(14, b"\0"), element_bytes(DTYPES[name])])

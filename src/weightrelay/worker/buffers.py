@@ -246,6 +246,9 @@ class Buffers:
         for buffer in both:
             self._revoke(buffer)
 
+    async def until_standby_is_idle(self) -> None:
+        await self.changes.until(lambda: not self.standby_pins)
+
     async def claim_idle_standby(self) -> Buffer | None:
         """Once its pins have gone of their own accord, and only if it has the active tensors."""
         standby, active = self._standby, self.active

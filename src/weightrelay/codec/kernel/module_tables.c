@@ -6,7 +6,7 @@
 
 #include "quantize.h"
 
-typedef enum { HASH, CHECK, DIGEST, DECODE, ENCODE, CAPTURE, PROVE, APPLY } Verb;
+typedef enum { HASH, CHECK, DIGEST, DECODE, RESTORE, ENCODE, CAPTURE, PROVE, APPLY } Verb;
 
 #define ABSENT (-1)
 /* Each row has its number of planes, their widths, and in the last byte its elements' size. */
@@ -98,8 +98,8 @@ static void close_table(Table *table) {
 }
 
 /* The first column has the chunks themselves. The second has their bases, or for CAPTURE their
- * sources, or for APPLY their records. The rest have the links for DECODE and PROVE, and the bases'
- * checks for CAPTURE. PROVE takes only the sizes from the first column. */
+ * sources, or for APPLY their records. The rest have the links, or for CAPTURE the bases' checks.
+ * PROVE takes only the sizes from the first column. */
 #define LEAST_COLUMNS 3 /* Those that are left out count as absent. */
 
 static Chunk take_row(Table *table, size_t i) {
@@ -206,6 +206,9 @@ static Result run_row(Table *table, size_t i) {
     case DECODE:
         result.is_ok = rebuild_chunk(&chunk, row + 2, table->column_count - 2, own, digest);
         break;
+    case RESTORE:
+        result.is_ok = restore_chunk(&chunk, row + 2, table->column_count - 2, own, digest);
+        break;
     case PROVE: prove_row(table, i, &chunk, &result); break;
     case APPLY: apply_row(table, i, &chunk, &result); break;
     case CAPTURE: {
@@ -253,7 +256,7 @@ static bool open_table(Table *table, PyObject *columns, size_t widths_bytes) {
         return refuse("the columns of a table have the same length");
     if (verb == PROVE && (table->used.len != sizeof(uint64_t) || (uintptr_t)table->used.buf % 8))
         return refuse("a patch's used bytes are one aligned integer");
-    bool writes = verb == DECODE || verb == CAPTURE || verb == APPLY;
+    bool writes = verb == DECODE || verb == RESTORE || verb == CAPTURE || verb == APPLY;
     table->columns = PyMem_Calloc(table->column_count, sizeof(Column));
     table->row = PyMem_Calloc(table->column_count + LEAST_COLUMNS, sizeof(Reader));
     if (!table->columns || !table->row) return PyErr_NoMemory(), false;

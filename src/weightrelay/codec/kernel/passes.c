@@ -24,6 +24,7 @@ typedef struct {
     Collector *collector; /* or else it is compared with `old`, the base of the first coding. */
     const byte *old;
     Check check, of_old;
+    bool skips_hash;
 } Rebuild;
 
 static const byte *deliver(Rebuild *it, const byte *stretch, size_t start, size_t size) {
@@ -40,7 +41,10 @@ static const byte *deliver(Rebuild *it, const byte *stretch, size_t start, size_
 static void digest_stretches(const byte *make(void *, size_t, size_t), Rebuild *it,
                              const byte *wanted, Digest *digest) {
     Stretches stretches = {make, it, {it->chunk.base, wanted}};
-    digests()->hash(&stretches, it->chunk.size_bytes, digest->hash);
+    size_t size = it->chunk.size_bytes, step = 2 * CHECK_BLOCK_BYTES;
+    for (size_t at = 0; it->skips_hash && at < size; at += step)
+        make(it, at, size - at < step ? size - at : step);
+    if (!it->skips_hash) digests()->hash(&stretches, size, digest->hash);
     finish_check(&it->check, digest->check);
 }
 
@@ -114,6 +118,11 @@ static bool rebuild(Rebuild *it, const Reader *codings, size_t count, Digest *di
 bool rebuild_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte *out,
                    Digest *digest) {
     return rebuild(&(Rebuild){.chunk = *chunk, .out = out}, codings, count, digest);
+}
+
+bool restore_chunk(const Chunk *chunk, const Reader *codings, size_t count, byte *out,
+                   Digest *digest) {
+    return rebuild(&(Rebuild){*chunk, .out = out, .skips_hash = true}, codings, count, digest);
 }
 
 bool prove_chunk(const Chunk *chunk, const Reader *codings, size_t count, Collector *collector,

@@ -22,6 +22,9 @@ void digest_chunk(const byte *bytes, size_t size, Scratch *, Digest *);
  * coding is malformed or lacks its base. */
 bool rebuild_chunk(const Chunk *, const Reader *codings, size_t count, byte *out, Digest *);
 
+/* Does the same without the hash, for a caller that knows which hash goes with the check. */
+bool restore_chunk(const Chunk *, const Reader *codings, size_t count, byte *out, Digest *);
+
 /* Decodes and digests as `rebuild_chunk` does, but writes only the scratch, where it collects how
  * the result differs from the base. `write_record` may follow. If it succeeds and there is a base,
  * it also gives the base's short check, which is cheap while the base is in the cache. */

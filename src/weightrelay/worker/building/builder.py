@@ -91,7 +91,8 @@ class Builder:
         ahead = self._bootstrap.read_ahead if has_checkpoint else self._pre_applier.follow_pending
         awaited = await first_of(ahead(), self._until_buildable())
         was_pinned = bool(self._buffers.standby_pins)
-        await self._buffers.drain_standby()  # First, as the head may move on meanwhile.
+        # This comes first, as the head may move on meanwhile.
+        await self._pre_applier.foresee_until(self._buffers.drain_standby())
         if was_pinned:
             self._watcher.timeline.mark(self._watcher.version, "drain")
         try:

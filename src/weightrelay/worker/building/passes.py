@@ -13,14 +13,15 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from weightrelay.codec.piece import Attempt, Piece, places_in
-from weightrelay.codec.tables import decode_rows
+from weightrelay.codec.piece import Attempt, Piece, PieceName, places_in
+from weightrelay.codec.tables import CHECK_BYTES, Digests, decode_rows, foresee_rows, restore_rows
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
+from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import Column
 from weightrelay.worker.buffer import Buffer
 
@@ -30,6 +31,7 @@ if TYPE_CHECKING:
 _FETCHES = 7  # that go on while every thread is busy
 _SHARE_BYTES = 128 << 20  # of a whole pass. A cancellation waits for the shares that have begun.
 _DECODED_SHARE_BYTES = 64 << 20  # so that a few pieces are work for every thread
+_FORESEEN_SHARE_BYTES = 32 << 20  # The build waits for those that have begun.
 _SHARES_PER_THREAD = 4  # so that they end together, though one may be held up
 
 
@@ -41,24 +43,47 @@ class Passes:
         self._applying = 0  # pieces
         self._ends = Notifier()
         self._applied_bytes = Recent[Attempt, int](2)  # A failed attempt may still be pending too.
+        self.foreseen: dict[PieceName, Digests] = {}  # of the part's chunks in each piece
 
     async def apply(self, piece: Piece, base: Buffer | None, standby: Buffer) -> None:
         """Decodes the part's chunks of a piece, stores them, and notes their digests. The base has
         the same layout."""
         contents, rows = standby.contents, _rows_of(piece, standby)
 
+        foreseen, first = self.foreseen.pop(piece.name, None), rows.start
+
         def decode(rows: slice) -> None:
-            made = decode_rows(
-                [places_in([piece], contents.chunks_of(rows))],
-                base.contents.places(rows) if base else None,
-                contents.places(rows),
-                standby.layout.chunk_dtypes[rows],
-            )
+            links = [places_in([piece], contents.chunks_of(rows))]
+            old, out = base.contents.places(rows) if base else None, contents.places(rows)
+            dtypes = standby.layout.chunk_dtypes[rows]
+            if foreseen:
+                own = Digests(*(it[rows.start - first : rows.stop - first] for it in foreseen))
+                made = restore_rows(links, old, out, dtypes, own)
+            else:
+                made = decode_rows(links, old, out, dtypes)
             contents.note(rows, made.hashes, made.checks)
 
         with self._counted():
             async with standby.writing(rows):
                 await self._over_piece(piece, standby, rows, decode)
+
+    async def foresee(self, piece: Piece, base: Buffer) -> None:
+        """Hashes what a piece will give, and writes nothing. `apply` then takes half as long."""
+        contents, rows = base.contents, _rows_of(piece, base)
+        count, first = rows.stop - rows.start, rows.start
+        found = Digests(*(np.zeros((count, size), np.uint8) for size in (HASH_BYTES, CHECK_BYTES)))
+
+        def digest(rows: slice) -> None:
+            links = [places_in([piece], contents.chunks_of(rows))]
+            own = slice(rows.start - first, rows.stop - first)
+            found.hashes[own], found.checks[own] = foresee_rows(
+                links, contents.places(rows), base.layout.chunk_dtypes[rows]
+            )
+
+        size_bytes = base.layout.span_bytes(range(rows.start, rows.stop))
+        for share in contents.share_out(rows, math.ceil(size_bytes / _FORESEEN_SHARE_BYTES)):
+            await in_thread(self.pool, digest, share)
+        self.foreseen[piece.name] = found
 
     async def prove(self, piece: Piece, proof: "Proof") -> None:
         """Decodes the part's chunks of a piece into a proof, and writes nothing to the buffer."""

@@ -1,18 +1,26 @@
-"""Takes one version's pieces into the standby buffer as they come, committed or not."""
+"""Takes one version's pieces into the standby buffer as they come, committed or not.
+
+While pins keep that buffer from being written, the pieces are decoded and hashed all the same,
+so that only the decoding is left to do again. See journal/pinned-standby.md.
+"""
 
 import asyncio
 import contextlib
 from collections import deque
+from collections.abc import Awaitable
 
-from weightrelay.codec.piece import Piece, join_slices
+from weightrelay.codec.piece import Piece, PieceName, join_slices
 from weightrelay.errors import BadConfig, Corrupt, NoSpace
 from weightrelay.protocol.catchup import Route
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.storage.rebuild import fetch_slices
 from weightrelay.worker.buffer import Buffer
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.passes import Passes
 from weightrelay.worker.swarm.supply import Swarm
+
+_LEAST_FORESEEN_BYTES = 32 << 20  # A smaller model is hashed in milliseconds.
 
 
 class PreApplier:
@@ -47,9 +55,47 @@ class PreApplier:
         runs = standby.contents.lacking(step.manifest, [*step.piece_chunks.values()])
         await map_bounded(runs, take, width=min(len(runs), self._passes.width))
 
+    async def foresee_until(self, unpinning: Awaitable[object]) -> None:
+        """Waits for that, and meanwhile hashes what the next delta's pieces will give."""
+        if self._can_foresee:
+            await first_of(unpinning, self._foresee())
+            logger.debug("hashed %d pieces while pins lasted", len(self._passes.foreseen))
+        else:
+            await unpinning
+
+    @property
+    def _can_foresee(self) -> bool:
+        buffers = self._buffers
+        is_pinned = bool(buffers.standby_pins) and not buffers.is_single
+        return is_pinned and buffers.size_bytes >= _LEAST_FORESEEN_BYTES
+
+    async def _foresee(self) -> None:
+        """Runs until it is cancelled. The pieces stay in the cache, untaken."""
+        active = self._buffers.active
+        assert active and active.manifest
+        pending, passes, base = self._swarm.pending, self._passes, active.manifest.attempt
+        passes.foreseen = {
+            name: it for name, it in passes.foreseen.items() if name.attempt.version > base.version
+        }
+        seen, waiting, turn = set[PieceName](passes.foreseen), deque[list[Piece]](), asyncio.Lock()
+
+        async def work() -> None:
+            while True:
+                async with turn:
+                    if not waiting:
+                        waiting.extend(await pending.look_at_pieces(base, seen))
+                        seen.update(slices[0].name for slices in waiting)
+                    slices = waiting.popleft()
+                with contextlib.suppress(Corrupt):
+                    await passes.foresee(join_slices(slices), active)
+
+        await first_of(*(work() for _ in range(passes.threads)))
+
     async def _follow_deltas(self) -> None:
         active, base = self._buffers.active, self._buffers.manifest
         assert base is not None
+        if self._can_foresee:
+            await self.foresee_until(self._buffers.until_standby_is_idle())
         await self._buffers.check_replaced_version()
         await self._swarm.pending.until_pieces(base.attempt)
         if standby := await self._buffers.claim_idle_standby():

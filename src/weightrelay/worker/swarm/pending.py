@@ -9,7 +9,7 @@ its layout along, and that is signed. A host fetches only the pieces that touch 
 """
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from functools import lru_cache
 from itertools import islice
 
@@ -158,11 +158,20 @@ class PendingVersions:
             for names in list(islice(self._arrived(base), most))
         ]
 
-    def _arrived(self, base: Attempt | None) -> Iterator[list[PieceName]]:
+    async def look_at_pieces(self, base: Attempt, seen: Container[object]) -> list[list[Piece]]:
+        """Waits for pieces that are not in `seen`, and returns them without taking them."""
+        await self._cache.arrivals.until(lambda: any(self._arrived(base, seen)))
+        runs = ([self._cache.get(it) for it in names] for names in self._arrived(base, seen))
+        return [[it.opened for it in run if it and isinstance(it.opened, Piece)] for run in runs]
+
+    def _arrived(
+        self, base: Attempt | None, but: Container[object] = ()
+    ) -> Iterator[list[PieceName]]:
         attempts = [pending.attempt for pending in self.live() if pending.base == base]
         if base is None and self._first and self.first_layout is not None:
             attempts = [self._first[0]]
-        pieces = (it.opened for it in self._cache.untaken.values() if isinstance(it.opened, Piece))
+        opened = (it.opened for name, it in self._cache.untaken.items() if name not in but)
+        pieces = (it for it in opened if isinstance(it, Piece))
         runs = (
             [PieceName(piece.name.attempt, index) for index in piece.slices]
             for piece in pieces
