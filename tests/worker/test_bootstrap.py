@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, cast
+from unittest.mock import Mock
 
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
@@ -37,7 +38,7 @@ class Region:
         self.taken = Counter[int]()  # whole, by span
         self.starts: list[int] = []  # the version that each of those was taken at
         self.peers_hold: Callable[[int], bool] = lambda version: version >= self.version - 1
-        self.changes, self.detour = Notifier(), Detour()
+        self.changes, self.detour, self.stalls = Notifier(), Detour(), Mock()
         self.commit()
 
     @property
