@@ -13,7 +13,7 @@ Each engine has its own loader, check, drain and record of its patch's base. The
 |---|---|---|
 | Where the engines are joined | Above the loader | One `Engine` that wraps them all needs no change to the worker, but all would drain and fail together. |
 | A late engine holds the buffer | Its pin is released and its load is ignored. `Load.until_written` raises at its next step. | Cancelling a load kills the worker's own vLLM, so a server whose start outlasts a version would never come back. A private copy costs the memory that this design saves. |
-| Who counts as late | An engine that is not done 1.3 drains after a sound one was | If a failed load counted as done, one broken GPU would void the first start of all the others. With no sound engine, a load holds the buffer as it does alone. |
+| Who counts as late | An engine that is not done 1.3 drains, and a quarter of a load, after another was | If every failed load counted as done, one broken GPU would void the first start of all the others. So only a failure that follows a success counts, or one that blames the weights. |
 | The oldest version that is admitted | The newest that any engine has loaded | The newest that was answered with is slightly looser, but `/status` and `weightrelay wait` would then promise a version that a later request might not get. |
 | Which engine gets a request | The one that runs the fewest, leaving out any that has been silent for a second | Choosing by a prompt's prefix would keep more of the caches. It was not built. |
 | The first engine to finish a swap | It takes its share of the waiting requests, and at least 32 | With no limit it would queue them all, and the others would open to nothing. |
@@ -31,6 +31,18 @@ The tier `laggards` makes two of each host's three engines dead, frozen or slow,
 | Also late once the host is 2 versions behind | 1 of 30: a sound engine's own full drain made it late, and it lost its load. |
 | Also late once the host is 3 behind | 1 of 30, again with a refusal |
 | The same, and drains count from the commit and not from the build | 0 of 100 |
+
+## What an independent test found
+
+The first rule counted only a sound engine as done. Five stops followed, each now with a test.
+
+| Case | Fix |
+|---|---|
+| All engines fail a version with NaNs, and one hangs in it. The rollback was not written for 600 s. | A failure that the next version may cure counts as done. |
+| Eight engines retry such a version. Their pins overlapped, and the rollback was never written. | An engine gives up a version that it has failed as soon as a newer one is committed. |
+| A silent engine was the only one open while the others drained, and got every request. | Requests wait for the others. |
+| Of identical servers that start together, the first to finish voided the others' trials, since the head was far ahead by then. | The others get a quarter of its load's time. |
+| Two trials that met NaNs, or lost the buffer, meant full loads until the worker's restart. | Such a trial is put off, for twice as many versions each time. |
 
 ## What it costs
 

@@ -11,7 +11,7 @@ import pytest
 from tests.simulation.loop import Loop
 from tests.simulation.world import World
 from weightrelay.config import EngineSettings, Settings
-from weightrelay.errors import Stale
+from weightrelay.errors import BadWeights, Stale
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.dtypes import DTYPES
@@ -29,6 +29,7 @@ LAYOUT = Layout([Tensor("w", DTYPES["U8"], (8,))])
 class Engine(StandinEngine):
     maps_buffer = False
     load_s, start_s, answer_s, was_cancelled = 0.25, 0.0, 0.0, False
+    diverged_version = 0
 
     async def load(self, load: Load) -> None:
         start_s, self.start_s = self.start_s, 0.0
@@ -39,6 +40,8 @@ class Engine(StandinEngine):
         except asyncio.CancelledError:
             self.was_cancelled = True
             raise
+        if load.version == self.diverged_version:
+            raise BadWeights("its logits are NaN")
         await super().load(load)
 
     async def holds(self, token: str) -> bool:
@@ -187,4 +190,50 @@ async def test_an_engine_that_is_slow_keeps_the_buffer_while_no_other_serves(hos
     await host.publish()
     await asyncio.sleep(1)
     await host.publish()
+    assert host.versions == [2] * 4
+
+
+@story
+async def test_an_engine_that_hangs_keeps_no_rollback_from_the_others(host: Host) -> None:
+    host.engines[3].load_s = 500
+    for engine in host.engines:
+        engine.diverged_version = 2
+    await host.publish()
+    await asyncio.sleep(90)
+    await asyncio.wait_for(host.publish(), 1)
+    await asyncio.sleep(1)
+    assert host.versions == [3, 3, 3, 1]
+
+
+@story
+async def test_engines_that_retry_a_bad_version_let_the_next_one_in(host: Host) -> None:
+    for number, engine in enumerate(host.engines):
+        engine.diverged_version, engine.load_s = 2, 27 - 2 * number
+    await host.publish()
+    await asyncio.sleep(75)
+    await asyncio.wait_for(host.publish(), 1)
+    await asyncio.sleep(55)
+    assert host.versions == [3] * 4
+
+
+@story
+async def test_requests_wait_for_a_swap_rather_than_go_to_a_silent_engine(host: Host) -> None:
+    host.engines[0].answer_s = 1000
+    vars(host.engines[0]).update(check=lambda _: asyncio.sleep(1000))
+    await asyncio.sleep(2.5)
+    for engine in host.engines[1:]:
+        engine.load_s = 5
+    await host.publish()
+    await asyncio.sleep(1)
+    assert host.spread_of(await host.admit(12))[0] == 0
+
+
+@story
+async def test_engines_that_start_together_all_finish_though_the_head_moves(host: Host) -> None:
+    for number, engine in enumerate(host.engines):
+        engine.start_s = 300 + 20 * number
+    await host.publish()
+    await asyncio.sleep(1)
+    host.watcher.version = 6
+    await asyncio.sleep(370)
     assert host.versions == [2] * 4

@@ -145,6 +145,30 @@ def test_a_trial_waits_for_a_version_that_answers_and_a_load_that_no_request_out
     assert steps_for(patches, ranks, version(4, 3)) == ["patch"]
 
 
+def test_retries_of_a_diverged_version_do_not_use_up_the_trials() -> None:
+    patches, ranks = Patches(), FakeRanks(seen=[Unavailable("no numbers")])
+    assert steps_for(patches, ranks, version(1)) == ["full", "full"]
+    for _ in range(3):
+        assert steps_for(patches, ranks, version(1)) == ["full"]
+    assert steps_for(patches, ranks, version(2)) == [*TRIAL, "full"]
+
+
+def test_a_trial_that_loses_the_buffer_is_tried_again_ever_more_rarely() -> None:
+    async def overtaken() -> None:
+        raise Unavailable("the buffer has the next version")
+
+    patches, ranks, tried = Patches(), FakeRanks(), []
+    for number in range(1, 17):
+        try:
+            steps_for(patches, ranks, replace(version(number), until_written=overtaken))
+        except Unavailable:
+            tried.append(number)
+    assert tried == [1, 2, 4, 8, 16]
+    for number in range(17, 33):
+        steps_for(patches, ranks, version(number))
+    assert steps_for(patches, ranks, version(33, 32)) == ["patch"]
+
+
 def test_the_reserve_leaves_most_of_the_room_to_the_cache(monkeypatch: pytest.MonkeyPatch) -> None:
     assert reserve_bytes(20 * 10**9, 100 * 10**9) == 3 * 10**9
     assert reserve_bytes(70 * 10**9, 4 * 10**9) == 10**9

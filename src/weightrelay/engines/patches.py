@@ -32,6 +32,7 @@ _POLL_S, _EAGER_POLL_S = 0.05, 0.01
 _STAGING_S = 10.0  # of a version's 30 s. What is left after that is staged in the pause.
 # A trial may kill the server or outlast the load's timeout, and must not do so at every start.
 _MOST_UNFINISHED_TRIALS = 2
+_MOST_VERSIONS_TO_WAIT = 31  # for the next trial, after many have been put off
 # If two full loads differ in mean logprob, a patch may differ by a few times that, up to a limit.
 _TIMES_NOISE, _MOST_GAP = 3, 0.03
 
@@ -77,6 +78,7 @@ class Patches:
         self._base_hash: str | None = None  # of the version that a patch can be applied to
         self._why_no_base = "it is the first"
         self._unfinished: dict[str, int] = {}  # the trials in a row, by layout
+        self._put_off_count, self._versions_to_wait, self._last_hash = 0, -1, ""
         self._awaited: int | None = None  # the identity of the last patch that was waited for
         self._loading = asyncio.Lock()
 
@@ -107,12 +109,11 @@ class Patches:
             why = self._obstacle(ranks, load.patch)
             order = Order(layout, Offer.of(load.patch) if load.patch and not why else None)
             self.forget("the load before it has failed")
-            if self._verdict is None and not load.follows:  # A trial would end those requests.
-                order = Order(layout, verdict=await self._try(ranks, load, layout))
-            refusal = await ranks.load(load, order)
-            if order.verdict is not None:
-                self._verdict = order.verdict
-                del self._unfinished[layout]
+            # A trial would end the requests that follow.
+            if self._verdict is None and not load.follows and self._is_trial_due(load):
+                refusal = await self._try_and_load(ranks, load, layout)
+            else:
+                refusal = await ranks.load(load, order)
             self._base_hash, self._awaited = load.hash, None
             why = self._verdict or why or refusal
             self.last_load = FULL + why if why else PATCHED
@@ -152,6 +153,37 @@ class Patches:
                     self._awaited = patch.identity
                     return
                 await asyncio.sleep(poll_s)
+
+    def _is_trial_due(self, load: Load) -> bool:
+        """Counts the versions for which a trial that was put off still has to wait."""
+        is_new, self._last_hash = load.hash != self._last_hash, load.hash
+        self._versions_to_wait -= is_new
+        return self._versions_to_wait < 0
+
+    async def _try_and_load(self, ranks: Ranks, load: Load, layout: str) -> str:
+        """A trial is put off, and does not count as unfinished, if the version's logits are not
+        numbers or if the host's other engines have needed the buffer."""
+        unfinished = self._unfinished.get(layout, 0)
+        try:
+            verdict = await self._try(ranks, load, layout)
+            refusal = await ranks.load(load, Order(layout, verdict=verdict))
+        except WeightRelayError:
+            try:
+                await load.until_written()
+            except WeightRelayError:
+                self._put_off(layout, unfinished)
+            raise
+        if verdict is None:
+            self._put_off(layout, unfinished)
+        else:
+            self._verdict, self._put_off_count = verdict, 0
+            del self._unfinished[layout]
+        return refusal
+
+    def _put_off(self, layout: str, unfinished: int) -> None:
+        self._unfinished[layout] = unfinished
+        self._versions_to_wait = min(2**self._put_off_count - 1, _MOST_VERSIONS_TO_WAIT)
+        self._put_off_count += 1
 
     async def _try(self, ranks: Ranks, load: Load, layout: str) -> str | None:
         """Returns the verdict, or None if this version can't give one. It needs a full load after.

@@ -149,7 +149,8 @@ class Dispatcher:
         """Returns the engine that should take a request now, if any can.
 
         Engines end their swaps at different times. The first to open takes only its share of the
-        requests, or it would queue them all while the others were idle a moment later.
+        requests, or it would queue them all while the others were idle a moment later. An
+        engine that may be frozen takes none while another is about to open.
         """
         least = max(min_version, self.version)
         sound = [it for it in self.loaders if not self.why_out(it, least)] or self.loaders
@@ -160,9 +161,14 @@ class Dispatcher:
             if it.traffic.closed_at_s is None or (in_drain and it.traffic.fits_in_drain(in_drain))
         ]
         best = min(ready, key=lambda it: (it.is_doubted, len(it.traffic.turns)), default=None)
-        if not (best and may_wait and len(best.traffic.turns) >= _FEW_REQUESTS):
+        if not (
+            best and may_wait and (best.is_doubted or len(best.traffic.turns) >= _FEW_REQUESTS)
+        ):
             return best
-        coming = [it for it in sound if not (it in ready or self.sharing.is_late(it))]
+        others = (it for it in sound if not (it in ready or it.is_doubted))
+        coming = [it for it in others if not self.sharing.is_late(it)]
+        if best.is_doubted:
+            return None if coming else best
         request_count = self._waiting_count + sum(len(it.traffic.turns) for it in ready + coming)
         share = math.ceil(request_count / len(ready + coming))
         return None if coming and len(best.traffic.turns) >= share else best

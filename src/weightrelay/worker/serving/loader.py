@@ -15,6 +15,7 @@ from dataclasses import dataclass, replace
 from weakref import WeakKeyDictionary
 
 from weightrelay.config import EngineSettings
+from weightrelay.errors import BadWeights
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -77,8 +78,9 @@ class Loader:
         self._loaded_from = WeakKeyDictionary[Buffer, Manifest]()
         self._stalling = engine if isinstance(engine, StallingEngine) else None
         self._asked_at_s = math.inf  # while the engine has yet to say whether it holds its load
-        self._loaded_at_s = math.inf
         self._is_skipping = False  # It leaves the buffer to the builder.
+        self._loaded_at_s = self._rejected_at_s = math.inf
+        self._failed_version: int | None = None  # since the last load that succeeded
         self.last: Load | None = None  # the latest that succeeded
         self.swap_pause_s = 0.0
 
@@ -105,12 +107,18 @@ class Loader:
 
     @property
     def done_at_s(self) -> float:
-        """When a sound engine loaded or skipped the buffers' version. It is infinite until then."""
+        """When the engine loaded or skipped the buffers' version, or failed to load it in a way
+        that the next version may cure. It is infinite until then."""
         if self.traffic.failure:
-            return math.inf
+            return self._rejected_at_s if self.has_failed_version else math.inf
         if self.version == self._buffers.version:
             return self._loaded_at_s
         return self.preflight.skipped_at_s
+
+    @property
+    def has_failed_version(self) -> bool:
+        """Whether the engine is out since it failed to load the buffers' version."""
+        return bool(self.traffic.failure) and self._failed_version == self._buffers.version
 
     def skips(self, version: int) -> str | None:
         """Says why the engine is not on its way to that version, if it has refused the newest."""
@@ -229,6 +237,11 @@ class Loader:
             async with asyncio.timeout(self._settings.load_timeout_s):
                 await held.stages.load()
         except Exception as error:  # An engine's bug must not end the worker, which feeds others.
+            if self._failed_version != load.version:
+                # An engine that fails on every version is broken, and no later one would help it.
+                blames_version = isinstance(error, BadWeights) or not traffic.failure
+                self._failed_version = load.version
+                self._rejected_at_s = now_s() if blames_version else math.inf
             why = describe(error)
             if now_s() - began_s >= self._settings.load_timeout_s:
                 why = f"it took more than {self._settings.load_timeout_s:g} s"
@@ -240,7 +253,7 @@ class Loader:
             self.patching.doubt()
         if held.is_rotten or is_void(held.pin):
             return False
-        self._loaded_at_s = now_s()
+        self._loaded_at_s, self._failed_version = now_s(), None
         self.deadlines.version, self.deadlines.load_s = load.version, now_s() - began_s
         metrics.ENGINE_LOADS.observe(self.deadlines.load_s)
         self._watcher.timeline.mark(load.version, "load")
@@ -337,7 +350,9 @@ class Loader:
             except Exception as error:
                 why = describe(error)
             finally:
-                self._asked_at_s = math.inf
+                was_doubted, self._asked_at_s = self.is_doubted, math.inf
+                if was_doubted and self.number is not None:  # Requests may have been kept from it.
+                    self._changes.announce()
             self._fail(f"the engine has lost version {load.version}, and is loading again: {why}")
             return
 

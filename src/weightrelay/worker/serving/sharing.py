@@ -4,7 +4,7 @@ Each engine pins the buffer from its check of a version until its load has ended
 version can't be written meanwhile. An engine is *late* once another has been done with the buffer's
 version for longer than a drain and a cut take, or at once if one more commit would make that other
 engine stale. A late engine keeps its pin until the next version is committed, and then gives way.
-See journal/several-engines.md.
+So does one that has failed to load this version before. See journal/several-engines.md.
 """
 
 import asyncio
@@ -19,6 +19,8 @@ from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.loader import Loader
 
 _GRACE_IN_DRAINS = 1.3
+# Of a load's time, by which like engines may differ. It matters when they start together.
+_SPREAD = 0.25
 _LOOK_S = 0.25
 
 
@@ -37,7 +39,9 @@ class Sharing:
     def is_late(self, loader: Loader) -> bool:
         is_urgent = self._watcher.version - self._buffers.version >= MAX_BEHIND
         due_s = now_s() - (0 if is_urgent else self._grace_s)
-        return loader.done_at_s == math.inf and any(it.done_at_s <= due_s for it in self._loaders)
+        return loader.done_at_s == math.inf and any(
+            it.done_at_s + _SPREAD * it.deadlines.load_s <= due_s for it in self._loaders
+        )
 
     async def look(self) -> None:
         """Waits a moment, or until a commit finds late engines in its way, and has them yield."""
@@ -57,4 +61,6 @@ class Sharing:
 
     def _may_pin(self, loader: Loader) -> bool:
         is_needed = self._watcher.version > self._buffers.version or self._buffers.damaged
-        return not (is_needed and self.is_late(loader))
+        # Engines that tried a bad version again and again would never all let go at once.
+        is_futile = loader.has_failed_version and len(self._loaders) > 1
+        return not (is_needed and (is_futile or self.is_late(loader)))
