@@ -85,6 +85,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [relay-memory](relay-memory.md): relays that serve from memory and write behind
 - [overlap](overlap.md): checks, snapshots and a first version that don't wait, and peers by part
 - [terabyte](terabyte.md): one host's part of 1 TB, and what each piece costs the stores
+- [terabyte-timed](terabyte-timed.md): where the time of a delta of 1 TB goes, and what was the test machine's
 - [scheduler-cost](scheduler-cost.md): long, sparse bitmaps at 1 TB
 - [backlog](backlog.md): what a region has missed, in the order in which its workers build
 - [intake](intake.md): TLS on more than one core

@@ -157,6 +157,21 @@ No store is given a share, and none waits for one. A store copies a piece only w
 
 That is 35 to 39% less, as in the spike, but it misses the target of 5.7 on this machine. Three runs of 0.6 GB gave 6.13, 6.49 and 6.56. Each store also sends and receives two thirds of a keyframe, which is 63 GB each way at 140 GB.
 
+An idle 32-core VM then gave 6.15 for 2.5 GB. With 32 threads and a part of 53 pieces, a store's first free threads run ahead into the next part, and can make pieces that its owner has in hand.
+So a store now finishes its own part before it goes on, and the benchmark counts how often the keyframe was made. A copy is also proved in the cache, where it was decoded into a new buffer of 16 MB.
+
+## A store that refills
+
+A store with an empty disk awaited eight pieces at a time, and wrote and synced a file for each. It now awaits up to 256 pieces and 256 MiB, so its sources send packs, and it writes each pack as one file.
+With a bucket it still writes a file for each piece, since a pack of its own making would be uploaded beside the trainer's.
+`benchmarks.compaction` times a refill of two keyframes and 20 deltas. These runs had 1.5 GB, a cheaper stand-in for its model, and all three stores on 4 cores of **a busy machine**, once each.
+
+| | GB/s | The new store's processor seconds | Its loop's |
+|---|---|---|---|
+| Eight pieces at a time | 0.26 | 9.2 | 2.0 |
+| 256 at a time | 0.33 | 8.6 | 1.6 |
+| And packs are read and written in one job each | 0.45 | 5.3 | 1.1 |
+
 ## What two fault campaigns with a bucket showed
 
 Both ran `bucket_rot`, `all_stores_and_log_lost` and `objects_then_stores_lost` on 4 cores that were overloaded.
@@ -164,3 +179,4 @@ Both ran `bucket_rot`, `all_stores_and_log_lost` and `objects_then_stores_lost` 
 - In one, all three stores were too slow to answer for about 15 s while they compacted, so workers refused rollouts. A second cluster shared those cores. We did not find out whether the shared compaction contributed, and the other run did not get as far as its check.
 - In the other, every store was wiped before the background repair had put back an *older* chain's objects, which the bucket had lost 10 s earlier. The head's chain was whole, as promised, and `status` reported the loss.
   The campaign allows that loss, yet at its end it waits for `status` to find no risk, so it could not end. That race is not new, but it is now tighter: the head's chain is put back after the commit, so `publish` returns as soon as the older chain's repair begins.
+  The campaign now publishes on until the log has released that chain, and then makes its last checks as before.

@@ -1,0 +1,38 @@
+# Where a terabyte's time goes
+
+**The problem.** A delta of 1 TB [took 66 s](packs-and-patches-timed.md#one-terabyte) in `python -m benchmarks.terabyte`, against a target of 15 s. The stores had it only after 42.5 s.
+This page is about the stores and the benchmark. Each run below ran once, on a 32-core VM that had nothing else to do, and every byte was right.
+
+**The roofline.** The link needs 8.8 s for the 10.5 GB, and the commit, two round trips and the host about 1.5 s more. So the stores must take in about 1 GB/s, and all the processes together have about 400 processor seconds.
+
+## The runs
+
+| Seconds | Stored | The link is done | Swapped | A store's loop; all threads; in the kernel | A relay's |
+|---|---|---|---|---|---|
+| adf7b186 | 42.5 | | 65.9 | 11; 114; 71 | 32; 135; 76 |
+| The same, with the disks' memory touched beforehand | 27.5 | 43.6 | 45.0 | 8.5; 58; 22 | 24; 76; 27 |
+| Relays that write by the pack, and cheaper listings | 26.0 | 38.8 | 39.8 | 6.5; 51; 19 | 15; 61; 22 |
+
+## Two causes were the test machine's
+
+**Fresh pages cost half of a store's time.** The disks are a tmpfs, and this VM's host supplies a page only when it is first touched. A bare write to the tmpfs took 1.3 to 5.4 s for each GB on a busy VM, and `perf` put two thirds of that in `post_alloc_hook`, where the kernel clears a new page.
+No disk has that cost, so the benchmark now touches and frees that memory before its clock starts. `--untouched` gives the first row. **This gained 21 s, and is no gain of the product.** Our other guess, that the stores map a buffer for each piece, was wrong: page faults are under 3% of a store's samples.
+
+**Threads queued while cores were idle.** The stores then took in 0.4 GB/s on two cores each, with their loops a fifth busy. This VM's kernel packs threads onto few cores. On a VM that was 42% idle, a store's threads were ready without a core for 20 s and ran for 5.
+Checking its packs took 1.4 processor seconds, and 13.6 s by the clock. A thread gave up the GIL five times for each piece, and could be queued each time that it woke. So the benchmark now gives each node cores of its own, as separate machines would, and prints how long threads queue. `--unpinned` undoes that.
+
+## What the stores changed
+
+| Change | What it gains |
+|---|---|
+| A listing makes no object for a packed piece, and parses a pack's name once. | Each commit lists the whole chain twice, and a repair lists it every 5 s. That held the GIL for 17% of a store's samples, with only one keyframe and one delta. It was part of the third row, and was not timed alone. |
+| A pack is written in one call, and a new piece is not looked for on the disk. | With the hashing of a pack in one call, a thread gives up the GIL twice for each piece in place of five times. It was not timed alone. |
+| A store that lags loses the newest packs, not the oldest. | The publisher lets 32 MB run on to a slow third store. It used to cancel the oldest pack, which was the one nearest to being written. A store at about half the others' speed thus finished 32 packs of 178. Its new share was not measured. |
+
+What is left of a store's time is spread evenly. These are shares of `perf`'s samples on a busy VM with AVX-512, before the last two changes.
+
+| Kernel: the tmpfs and waking threads | Signatures and TLS | Python | Kernel: TCP | Copies in libc | BLAKE3 |
+|---|---|---|---|---|---|
+| 28% | 19% | 20% | 14% | 10% | 8% |
+
+A signature takes 0.18 ms to check, or 4.3 s for a delta. We kept one for each piece, since a relay blames a store that sends it a wrong one.
