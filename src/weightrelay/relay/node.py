@@ -129,8 +129,8 @@ class Relay:
         self._lender = Lender(self._watcher, self._link, self._cache)
         self._prefetcher.add_lent = self._lender.added_to
         self._items = ItemServer(self._cache, self._open_requests, self._lender.obtain)
-        self._seeder.ahead_bytes = self._prefetcher.ahead_bytes
-        self._seeder.on_needed_ahead = self._prefetcher.pass_on
+        self._seeder.ahead_bytes = self._prefetcher.oversized.ahead_bytes
+        self._seeder.on_needed_ahead = self._prefetcher.oversized.fetch
         self._seeder.on_lacking_the_rest = self._prefetcher.fetch_the_rest
         self._watcher.on_link_restored = self._link.redial_stores
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)

@@ -10,7 +10,6 @@ relay has brought in and doesn't pass on to this one, unless a worker is waiting
 import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
-from itertools import islice
 
 from msgspec.structs import replace
 
@@ -36,6 +35,7 @@ from weightrelay.protocol.retention import is_sent
 from weightrelay.protocol.timing import worker_timing
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
+from weightrelay.relay.oversized import OversizedKeyframes
 from weightrelay.relay.own_keyframes import OwnKeyframes
 from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
@@ -56,7 +56,6 @@ _REPAIR_WIDTH = 32
 _LOOK_AGAIN_S = 5.0
 # A worker may name any series, and while the link is down the log's chain can't refute it.
 _MOST_FOR_WORKERS = 1024
-_AHEAD_SHARE = 0.25  # of the relay's memory, that one worker may fill with a keyframe's pieces
 
 
 class Prefetcher:
@@ -81,7 +80,7 @@ class Prefetcher:
         self._dropped: set[Attempt] = set()  # those of them that the region turned out to have had
         self._for_workers = SingleFlight[Series, None]()
         self._rests = SingleFlight[Series, None]()
-        self._passed_on = SingleFlight[Item, None]()
+        self.oversized = OversizedKeyframes(watcher, cache, self._is_crossing, self._fetch_chain)
         self._chain_for_workers = SingleFlight[None, None]()
         self._lost_version = 0  # the newest that another relay held whole when it failed
         # The head when it last had all the deltas that it wants.
@@ -135,37 +134,18 @@ class Prefetcher:
     def fetch_for_worker(self, series: Series, needed: int, needs_later: bool = False) -> None:
         self._link.note_waiting_worker(series)
         if needs_later:
-            self._chain_for_workers.start(None, partial(self._fetch_later, series))
-        if self.ahead_bytes(series):
-            self.pass_on(series, needed)
+            self._fetch_chain(series)
+        if self.oversized.ahead_bytes(series):
+            self.oversized.fetch(series, needed)
         elif len(self._for_workers) < _MOST_FOR_WORKERS:
             self._for_workers.start(series, partial(self._fetch_needed, series, needed))
 
-    def ahead_bytes(self, series: Series) -> int:
-        """Returns how far ahead a worker may ask for a keyframe that this relay has no room for, or
-        0 for any other series. Fetching all of it would only push each piece out of memory."""
-        cache, keyframes = self._cache, self._watcher.state.keyframes
-        keyframe = next(
-            (it for it in keyframes if (it.entry.attempt, it.compacted) == series), None
-        )
-        is_new = not series.compacted and series.version > self._watcher.first_version
-        if not keyframe or self.is_asked_for(series) or (is_new and series not in self._fetched):
-            return 0  # All of it is crossing anyway.
-        is_begun = cache.held[series] > 1 or series.attempt in cache.blobs.reservations
-        if cache.has_overflowed(series.attempt) or not (
-            is_begun or keyframe.size_bytes <= cache.blobs.files.free_bytes()
-        ):
-            return max(1, int(_AHEAD_SHARE * cache.memory.limit_bytes))
-        return 0
+    def _fetch_chain(self, series: Series) -> None:
+        self._chain_for_workers.start(None, partial(self._fetch_later, series))
 
-    def pass_on(self, series: Series, needed: int) -> None:
-        """Fetches just these items of a keyframe that this relay has no room for."""
-        if self.ahead_bytes(series):
-            if not self._passed_on and series.version == self._watcher.state.keyframes[-1].version:
-                self._chain_for_workers.start(None, partial(self._fetch_later, series))
-            room = max(0, _MOST_FOR_WORKERS - len(self._passed_on))
-            for item in islice(series.items(needed & ~self._cache.held[series]), room):
-                self._passed_on.start(item, partial(self._cache.obtain, item))
+    def _is_crossing(self, keyframe: Series) -> bool:
+        is_new = not keyframe.compacted and keyframe.version > self._watcher.first_version
+        return self.is_asked_for(keyframe) or (is_new and keyframe not in self._fetched)
 
     def fetch_the_rest(self, series: Series, needed: int) -> None:
         """Workers have found all of a keyframe on their hosts but these pieces. So these cross
@@ -192,7 +172,7 @@ class Prefetcher:
         never stall, and so would never ask for the rest."""
         series, _ = locate(item)
         is_since_start = series.version > self._watcher.first_version
-        is_wanted = self.is_asked_for(series) or series in self._rests or item in self._passed_on
+        is_wanted = self.is_asked_for(series) or series in self._rests or item in self.oversized
         return is_since_start or isinstance(item, Attempt) or is_wanted
 
     def is_asked_for(self, series: Series) -> bool:
