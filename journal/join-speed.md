@@ -26,6 +26,21 @@ These are single joins of 12 GB from two donors that answer rollouts, on 16 thre
 Raw spans are what cures the donors' rollouts, but they need half as much again of a NIC. No threshold on the rate tells a full NIC from full cores, so a copy that exceeds 1 GB/s times both ways for 40 spans, and repeats that every 2,000 spans.
 Where a NIC is the limit, that sends 3% of the spans raw. We suspect that coding hurt the rollouts through `realloc`, which copies under the lock of the one heap on a thread of low priority. A snapshot's body now gets its room at once.
 
+**After all of it,** with the loop's share cut from 2.7 to 2.2 s by comparing hashes as bytes, which keeps the GIL, the same VM gave these single runs:
+
+| | The copy, s | Serving after, s | Raw spans | Donors' p99, ms |
+|---|---|---|---|---|
+| **As it is, on 16 threads** | **2.9** | **4.5** | a tenth | 18 |
+| Always coded | 2.6 | 3.8 | almost none | 21 |
+| Always raw | 3.5 | 4.8 | all | 10 |
+| 8 threads in the pump | 2.9 | 4.4 | over half | 20 |
+| And Python's switch interval at 0.2 ms | 2.5 | 3.7 | nine tenths | 14 |
+| 8 in the pump, and each thread pinned to a core | 2.7 | 4.0 | | |
+| **As it is, on 8 threads** | **3.1** | **4.5** | nine tenths | |
+
+So the copy runs at 3.9 GB/s on 8 threads and 4.1 on 16, and a whole start at 2.7 on either. Both aims are missed. The runs vary by as much as the last variants differ.
+About 1.4 s of the loop and the GIL's handovers are left for 800 spans, so the next step would be one request for a run of spans.
+
 **Wrong guesses.** Using and freeing the memory just before a join did not keep it from the host. A deeper window gained nothing. Receiving straight into the buffer was not built, since that copy is under a tenth of the processor time in a profile.
 
 ## Taking pages
@@ -78,3 +93,6 @@ On starved cores it took 104.3 and 104.6 s, and 109.0 with a compaction meanwhil
 | The last pieces spread. Each takes 0.5 s for a hop here, and would take 4 ms at full size. | 4.6 |
 
 **The aim is missed.** Workers that say at once that they have nothing would gain a second at most. That was part of the run of 95.4 s, and was not kept. Restarting BBR every few seconds would gain 2 s, and was not tried, since each restart overflows the router's queue.
+
+In one simulated cold start a piece crossed twice. The small pieces of a delta had given both relays' stores room for several requests at once, and one relay took a piece of the other's share that lay just beyond the two that it leaves to the owner.
+A relay that still has pieces of its own now also leaves the owner as many as its store has just sent.

@@ -221,12 +221,17 @@ class Crossing:
     # What the siblings leave to this relay.
 
     def _free_to_take(self, series: Series) -> int:
-        """News of a request takes a moment to arrive, so the owner is left its next items."""
+        """News of a request takes a moment to arrive, so the owner is left its next items.
+
+        A few small replies give a store room for several requests at once, and the owner's store
+        too. So a relay that still has items of its own leaves the owner that many more."""
         owned, untaken = self._owned(series), ~self.siblings.taken(series)
         others = self._wants[series].ripe & self._table.unrequested(series) & untaken & ~owned
         if not (owned and others):  # One that owns nothing isn't sure that the others hear it.
             return owned & untaken
         count = sum(map(self.siblings.next_requests_of, self.siblings.believed()))
+        if count and owned & untaken & self._table.unrequested(series) & self._at_stores(series):
+            count += max(store.sent.count for store in self.stores)
         return owned & untaken | others ^ lowest_bits(others, count)
 
     def copying_depth(self) -> int:
