@@ -101,6 +101,7 @@ class Container:
             if mount["name"] == "config":  # The kubelet makes room for the mounts inside it.
                 for inner in self._container["volumeMounts"][1:3]:
                     (source / "keys" / Path(inner["mountPath"]).name).mkdir(parents=True)
+                (source / "verdicts").mkdir()
             mounts += ["--dir", Path(mount["mountPath"]).parent, how, source, mount["mountPath"]]
         self.box = Box(name, mounts, environment, place.prefix)
         self.command = self._container.get("command", ENTRYPOINT) + [
@@ -135,6 +136,8 @@ def _make_volume(volume: Any, path: Path, lab: Path) -> str:
         return "--bind"
     (path / "..1").mkdir(parents=True)
     (path / "..data").symlink_to("..1")
+    if source.get("optional"):  # The page makes it only later.
+        return "--ro-bind"
     name = source.get("name") or source["secretName"]
     for file in [lab / "cluster.toml"] if name == "cluster" else (lab / "keys" / name).iterdir():
         copy = path / "..1" / file.name

@@ -11,7 +11,7 @@ import pytest
 
 _STARTING_SERVERS = (
     *("fp8", "sglang", "vllm", "vllm_exactness", "vllm_lora"),
-    *("vllm_pair", "vllm_stages", "vllm_worker"),
+    *("vllm_stages", "vllm_worker"),
 )
 _WITH_FEW_LONG_TESTS = ("example", "lora_faults", "patching_engines", "trl", "uneven_ranks")
 _QUICK = ("small_files", "vllm_corrections", "vllm_settings")

@@ -39,6 +39,8 @@ CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "experts": ("qwen3_moe", _EXPERTS),  # Only if the first has experts can any.
     "dense": ("qwen2", {"num_key_value_heads": 1}),
     "tied": ("qwen3", {"tie_word_embeddings": True}),
+    "llama": ("llama", {}),
+    "gemma3": ("gemma3_text", {}),
     "widened": ("qwen2", {}),  # The server computes in FP32.
     "fp8": ("qwen3", {}),  # in blocks, with a kernel that runs on any processor
     "packed": ("qwen2", {}),  # by oneDNN, into memory that can't be seen

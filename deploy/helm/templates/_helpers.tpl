@@ -87,6 +87,9 @@ volumes:
   - {name: config, configMap: {name: cluster}}
   - {name: trust, configMap: {name: trust}}
   - {name: keys, secret: {secretName: {{ . }}, defaultMode: 288}}  # 0440
+  {{- if eq . "worker" }}
+  - {name: verdicts, configMap: {name: verdicts, optional: true}}
+  {{- end }}
 {{- end }}
 
 {{/* A StatefulSet's disk, given the root and its GiB. */}}
@@ -166,6 +169,7 @@ lifecycle:  # The Service stops sending rollouts before the worker refuses them.
 {{- $ask := "httpGet: {scheme: HTTPS, port: 7402, path: %s}" }}
 {{ include "weightrelay.probes" (dict "alive" (printf $ask "/healthz") "ready" (printf $ask "/readyz")) }}
 {{ include "weightrelay.confinedWithMounts" "worker" }}
+  - {name: verdicts, mountPath: /etc/weightrelay/verdicts}
   - {name: data, mountPath: /var/lib/weightrelay}
   - {name: buffers, mountPath: /dev/shm}
   - {name: scratch, mountPath: /tmp}

@@ -47,6 +47,8 @@ async def objection_of(
                 await engine.check(load)
     except WeightRelayError as error:
         return " ".join(str(error).split())[:500]
+    except TimeoutError:  # The engine may hang, or this worker may have been frozen.
+        logger.warning("the engine has not checked version %d in time", pin.version)
     except Exception:  # An engine's bug must not end the worker, which feeds others.
         if pin.buffer.look_for_files() and not is_void(pin):
             logger.exception("the engine could not check version %d", pin.version)
