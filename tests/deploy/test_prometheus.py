@@ -1,5 +1,6 @@
-"""What the real Prometheus and promtool make of the metrics, the rules and the sample."""
+"""What Prometheus and promtool make of the metrics, the rules, the sample and the dashboard."""
 
+import json
 import re
 import subprocess
 from collections.abc import Iterator
@@ -21,6 +22,7 @@ from weightrelay.local.launcher import LocalCluster
 CASES = Path(__file__).with_name("alerts_test.yml")
 GROUPS = yaml.safe_load((SAMPLES / "alerts.yml").read_text())["groups"]
 RULES = [rule for group in GROUPS for rule in group["rules"]]
+DASHBOARD = json.loads((SAMPLES.parent / "grafana/dashboard.json").read_text())
 
 
 def promtool(*arguments: object, stdin: bytes = b"") -> None:
@@ -45,6 +47,12 @@ def test_each_promise_has_alerts_that_say_what_to_do() -> None:
         assert rule["labels"]["severity"] in ("warning", "critical")
 
 
+def dashboard_queries(region: str) -> list[str]:
+    """Fills in their variables, as Grafana would."""
+    queries = [target["expr"] for panel in DASHBOARD["panels"] for target in panel["targets"]]
+    return [it.replace("$region", region).replace("$__rate_interval", "1m") for it in queries]
+
+
 @pytest.fixture
 def local(tmp_path: Path) -> Iterator[LocalCluster]:
     settings, engine = Settings(cutoff_s=3.0), EngineSettings("standin")
@@ -63,7 +71,7 @@ def trainer_port() -> Iterator[int]:
         server.shutdown()
 
 
-def test_prometheus_finds_every_node_and_all_that_the_rules_name(
+def test_prometheus_finds_every_node_and_all_that_the_rules_and_the_dashboard_name(
     local: LocalCluster, trainer_port: int
 ) -> None:
     nodes = {name for name in local.names if not name.startswith("etcd")}
@@ -87,6 +95,8 @@ def test_prometheus_finds_every_node_and_all_that_the_rules_name(
         wait_until(lambda: scraped() == nodes, "every node to be scraped")
         for selector in selectors:
             wait_until(partial(prometheus.query, selector), selector)
+        for query in (*dashboard_queries(".*"), *dashboard_queries("us")):
+            wait_until(partial(prometheus.query, query), query)
         for relay in local.cluster.relays:
             local.kill(relay.name)
         wait_until(partial(prometheus.query, 'weightrelay_failures_total{error="Unavailable"}'))
