@@ -123,7 +123,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [vllm](vllm.md), and the other [engines](engines.md): loading them so that a tag can't be wrong
 - [across-versions](across-versions.md): pausing a rollout for a swap, and letting short requests into a drain
 - [replies](replies.md): why the gateway stopped rebuilding replies, and how long a cut waits
-- [routers](routers.md): a bound on the version, behind a router that drops fields
+- [routers](routers.md): stock routers, workers behind NAT, and a bound on the version that a router would drop
 - [engine-fit](engine-fit.md): telling that an engine's model is the version
 - [vllm-attached](vllm-attached.md): a vLLM that the user starts, its other routes, and new files
 - [vllm-loads](vllm-loads.md): a rank's load against vLLM's own reload

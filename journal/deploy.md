@@ -62,3 +62,10 @@ Once, by hand:
 - Under `strace -f -c`, a cluster with TLS and no engine made 90 kinds of system call, all of them in
   the units' `@system-service`. `systemd-analyze security` rates the worker's unit 2.2 of 10.
 - The doctor refused a real etcd 3.5.1.
+
+## A chart in place of manifests
+
+The manifests had one region and 140 GB written into six files. Kustomize can't compute shared memory from a size, so they became a Helm chart. We compared its objects for `eu` and 140 GB with the manifests', field by field.
+The servers keep their names, selectors and claims. On a real API server, `helm install --take-ownership` adopted the manifests' StatefulSets and claims without replacing one.
+
+The keys stay in Secrets that `kubectl` makes, since Helm would keep a copy of every role's keys in each release's record. The test runs the controllers as well as the API server, because a taint and the `restricted` policy act only when pods are made.

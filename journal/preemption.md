@@ -37,3 +37,14 @@ Slurm 22.05 ran with four nodes on one machine.
 It is a StatefulSet, so that a preempted pod comes back under its name, and the self-check's verdict has a volume that outlasts the second start.
 vLLM is a plain container with a `preStop`. As a native sidecar it would stop last by itself, but its startup probe would hold back the worker's download.
 Both containers ran in namespaces against vLLM on a CPU, in 131 s, which is too long to add to CI.
+
+## A count in place of names
+
+Spot hosts come back under new names, so each dead one used up the share until someone ran `forget`. A timeout alone was [rejected](silent-workers.md), because a region that had lost half of its workers would then look healthy.
+With `expected_workers` the loss still shows after its rows have gone, so the two settings come only together.
+
+| Choice | Taken | Not taken |
+|---|---|---|
+| Who drops a row | Each relay, by the row's age, and no sooner than that long after its own start. | A goodbye in the worker's name would outrank the other relay's newer row, if the two relays were cut off from each other. Hiding rows in `status` alone would leave them to grow to 20,000. |
+| A replica's first host | Its row stays until another host has succeeded it. | Dropping it would let a relay that is cut off from the others allow a second first host. |
+| Who counts | In `status`, those that serve or have started in the last 90 s. In `wait`, only those that serve. | Counting only those that serve would turn the verdict red at each replacement. |
