@@ -24,3 +24,17 @@ With AVX-512 the second decoding takes 0.19, against 0.37. The work before it us
 
 Rule 2 holds as it does with one buffer. BLAKE3 and the check are computed from the same bytes, so bytes that have that check have that hash. A chunk with another check, as after rot in its base, is built again in the usual way.
 The whole buffer is still read back after the commit. Models of under 32 MiB are left alone, since they are hashed in milliseconds.
+
+## What it gives
+
+`python -m benchmarks.fleet --profile standin --seed 771204 --compare none --rest 3` ran once before and once after, on idle 32-core VMs with AVX2. The two did not run in turn, and other changes lie between them.
+
+| | Version 2 | 3 | 4 | 5 |
+|---|---|---|---|---|
+| Time-to-fleet before, s | 2.79 | 3.54 | 3.90 | |
+| After | 2.83 | 3.11 | 2.92 | 3.34 |
+| In that run, seconds from the slowest worker's last swap to the `publish` | 18.4 | 8.3 | 9.9 | 8.6 |
+
+Version 2 meets no pin, and did not change. The others came within the pins' 10 s, as we had suspected. **The target of 2.3 s is missed, and pins are not all of the reason.**
+The trainer ends after 1.9 to 2.1 s, and the last piece arrives 0.1 to 0.2 s later. The read-back alone then takes 0.2 s. The slowest worker's one core also has 2.1 to 2.4 s of work even without pins, which begins after 0.2 s.
+Its Python profile is flat, and [three tries at its kernel](proof-speed.md#what-failed) gained nothing.

@@ -58,3 +58,16 @@ That took a call of `madvise` for each 4 MiB, and each call queued for the GIL a
 | Three such versions behind | | 0.22 GB |
 | All changed a little | 16% | 0.45 GB, and the same at 3 GB |
 | Every low byte replaced | 55% | 0.47 GB |
+
+## A whole worker
+
+`python -m benchmarks.one_copy --size-gb 12 --threads 16 --no-dense` ran once on an idle 32-core VM with AVX2, with both changes to the proof. It did not run in turn with the old code.
+
+| Seconds | Before | After |
+|---|---|---|
+| The bare kernel, which now also checks the base | 0.50 to 0.59 | 0.51 to 0.55 |
+| Until the patch is proved | 0.82 to 0.83 | 0.71, 0.79, 0.75, 0.71 |
+
+**That is 72% of the bare speed and projects to 8.5 s at 140 GB, so both targets are missed.** The bare kernel alone projects to 6.2 s.
+On the busy VM, a trace at 6 GB showed only 7 to 11 of the 16 threads at work until the last piece had come, and about 16 afterwards. The pieces came at about 300 MB/s, which is just what the kernel uses up.
+So the fetch from the relays is the next suspect. We have not found what limits it, and have no such trace from an idle machine.
