@@ -24,3 +24,9 @@ While a rank codes a delta, a pack stays open for 4% of the time that its share 
 A model of under 100 MB for each thread waits no longer than before. The cost is that the fleet gets each earlier piece up to 60 ms later, which matters only where a worker is slower than the trainer.
 
 We did not build an upload without the store's `Room` message, which would halve the messages. A frozen store would then be sent packs, and a store's memory would grow with the number of ranks.
+
+## On an idle machine
+
+One run of `benchmarks.fleet --profile standin` on an idle 32-core VM with AVX2 then ended its coding after a median of 2.04 s, and published after 2.11 s. The kernel's thread took 1.73 s, and all the others 0.32 s.
+The 2.1 s above are from another VM, so **this does not show a gain in time**. The time-to-fleet was 2.79, 3.54 and 3.90 s, nearly all of the rest being the slowest worker's build.
+The kernel is 85% of the trainer's time, and its hash is half of the kernel. With one such core, 2.3 s would leave the worker a quarter of a second after its last piece.
