@@ -159,6 +159,7 @@ That is 35 to 39% less, as in the spike, but it misses the target of 5.7 on this
 
 An idle 32-core VM then gave 6.15 for 2.5 GB. With 32 threads and a part of 53 pieces, a store's first free threads run ahead into the next part, and can make pieces that its owner has in hand.
 So a store now finishes its own part before it goes on, and the benchmark counts how often the keyframe was made. A copy is also proved in the cache, where it was decoded into a new buffer of 16 MB.
+With both, one run on an idle VM gave **5.79, 5.83 and 5.84, which misses the target of 5.7**. The two changes were not timed apart.
 
 ## A store that refills
 
@@ -171,6 +172,8 @@ With a bucket it still writes a file for each piece, since a pack of its own mak
 | Eight pieces at a time | 0.26 | 9.2 | 2.0 |
 | 256 at a time | 0.33 | 8.6 | 1.6 |
 | And packs are read and written in one job each | 0.45 | 5.3 | 1.1 |
+
+On an idle 32-core VM the real benchmark refilled a store at 1.08 GB/s over loopback, once. That is a third of a NIC of 25 Gbit/s, and we have not profiled what limits it.
 
 ## What two fault campaigns with a bucket showed
 

@@ -12,6 +12,16 @@ This page is about the stores and the benchmark. Each run below ran once, on a 3
 | adf7b186 | 42.5 | | 65.9 | 11; 114; 71 | 32; 135; 76 |
 | The same, with the disks' memory touched beforehand | 27.5 | 43.6 | 45.0 | 8.5; 58; 22 | 24; 76; 27 |
 | Relays that write by the pack, and cheaper listings | 26.0 | 38.8 | 39.8 | 6.5; 51; 19 | 15; 61; 22 |
+| Five cores for each server, and the other changes below (5002178d; the VM's host took a few cores) | 18.1 | 26.5 | **27.4** | 6.5; 49; 18 | 14; 54; 19 |
+
+**The target is missed.** The last row changed the benchmark and the product together, so it can't divide the gain between them. Its keyframe also has a ninth of the pieces, to shorten the setup. Its time went like this:
+
+| Until | Seconds | What limits it |
+|---|---|---|
+| Two stores have every piece | 18.1 | They take in 0.58 GB/s on 2.7 cores each, with their loops under a third busy. Their threads still queued for 30 s. |
+| The commit is published | 1.2 | A manifest of 34 MB is made, stored and opened, and two stores vouch for the chain. |
+| The link is done | 7.2 | It had carried only 90 MB/s until the commit, and then 1.15 GB/s. At a third of this size it nearly keeps up with the stores. |
+| The host swaps | 0.9 | |
 
 ## Two causes were the test machine's
 
