@@ -39,7 +39,7 @@ help:
 	@echo 'make test-deploy   what needs outside programs, such as promtool, and the long drills'
 	@echo 'make test-engines  real vLLM, SGLang, transformers and trainers, on the CPU (installs 3.5 GB)'
 	@echo 'make test-known    shows each known issue, as a test that is expected to fail'
-	@echo 'make test-verl     the checkpoint engine, under verl and Ray'
+	@echo 'make test-verl     updates and rollouts, under verl and Ray'
 	@echo 'make simulate      seeded fault schedules on virtual time; ARGS=--help lists the options'
 	@echo 'make faults        every kind of fault, on real processes under load; SEED=n, ARGS=--help'
 	@echo 'make audit         every promise, checked from outside under faults (needs root); ARGS=--help'

@@ -43,6 +43,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [resume](resume.md): a trainer starts from its checkpoint
 - [trainers](trainers.md): taking weights as trainers have them
 - [streams](streams.md): coding tensors as they arrive, before their layout is known
+- [frameworks](frameworks.md): verl, Miles and NeMo RL, each through its own hooks
 - [snapshots](snapshots.md): a trainer that waits only for a copy
 - [task-pages](task-pages.md): publishers that name each other, and rollouts for a trainer
 - [lower-bounds](lower-bounds.md): what failed at the oldest releases that the package allowed

@@ -5,7 +5,6 @@ Its training and inference engines need GPUs, so small stand-ins give and take t
 
 import asyncio
 from collections.abc import Iterator
-from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -28,10 +27,9 @@ from tests.conftest import Launch
 from tests.publisher.reading import Bits, bits_of
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig
-from weightrelay.local.launcher import LocalCluster
+from weightrelay.integrations.verl import RelayCheckpointEngine
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher import Publisher
-from weightrelay.trainers.verl import RelayCheckpointEngine
 
 
 def weights_of(seed: int) -> dict[str, Any]:
@@ -107,25 +105,14 @@ class Replica:
     abort_all_requests = release_kv_cache = resume_kv_cache = resume_generation = _nothing
 
 
-@pytest.fixture
-def local(
-    launch: Launch, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> Iterator[LocalCluster]:
-    monkeypatch.setenv("HOME", str(tmp_path))  # where Ray keeps a token
-    monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    options = {"include_dashboard": False, "object_store_memory": 100 << 20}
-    # For 127.0.0.1, Ray would take the machine's outer address.
-    with ray.init("local", num_cpus=3, _node_ip_address="127.0.0.2", **options):
-        yield launch()
-
-
 def group(kind: type, count: int, config: Any) -> Any:
     pool = RayResourcePool([count], use_gpu=False, max_colocate_count=1)
     return RayWorkerGroup(pool, RayClassWithInitArgs(ray.remote(kind), config=config))
 
 
-def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
+@pytest.mark.usefixtures("on_ray")
+def test_rollouts_get_the_very_update_or_an_error(launch: Launch) -> None:
+    local = launch()
     options = {"config": str(local.config_path), "worker": "us-worker-1", "timeout_s": 20}
     options["new_layout"] = True
     with Publisher(local.config_path) as publisher:

@@ -19,9 +19,9 @@ from verl.trainer.ppo.v1 import PPOTrainerSeparateAsync
 from verl.utils.tensordict_utils import list_of_dict_to_tensordict
 
 from weightrelay import LogprobMismatch
-from weightrelay.trainers import verl_check
+from weightrelay.integrations.verl import RelayCheckpointEngine
 from weightrelay.trainers.logprobs import limits
-from weightrelay.trainers.verl import RelayCheckpointEngine
+from weightrelay.trainers.verl import check as verl_check
 
 LOGITS = 3 * torch.randn(50, 50, generator=torch.Generator().manual_seed(0))
 PROMPT = 5
@@ -168,3 +168,16 @@ def test_scores_of_a_later_update_are_not_compared_and_that_is_said(
             run.step(is_stale=True)
     [said] = (it for it in caplog.messages if "compared nothing for 6 steps" in it)
     assert "had gone on" in said
+
+
+def test_the_fleet_is_asked_whether_its_caches_are_quantised(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def has_plain_caches() -> bool:
+        return False
+
+    fleet = SimpleNamespace(has_plain_caches=has_plain_caches)
+    monkeypatch.setattr(verl_check, "Fleet", lambda _: fleet)
+    options = "actor_rollout_ref.rollout.checkpoint_engine.engine_kwargs.weightrelay"
+    (run := Run(1.0, ["actor_rollout_ref.rollout.name=weightrelay", f"{options}.config=a"])).step()
+    assert run.trainer.weightrelay_check._limits == limits.QUANTIZED_CACHE

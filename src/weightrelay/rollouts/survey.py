@@ -23,6 +23,7 @@ class Survey:
     logprobs: dict[str, list[list[float]]] = field(default_factory=dict)
     present: list[str] = field(default_factory=list)  # all workers, whether asked or not
     failure: str = ""  # why a worker gave no answer
+    step: int | None = None  # of the weights that answered
 
 
 async def survey(
@@ -42,8 +43,9 @@ async def survey(
         try:
             async with asyncio.timeout(_TIMEOUT_S):
                 asked = body | {"model": finder.model, "prompt": sequences}
-                reply = await finder.gateway(worker).post("/completions", asked)
+                reply: Any = await finder.gateway(worker).post("/completions", asked)
             found.logprobs[worker] = _read(reply, sequences, version_hash)
+            found.step = reply.get("weights_step")
         except (WeightRelayError, TimeoutError) as error:
             found.failure = f"{worker}: {str(error) or 'it did not answer in time'}"
 

@@ -62,6 +62,12 @@ class Workers:
             return finding_at(self._routers, self._api_key, self.excluded)
         return finding_in(load_cluster(self.config), self.excluded)
 
+    def one_by_one(self, finder: Finder) -> Callable[[Prompt, dict[str, Any]], Awaitable[Rollout]]:
+        """Returns a function that makes one rollout from a prompt and a request's other fields.
+        The caller keeps `finder.watch` running."""
+        batch = _Batch(finder, {}, self._patience_s)
+        return lambda prompt, options: batch.finish(prompt, {"model": finder.model} | options)
+
     def generate(
         self,
         prompts: Iterable[Prompt],
@@ -155,12 +161,12 @@ class _Batch:
         async def make(number: int) -> None:
             seed = self._options.get("seed")
             options = self._options | ({} if seed is None else {"seed": seed + number})
-            made[number] = await self._finish(prompts[number], options)
+            made[number] = await self.finish(prompts[number], options)
 
         await first_of(map_bounded(range(len(prompts)), make, width=_AT_ONCE), self._finder.watch())
         return [made[number] for number in range(len(prompts))]
 
-    async def _finish(self, prompt: Prompt, options: dict[str, Any]) -> Rollout:
+    async def finish(self, prompt: Prompt, options: dict[str, Any]) -> Rollout:
         given: Any = prompt
         if given and isinstance(given[0], dict):
             roll_out = partial(segments.chat, messages=given, logprobs=True)

@@ -18,5 +18,5 @@ def in_background(work: Callable[[], T]) -> Future[T]:
         except Exception as error:
             outcome.set_exception(error)
 
-    threading.Thread(target=run, name="weightrelay-logprobs", daemon=True).start()
+    threading.Thread(target=run, name="weightrelay-background", daemon=True).start()
     return outcome

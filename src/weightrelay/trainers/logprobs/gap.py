@@ -47,6 +47,13 @@ def measure(rows: Floats, tolerance: float = 1.0, limits: Limits = DENSE) -> Gap
     return Gap(len(rows), mean, excess, f"{worst}, which is {excess:.2g} times the limit")
 
 
+def measure_each(sequences: list[Floats], tolerance: float, limits: Limits) -> tuple[Gap, Gap]:
+    """Return the gap of all these sequences together, and the worst of that and each one's own.
+    Sound engines then can't hide a faulty one."""
+    gaps = [measure(it, tolerance, limits) for it in (np.concatenate(sequences), *sequences)]
+    return gaps[0], max(gaps, key=lambda it: it.excess)
+
+
 def _windows(rows: Floats) -> Iterator[Floats]:
     yield rows
     size = _SHORTEST_WINDOW

@@ -19,12 +19,14 @@ from verl.utils.config import omega_conf_to_dataclass
 
 from weightrelay.errors import LogprobMismatch, Unavailable
 from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import run_apart
 from weightrelay.trainers.background import in_background
-from weightrelay.trainers.logprobs.gap import measure
+from weightrelay.trainers.fleet import Fleet
+from weightrelay.trainers.logprobs.gap import measure_each
 from weightrelay.trainers.logprobs.limits import Limits, Rounding
 from weightrelay.trainers.logprobs.samples import Floats, rows_of
+from weightrelay.trainers.verl import BACKEND
 
-BACKEND = "weightrelay"
 EVERY = 10
 
 _TRAINER_MODULE = "verl.trainer.ppo.v1.trainer_base"
@@ -191,15 +193,16 @@ class VerlCheck:
             has_experts=any("experts" in it for it in model.get_text_config().to_dict()),
             is_quantized=any(schemes) or bool(getattr(model, "quantization_config", None)),
         )
+        if rollout.name == BACKEND:
+            fleet = Fleet(rollout.checkpoint_engine.engine_kwargs[BACKEND]["config"])
+            return rounding.limits(has_plain_cache=run_apart(fleet.has_plain_caches()))
         return rounding.limits(has_plain_cache=engine.get("kv_cache_dtype") in _PLAIN_CACHES)
 
     def _judge(self, rows: list[Floats], metrics: dict[str, Any]) -> None:
-        """Each sequence is also measured alone, so that sound engines can't hide a faulty one."""
         if not (rows := [it for it in rows if len(it)]):
             return
-        gaps = [measure(it, self._tolerance, self._limits) for it in (np.concatenate(rows), *rows)]
-        worst = max(gaps, key=lambda it: it.excess)
-        metrics["weightrelay/logprob_gap"] = gaps[0].mean
+        pooled, worst = measure_each(rows, self._tolerance, self._limits)
+        metrics["weightrelay/logprob_gap"] = pooled.mean
         metrics["weightrelay/logprob_limit_ratio"] = worst.excess
         self._compared_step = self._trainer.global_steps
         if worst.excess > 1:
