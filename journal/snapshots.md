@@ -31,7 +31,7 @@ A stream needs no second mechanism: with a snapshot it has enough blocks for the
 
 ## A stream's snapshot
 
-On an idle 32-core VM, a replicated stream of 12 GB over 8 ranks blocked for 1.15 s, or 3.1 times a bare copy. The coder ran beside the copies, and both are bound by memory. The earlier try had failed because the coder started its blocks between two tensors.
+On an idle 32-core VM, a replicated stream of 12 GB over 8 ranks blocked for 1.15 s, or 3.1 times a bare copy. The coder ran beside the copies, and both are bound by memory. The earlier try probably failed because the coder started its blocks between two tensors.
 Now the coder waits for as long as copying has taken a third of the stream's time. That gave 0.565 s, or 1.68 times a bare copy, and 0.90 s with [the comparison of replicas](streams.md#replicas-that-disagree). Both miss the target of 1.5.
 
 Copies of 1 to 32 MB were equally fast, since glibc uses ordinary stores for all of them. Non-temporal stores took 0.08 processor seconds for each GB where those took 0.11, on busy cores, so a stream's snapshot now uses them. The benchmark's bare copy still uses ordinary stores.
