@@ -40,9 +40,9 @@ We ran it once from source, at 9c14f88a. Two FSDP2 ranks published 12 versions o
 After each update the served bits equalled the trainer's, and every sample had that step and that version's number. A last run with logits scaled by 1.5 raised `LogprobMismatch`.
 
 - **Miles' own code:** its argument parser, `WeightUpdater`, the FSDP iterator, `InferenceController`, the data source, the rollout function and `policy_loss_function`.
-- **Stubbed:** the device, which was the CPU; the router's address and its list of engines; and the loop of `train.py`, with its Ray actors. The second run had an iterator of ours, which gave each tensor to one rank as Megatron's does.
+- **Stubbed:** the device, which was the CPU; the router's address and its list of engines; and its training loop, with its Ray actors. The second run had an iterator of ours, which gave each tensor to one rank as Megatron's does.
 - **Changed:** the iterator's gathers were made synchronous. One try had died of a corrupt heap, and asynchronous gathers over gloo in torch 2.13 did the same in a script with none of our code.
-- **Not run:** Megatron, a pipeline, routing replay and `train_async.py`.
+- **Not run:** Megatron, a pipeline, routing replay and its asynchronous driver.
 
 ## NeMo RL
 
