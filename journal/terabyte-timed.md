@@ -20,7 +20,7 @@ This page is about the stores and the benchmark. Each run below ran once, on a 3
 |---|---|---|
 | Two stores have every piece | 18.1 | They take in 0.58 GB/s on 2.7 cores each, with their loops under a third busy. Their threads still queued for 30 s. |
 | The commit is published | 1.2 | A manifest of 34 MB is made, stored and opened, and two stores vouch for the chain. |
-| The link is done | 7.2 | It had carried only 90 MB/s until the commit, and then 1.15 GB/s. At a third of this size it nearly keeps up with the stores. |
+| The link is done | 7.2 | It had carried only 90 MB/s until the commit, and then 1.15 GB/s. A run of a third of this size, whose stores were slower, had carried 3.0 of 3.4 GB by then. |
 | The host swaps | 0.9 | |
 
 ## Two causes were the test machine's
