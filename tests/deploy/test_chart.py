@@ -159,7 +159,9 @@ def test_the_pages_commands_make_every_pod_under_the_restricted_policy(
     api_server: ApiServer,
 ) -> None:
     blocks = [it.code for it in snippets("docs/kubernetes.md") if it.language == "sh"]
-    install, _, beside_vllm = blocks
+    install, beside_vllm = (
+        next(it for it in blocks if words in it) for words in ("install lab", "vllm.replicas=1")
+    )
     for name, taint in ("NODE", "nvidia.com/gpu"), ("other", "dedicated"):
         api_server.run("kubectl create -f -", node(name.lower(), taint))
     api_server.run("kubectl label node other weightrelay/worker=true")
