@@ -15,6 +15,7 @@ from typer import Option
 
 from benchmarks import command
 from benchmarks.codec import report
+from benchmarks.codec.arc import Arc, has_arc
 from benchmarks.codec.coders import Coder, delta_coders, has_zipnn, keyframe_coders
 from benchmarks.codec.pairs import Pair, file_pairs, synthetic_pair, versions_in
 from benchmarks.codec.race import WrongBytes, race
@@ -48,6 +49,8 @@ class Bench:
 
     def delta(self, pair: Pair) -> Delta:
         coders = delta_coders(quick=self.quick, losers=self.losers)
+        if not self.quick and has_arc():
+            coders += [Arc(smallest=True), Arc(smallest=False)]
         delta = Delta(
             name=pair.name,
             asked=pair.asked,
@@ -144,6 +147,8 @@ def _preamble(results: Results) -> Iterator[str]:
     yield f"Deltas are applied {where}."
     if not has_zipnn():
         yield "ZipNN is not installed, so it is left out. It comes with the bench extra."
+    if not has_arc():
+        yield "arc_v3 is not installed, so it is left out. It comes with the bench extra."
 
 
 def _save(results: Results, output: Path, plot: Path) -> Iterator[str]:

@@ -21,6 +21,8 @@ class Coder(ABC):
 
     name: str
     whole_tensors = False
+    shaped = False  # whether whole tensors come in their own shapes, and not flat
+    repeatable = True  # whether the same weights always give the same bytes
     scrambles_input = False
     isa = Isa.AVX512
 

@@ -1,5 +1,6 @@
 """Two versions of the same BF16 weights, and the fewest bits that could tell them apart."""
 
+import math
 import re
 import tempfile
 from collections.abc import Iterator
@@ -19,6 +20,8 @@ from weightrelay.local.synth_model import Precision
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 
+Shape = tuple[int, ...]
+
 BF16 = DTYPES["BF16"]
 BF16_NUMBER = list(DTYPES).index("BF16")
 _CHUNK_WORDS = CHUNK_BYTES // 2
@@ -30,6 +33,7 @@ class Pair:
     base: Words
     new: Words
     tensors: list[slice]
+    shapes: list[Shape]
     # The share of changes that synth was asked for. None for real weights.
     asked: float | None = None
     # What `weightrelay diff` wrote, less what it writes when nothing changed.
@@ -39,8 +43,8 @@ class Pair:
         """Copies end to end, so that small files are timed out of memory and not out of cache."""
         if times == 1:
             return self
-        tensors = _end_to_end([tensor.stop - tensor.start for tensor in self.tensors] * times)
-        return Pair(self.name, np.tile(self.base, times), np.tile(self.new, times), tensors)
+        base, new, shapes = np.tile(self.base, times), np.tile(self.new, times), self.shapes * times
+        return Pair(self.name, base, new, _end_to_end(shapes), shapes)
 
     def changes(self) -> int:
         return sum(int(np.count_nonzero(self.base[t] != self.new[t])) for t in self.tensors)
@@ -69,8 +73,10 @@ def synthetic_pair(size_bytes: int, changed: float, seed: int) -> Pair:
     words = synth.data.view(np.uint16)
     base = words.copy()
     synth.step()
-    tensors = _end_to_end([tensor.size_bytes // 2 for tensor in synth.layout.tensors])
-    return Pair(f"synth {100 * changed:g}%", base, words, tensors, asked=changed)
+    shapes = [tuple(tensor.shape) for tensor in synth.layout.tensors]
+    return Pair(
+        f"synth {100 * changed:g}%", base, words, _end_to_end(shapes), shapes, asked=changed
+    )
 
 
 def versions_in(folder: Path) -> list[Path]:
@@ -87,25 +93,26 @@ def versions_in(folder: Path) -> list[Path]:
 def file_pairs(versions: list[Path]) -> Iterator[Pair]:
     """Each earlier version against the last, nearest first."""
     *earlier, last = versions
-    sizes, new = _load(last)
-    tensors = _end_to_end(list(sizes.values()))
+    by_name, new = _load(last)
+    shapes = list(by_name.values())
+    tensors = _end_to_end(shapes)
     for path in reversed(earlier):
-        base_sizes, base = _load(path)
-        if base_sizes != sizes:
+        base_by_name, base = _load(path)
+        if base_by_name != by_name:
             raise BadConfig(f"{path} and {last} hold different tensors: give one model's versions")
         if np.array_equal(base, new):
             raise BadConfig(f"{path} and {last} hold the same weights: remove one")
         name = f"{path.stem} to {last.stem}"
-        yield Pair(name, base, new, tensors, net_file_bytes=_net_file_bytes(path, last))
+        yield Pair(name, base, new, tensors, shapes, net_file_bytes=_net_file_bytes(path, last))
 
 
-def _load(path: Path) -> tuple[dict[str, int], Words]:
-    """How many words each tensor has, and all of them."""
+def _load(path: Path) -> tuple[dict[str, Shape], Words]:
+    """Return each tensor's shape, and the words of all tensors."""
     weights = load(path)
     if not weights:
         raise BadConfig(f"{path} has no BF16 tensor, and only those are compared")
-    sizes = {name: tensor.size for name, tensor in weights.items()}
-    return sizes, np.concatenate([tensor.ravel() for tensor in weights.values()])
+    shapes = {name: tensor.shape for name, tensor in weights.items()}
+    return shapes, np.concatenate([tensor.ravel() for tensor in weights.values()])
 
 
 def _net_file_bytes(base: Path, new: Path) -> int | None:
@@ -120,6 +127,7 @@ def _net_file_bytes(base: Path, new: Path) -> int | None:
         return delta.stat().st_size - empty.stat().st_size
 
 
-def _end_to_end(sizes: list[int]) -> list[slice]:
+def _end_to_end(shapes: list[Shape]) -> list[slice]:
+    sizes = [math.prod(shape) for shape in shapes]
     ends = np.cumsum(sizes).tolist()
     return [slice(end - size, end) for size, end in zip(sizes, ends, strict=True)]

@@ -3,7 +3,8 @@
 The tensors are dealt into *heats* of like size. The coders take turns, a heat at a time, so a noisy
 second is shared among them, and a speed is the median over the heats. Every turn moves on to the
 heat that has rested longest, so nobody finds its input in the cache. Only the coder's own call is
-timed, and every byte that it gives back is checked.
+timed, in processor seconds of all threads, so that a peer gains nothing from threads of its own.
+Every byte that it gives back is checked.
 """
 
 import math
@@ -70,6 +71,10 @@ class _Track:
         self._entrants, self._rounds = entrants, rounds
         self._base = None if keyframe else pair.base
         self._work = np.empty_like(pair.new)  # the only memory that a coder may write
+        self._shapes = {
+            (span.start, span.stop): shape
+            for span, shape in zip(pair.tensors, pair.shapes, strict=True)
+        }
         self._heats = _deal(pair.tensors, len(entrants))
 
     def run(
@@ -93,32 +98,38 @@ class _Track:
         return [statistics.median(each) for each in speeds]
 
     def encode(self, entrant: _Entrant, span: slice) -> float:
-        new, base = self._work[span], self._base_of(span)
-        start_s = time.perf_counter()
+        new, base = self._cut(entrant, self._work, span), self._base_of(entrant, span)
+        start_s = time.process_time()
         coded = entrant.coder.encode(new, base)
-        taken_s = time.perf_counter() - start_s
+        taken_s = time.process_time() - start_s
         if span.start not in entrant.sent:
             # Keeping a copy frees the coder's own memory for its next call, as sending would.
             entrant.sent[span.start] = [bytes(memoryview(part)) for part in coded]
-        elif entrant.sent[span.start] != coded:
+        elif entrant.coder.repeatable and entrant.sent[span.start] != coded:
             raise WrongBytes(f"{entrant.coder.name} coded the same weights in two ways")
         return taken_s
 
     def apply(self, entrant: _Entrant, span: slice) -> float:
-        return self._apply(entrant, span, self._base_of(span), self._work[span])
+        out = self._cut(entrant, self._work, span)
+        return self._apply(entrant, span, self._base_of(entrant, span), out)
 
     def in_place(self, entrant: _Entrant, span: slice) -> float:
-        words = self._work[span]
+        words = self._cut(entrant, self._work, span)
         return self._apply(entrant, span, words, words)
 
     def _apply(self, entrant: _Entrant, span: slice, base: Words | None, out: Words) -> float:
         coded = entrant.sent[span.start]
-        start_s = time.perf_counter()
+        start_s = time.process_time()
         entrant.coder.apply(coded, base, out)
-        return time.perf_counter() - start_s
+        return time.process_time() - start_s
 
-    def _base_of(self, span: slice) -> Words | None:
-        return None if self._base is None else self._base[span]
+    def _base_of(self, entrant: _Entrant, span: slice) -> Words | None:
+        return None if self._base is None else self._cut(entrant, self._base, span)
+
+    def _cut(self, entrant: _Entrant, words: Words, span: slice) -> Words:
+        if entrant.coder.shaped:
+            return words[span].reshape(self._shapes[span.start, span.stop])
+        return words[span]
 
     def _turns(self) -> Iterator[tuple[int, list[slice]]]:
         """Every entrant on every heat, once a round."""

@@ -10,6 +10,8 @@ XOR = "XOR + zstd-1"
 GAPS = "gaps + values + zstd-1"
 INDEX = "index + value"
 ZIPNN = "ZipNN"
+ARC_SMALLEST = "arc_v3, smallest"
+ARC_QUICKEST = "arc_v3, quickest"
 ZSTD = "zstd-1"
 
 
@@ -18,7 +20,7 @@ def ours_on(isa: Isa) -> str:
 
 
 class Score(Struct, frozen=True):
-    """One coder on one thread, without hashing."""
+    """One coder without hashing. Its speeds are for a second of processor time."""
 
     size_bytes: int
     encode_gb_s: float

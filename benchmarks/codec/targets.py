@@ -3,7 +3,17 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from benchmarks.codec.results import BASELINE, OURS, XOR, ZIPNN, Delta, Results, Scaling
+from benchmarks.codec.results import (
+    ARC_QUICKEST,
+    ARC_SMALLEST,
+    BASELINE,
+    OURS,
+    XOR,
+    ZIPNN,
+    Delta,
+    Results,
+    Scaling,
+)
 from benchmarks.codec.scaling import HASH
 
 _MANY_THREADS = 16
@@ -20,6 +30,7 @@ def judge(results: Results) -> list[Verdict]:
     return [
         *_sizes(results.deltas),
         *_speeds(results.deltas),
+        *_beside_arc(results.deltas),
         *_keyframes(results),
         *_threads(results.scaling),
     ]
@@ -50,6 +61,16 @@ def _speeds(deltas: list[Delta]) -> Iterator[Verdict]:
         apply = (ours.apply_gb_s / xor.apply_gb_s for ours, xor in scores)
         yield _at_least(f"encode / XOR, {label}", limit, encode)
         yield _at_least(f"apply / XOR, {label}", limit, apply)
+
+
+def _beside_arc(deltas: list[Delta]) -> Iterator[Verdict]:
+    usual = [d.scores for d in deltas if d.asked == 0.03 and ARC_SMALLEST in d.scores]
+    sizes = (s[ARC_SMALLEST].size_bytes / s[OURS].size_bytes for s in usual)
+    encode = (s[OURS].encode_gb_s / s[ARC_QUICKEST].encode_gb_s for s in usual)
+    apply = (s[OURS].apply_gb_s / s[ARC_QUICKEST].apply_gb_s for s in usual)
+    yield _at_least("size: arc_v3 / ours, 3%", 2, sizes)
+    yield _at_least("encode / arc_v3, 3%", 2, encode)
+    yield _at_least("apply / arc_v3, 3%", 2, apply)
 
 
 def _keyframes(results: Results) -> Iterator[Verdict]:

@@ -2,12 +2,13 @@ import sys
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 from safetensors.numpy import save_file
 
 from benchmarks.alternatives.planes import Coded, Words
 from benchmarks.codec.__main__ import main
-from benchmarks.codec.coders import Baseline
+from benchmarks.codec.coders import Baseline, Coder
 from benchmarks.codec.pairs import synthetic_pair
 from benchmarks.codec.race import WrongBytes, race
 from benchmarks.codec.results import INDEX, OURS, Results
@@ -15,10 +16,10 @@ from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision
 
 
-def test_a_tiny_run_needs_neither_zipnn_nor_matplotlib(
+def test_a_tiny_run_needs_nothing_of_the_bench_extra(
     tmp_path: Path, capsys: pytest.CaptureFixture[str], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    for package in ("zipnn", "matplotlib"):
+    for package in ("zipnn", "fireworks_delta_compression", "matplotlib"):
         monkeypatch.setitem(sys.modules, package, None)
     synth = Synth(400_000, changed=0.03, seed=1, precision=Precision.BF16)
     for step in (8, 9, 10):
@@ -36,6 +37,7 @@ def test_a_tiny_run_needs_neither_zipnn_nor_matplotlib(
         assert delta.our_bytes == pytest.approx(delta.scores[OURS].size_bytes, rel=0.01)
     printed = capsys.readouterr().out
     assert "ZipNN is not installed" in printed
+    assert "arc_v3 is not installed" in printed
     assert "matplotlib is not installed" in printed
     assert len(printed[printed.index("Targets") :]) <= 1800
 
@@ -55,3 +57,27 @@ def test_a_coder_that_leaves_one_word_alone_is_caught() -> None:
             in_place=False,
             rounds=1,
         )
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+def test_a_coder_that_asks_for_shapes_gets_each_tensor_in_its_own(in_place: bool) -> None:
+    seen = []
+
+    class Shaped(Coder):
+        name = "shaped"
+        whole_tensors = shaped = True
+
+        def encode(self, new: Words, base: Words | None) -> Coded:
+            assert base is not None
+            seen.append(new.shape)
+            return [(new ^ base).tobytes()]
+
+        def apply(self, coded: Coded, base: Words | None, out: Words) -> None:
+            assert base is not None
+            out[:] = base ^ np.frombuffer(coded[0], np.uint16).reshape(out.shape)
+
+    pair = synthetic_pair(200_000, 0.03, seed=1).repeated(2)
+    race(pair, [Shaped()], keyframe=False, in_place=in_place, rounds=1)
+
+    assert sorted(seen) == sorted(pair.shapes)
+    assert any(len(shape) == 2 for shape in seen)
