@@ -44,7 +44,12 @@ The first rule counted only a sound engine as done. Five stops followed, each no
 | Of identical servers that start together, the first to finish voided the others' trials, since the head was far ahead by then. | The others get a quarter of its load's time. |
 | Two trials that met NaNs, or lost the buffer, meant full loads until the worker's restart. | Such a trial is put off, for twice as many versions each time. |
 
+The tier catches a void load that counts, and a late engine that keeps the buffer. In 30 runs it did not catch a request that goes to an engine behind the others, which `test_several_engines.py` does.
+
 ## What it costs
+
+`python -m benchmarks.one_copy --size-gb 0.5 --engines N` ran once each on a busy VM, with engines that only watch. The worker's peak was 1.15 models and 0.20 GB, with one engine and with four, at every density.
+`python -m benchmarks.swaps --servers 4` would show the same with real servers, and how far their staging trails the proof. It has not run.
 
 An engine whose full load takes longer than the time between versions can't rejoin while another serves. Giving it the buffer for longer would break the others' 30 s. Undoing patches into a private view would let it finish, and was not built.
 The self-check of the worker's own vLLM needs one version for two starts. Servers with the same arguments share a verdict, so it is enough that one finishes. A server with other arguments than the rest may need the operator's verdict.

@@ -15,7 +15,7 @@ from tests.simulation.runs import run
 _ROOT = Path(__file__).parents[2]
 _MOST_SCHEDULES = {"protocol": 20_000, "roles": 600, "service": 200, "ambush": 200}
 _MOST_SCHEDULES |= {"crowd": 200, "peer": 200, "hostile": 100, "amnesia": 100, "resumes": 100}
-_MOST_SCHEDULES |= {"replicas": 400, "stages": 200, "patches": 300}
+_MOST_SCHEDULES |= {"replicas": 400, "stages": 200, "patches": 300, "laggards": 100}
 
 
 class Mutation(NamedTuple):
@@ -176,8 +176,6 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "return self._usable() if proof and", "return proof.file if proof and"),
     ("a load counts although it has given the buffer up", "laggards", "worker/serving/loader.py",
      "if held.is_rotten or is_void(held.pin):", "if held.is_rotten:"),
-    ("a request goes to an engine that is behind another", "laggards",
-     "worker/serving/dispatcher.py", "max(min_version, self.version)\n", "min_version\n"),
     ("a late engine keeps the buffer", "laggards", "worker/serving/sharing.py",
      "loader.give_way()", "await asyncio.sleep(1)"),
     ("a patched buffer is not read back", "patches", "worker/patches.py",
