@@ -49,7 +49,8 @@ The tier catches a void load that counts, and a late engine that keeps the buffe
 ## What it costs
 
 `python -m benchmarks.one_copy --size-gb 0.5 --engines N` ran once each on a busy VM, with engines that only watch. The worker's peak was 1.15 models and 0.20 GB, with one engine and with four, at every density.
-`python -m benchmarks.swaps --servers 4` would show the same with real servers, and how far their staging trails the proof. It has not run.
+`python -m benchmarks.swaps --gb 0.1 --servers 2 --threads 1 --patches 5` ran once on 4 busy cores. Both vLLM servers equalled a fresh one, and the worker held 0.31 GB for a model of 0.19 GB.
+The later server had staged a patch 0.058 s after a proof of 1.06 s, but that proof was paced by the publisher on the same cores. It has not run at size.
 
 An engine whose full load takes longer than the time between versions can't rejoin while another serves. Giving it the buffer for longer would break the others' 30 s. Undoing patches into a private view would let it finish, and was not built.
 The self-check of the worker's own vLLM needs one version for two starts. Servers with the same arguments share a verdict, so it is enough that one finishes. A server with other arguments than the rest may need the operator's verdict.

@@ -237,3 +237,14 @@ async def test_engines_that_start_together_all_finish_though_the_head_moves(host
     host.watcher.version = 6
     await asyncio.sleep(370)
     assert host.versions == [2] * 4
+
+
+@story
+async def test_an_engine_that_is_still_checking_gets_no_request_for_its_older_version(
+    host: Host,
+) -> None:
+    vars(host.engines[0]).update(check=lambda _: asyncio.sleep(8))
+    await host.publish()
+    await asyncio.sleep(2)
+    assert host.versions == [1, 2, 2, 2]
+    assert {it.load.version for it in await host.admit(8)} == {2}
