@@ -114,3 +114,83 @@ python -m benchmarks.fleet.compare results/fleet-standin.json --reuse OLDER.json
 The second adds to a finished result. The third takes the peers from a result of the same seed, and
 measures the rest. A peer that can't run, for want of root, nginx or the git history, is recorded as
 `skipped`, with the reason.
+
+## Two real peers: arc_v3 and NeMo RL
+
+The aim was to be twice as good as each in bytes and in processor time. **In bytes we miss it against
+arc_v3 at its best, at 1.68 times.** Against NeMo RL it is 2.1 times. No time-to-fleet was compared.
+
+These runs used four busy cores of a 32-core VM with AVX-512, at a load average of 108 to 152. The
+figures are processor seconds, which busy cores inflate too. The weights are synthetic: 1 GB of BF16 in 723
+tensors, seed 1, with 15,064,140 changes (3.01%). Every byte that came back was compared, and was exact.
+
+### Fireworks' arc_v3
+
+`python -m benchmarks.codec --only synth --changed 0.03 --size 1GB --seed 1` ran once, with
+`fireworks-delta-compression` 0.1.0. Nobody is charged for checksums or files.
+
+| | Bytes | Bits for each change | Encode, s | Apply, s |
+|---|---|---|---|---|
+| weightrelay | 11,380,644 | 6.04 | 0.33 | 0.20 |
+| weightrelay, AVX2 | the same | | 0.45 | 0.26 |
+| weightrelay, portable | the same | | 0.70 | 0.42 |
+| arc_v3, smallest | 19,146,157 | 10.17 | 21.8 | 2.10 |
+| arc_v3, quickest | 22,127,447 | 11.75 | 4.3 | 0.42 |
+
+As shipped, arc_v3 races five layouts of each tensor on threads, and keeps the smallest that ends
+within 1.5 times the first one's time. So the benchmark has two settings, which both use its internals.
+"Smallest" waits for all five, and "quickest" tries only flat gaps with zstd. Both apply by its
+in-place function, after a copy of the base. The race now counts the processor time of all threads, for
+every coder; it counted wall time before.
+
+Our lead depends on how the peer is run:
+
+| arc_v3 | Its bytes / ours | Encode, s/GB | Apply, s/GB |
+|---|---|---|---|
+| As shipped, with its checksums, on 200 MB, twice | 2.2 and 2.3 | 48 to 50 | 3.9 to 4.0 |
+| Smallest, on 200 MB | 1.82 | about 50 | 4.3 |
+| Smallest, on 1 GB | 1.68 | 21.8 | 2.1 |
+| Smallest, on 185 MB of it cut into 11 tensors | 1.66 | 14.6 | 2.4 |
+| Quickest, on 200 MB | 2.04 | about 13 | 0.53 |
+| Quickest, on 1 GB | 1.94 | 4.3 | 0.42 |
+| Quickest, on those 11 tensors | 1.90 | 2.4 | 0.54 |
+
+- Our first run, on 200 MB, flattered us. It had as many tensors as the larger one, and arc_v3 pays for
+  a header and three new threads on each. Real tensors are larger still, so the fair ratios are those
+  of the 11 tensors: 1.66 in bytes, and against the quickest setting 7.6 to encode and 2.6 to apply.
+- We guessed that page faults in its threads slowed it. One malloc arena that never trims changed nothing.
+- Tuning our coder can't give a factor of two. The entropy given the base's exponent is 5.91 bits, and
+  arc_v3's smallest is 1.72 times that. It would take a model of the changes that knows more than the exponent.
+- Real checkpoints were not raced.
+
+### NeMo RL's sparse delta refit
+
+We ran commit `d8a3a32d9db788393a812e56f3b6469c39786442` from source, with torch 2.13 on the CPU. Neither
+it nor the script is in this repository. One trainer process sent three versions over loopback to
+three receiver processes, of which one forwarded to the other two. The first version is the pair above.
+
+- **Its own code, unchanged:** `DeltaCompressionTracker`, the streaming pipeline, the ZeroMQ client,
+  `ZmqSparseRefitServer` with its tree, `VllmSparseRefitReceiver`'s queue, and `VllmSparseDeltaApplier`.
+  The settings were its defaults, except that the base was in memory and not in a mapped file. Torch had one thread.
+- **Stubbed:** vLLM's model was a set of CPU tensors with one `copy_` each, and its RPC was a direct
+  call that passed payloads as bytes. The tensors came from a dictionary, not from Megatron. Pipes
+  replaced Ray and the HTTP calls that flush a transfer. The packages' `__init__` files, the profiler's
+  decorator and the choice of addresses were left out, and only the refit's own configuration classes were loaded.
+
+| For 1 GB, in three runs or versions | NeMo RL | weightrelay |
+|---|---|---|
+| Bytes of the first version | 24,019,423, or 1.59 for each change | 11,380,644, without the manifest |
+| Trainer: code, checksum and update the base | 2.37 to 2.70 s, with sending | 0.53 to 0.56 s, without sending |
+| Applier | 4.7 to 6.2 s | 0.42 to 0.43 s in place, with hashing |
+| The rest of a receiver: receive, forward, checksum, decompress | 0.2 to 0.3 s | not measured |
+| Wall time until all three have applied it | 6.6 to 7.5 s | not measured |
+
+Ours are the publisher's and the worker's own functions, as `benchmarks/codec/scaling.py` calls them,
+on one thread. They hash all the weights, while NeMo RL hashes only the payload.
+
+- **The applier's figure says little about NeMo RL in use.** It expands each delta to a dense tensor and
+  masks it, which is meant for a GPU. It is also most of the wall time, and four cores were shared by all.
+- Its bytes agree with the 1.51 to 1.58 for each change that its authors' figures imply.
+- One encoding thread, 64 MiB buckets and no batching of applies gained nothing: 24.06 MB, 2.3 to 2.6 s
+  on the trainer, and 7.0 to 7.4 s of wall time.
+- Shaped links, its S3 transport, a real vLLM and a GPU were not tried.
