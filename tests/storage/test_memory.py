@@ -5,6 +5,7 @@ Threads and timers run only when a test says so, which lets it stop the disk at 
 
 import asyncio
 import errno
+import os
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -180,6 +181,24 @@ def test_a_subscriber_gets_exact_packs_and_a_refusal_for_the_piece_that_is_lost(
         asyncio.run(scenario())
     pieces = [PIECES[name] for name in NAMES]
     assert frames == [pieces[:3], pieces[3:4], [None], pieces[5:7]]
+
+
+def test_scattered_pieces_of_several_files_are_read_exactly_unless_one_is_cut_short(
+    tmp_path: Path,
+) -> None:
+    blobs = DiskBlobStore(tmp_path, 1 << 20, durable=False)
+    for names in (NAMES[:8], NAMES[8:]):
+        blobs.put_all({name: PIECES[name] for name in names})
+
+    def read(numbers: list[int]) -> list[bytes]:
+        with patch.object(reads, "now_s", int):
+            found = reads.DiskReads(blobs).read_more([NAMES[it] for it in numbers], 1 << 20)
+            return [*map(bytes, asyncio.run(found))]
+
+    for numbers in ([5, 1, 2, 19, 9, 7], [3, 3, 4]):
+        assert read(numbers) == [PIECES[NAMES[it]] for it in numbers]
+    os.truncate(file := next(tmp_path.rglob("p8_*")), file.stat().st_size - 1)
+    assert read([9, 19]) == []
 
 
 @pytest.mark.parametrize("size_bytes", [0, 500, 3 << 20])

@@ -91,6 +91,32 @@ def test_a_pack_ends_at_its_bytes_its_count_or_its_time(
     assert [position for frame in frames for position in frame] == list(range(1, 41))
 
 
+@pytest.mark.parametrize(("waiting", "counts"), [(64, [1]), (145, [11]), (3000, [19] * 4)])
+def test_a_long_queue_at_a_server_fills_packs_though_reads_are_slow_and_nothing_has_been_carried(
+    waiting: int, counts: list[int]
+) -> None:
+    clock_s, piece = 0.0, memoryview(bytes(PIECE_BYTES))
+
+    async def read(_: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
+        nonlocal clock_s
+        clock_s += 0.04
+        yield piece, True
+
+    async def read_more(items: Sequence[Item], room_bytes: int) -> list[memoryview]:
+        return [piece] * min(len(items), room_bytes // PIECE_BYTES)
+
+    uploader, subscriber, send = Uploader(ItemSet(), read), Subscriber(), AsyncMock()
+    uploader.read_more = read_more
+    subscriber.deltas.extend(map(SERIES.item_at, range(1, waiting + 1)))
+    connection = Mock(send=send, delivered_bytes=int)
+    with patch("weightrelay.transfer.uploader.now_s", lambda: clock_s):
+        asyncio.run(uploader._reply(connection, subscriber, subscriber.deltas))
+    frames = [call.args[0] for call in send.await_args_list]
+    assert list(map(len, frames)) == counts
+    assert [it.position for frame in frames for it in frame] == list(range(1, sum(counts) + 1))
+    assert len(subscriber.deltas) == waiting - sum(counts)
+
+
 def test_manifests_long_pieces_and_refusals_keep_their_place_between_packs() -> None:
     sizes = {
         1: [9],

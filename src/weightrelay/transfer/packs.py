@@ -16,6 +16,8 @@ from weightrelay.protocol.announcements import Block, FromSource, locate
 from weightrelay.protocol.timing import TIMING
 
 _SAMPLE_S = 0.1
+# Beyond a short queue, a server's pack may hold one piece for every few that are waiting.
+_SHORT_QUEUE, _WAITING_PER_PIECE = 64, 8
 # Between servers, a connection that carries this much in 20 ms sends packs so many times as large.
 _FAST_BYTES, _FAST_GROWTH = 256 << 10, 5
 
@@ -70,6 +72,17 @@ class OpenPack:
     @property
     def room_count(self) -> int:
         return MAX_PACK_PIECES - len(self._blocks)
+
+    def widen_for(self, waiting: int, now_s: float) -> None:
+        """Makes room for a share of a long queue, in pieces like the one that has been read.
+
+        On a busy server each read waits long for its thread. The pack would be closed by then, the
+        connection would carry one piece for each such wait, and that rate would allow no more.
+        """
+        if (count := (waiting - _SHORT_QUEUE) // _WAITING_PER_PIECE) > 0:
+            wide_bytes = min((1 + count) * self._size_bytes, MAX_PACK_BYTES)
+            self._room_bytes = max(self._room_bytes, wide_bytes)
+            self._closes_at_s = now_s + TIMING.pack_s
 
     def has_room(self, now_s: float) -> bool:
         """Returns whether another piece like the last one could join, and is worth waiting for."""

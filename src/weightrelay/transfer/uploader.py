@@ -53,6 +53,8 @@ ReadMore = Callable[[Sequence[Item], int], Awaitable[list[memoryview]]]
 # An announcement is a whole bitmap, which has 49 kB at 1 TB. Batches are spaced so that a relay
 # with hundreds of workers makes about this much of them, for a tenth of its event loop's time.
 _ANNOUNCED_BYTES_PER_S = 40e6
+# A store looks for congestion, and for a new certificate, only between such rows of packs.
+_LONG_QUEUE, _MOST_PACKS_IN_A_ROW = 256, 4
 
 
 class Subscriber:
@@ -312,8 +314,11 @@ class Uploader:
                 else:  # It has been choked since.
                     self._announce_to(subscriber, series)
                     is_read = False
-                if is_read and self.read_more and pack.has_room(now_s()):
-                    await _add_more(pack, series, queue, self.read_more)
+                if is_read and self.read_more:
+                    pack.widen_for(len(queue), now_s())
+                    if pack.has_room(now_s()):
+                        await _add_more(pack, series, queue, self.read_more)
+                        break
                 has_next = queue and locate(queue[0])[0] == series
                 if not (is_read and has_next and pack.has_room(now_s())):
                     break
@@ -324,13 +329,20 @@ class Uploader:
 
 
 async def _add_more(pack: OpenPack, series: Series, queue: deque[Item], read: ReadMore) -> None:
+    """Fills the pack. From a long queue it sends further packs too, which need no first read."""
+
     def is_of_series(item: Item) -> bool:
         return isinstance(item, PieceName) and (item.attempt, item.compacted) == series
 
-    if items := [*takewhile(is_of_series, islice(queue, pack.room_count))]:
-        for item, data in zip(items, await read(items, pack.room_bytes), strict=False):
+    for _ in range(_MOST_PACKS_IN_A_ROW):
+        items = [*takewhile(is_of_series, islice(queue, pack.room_count))]
+        found = await read(items, pack.room_bytes) if items else []
+        for item, data in zip(items, found, strict=False):
             queue.remove(item)  # A manifest may have been put in front of it meanwhile.
             await pack.add_data(item, data)
+        await pack.send()
+        if not found or len(queue) < _LONG_QUEUE:
+            break
 
 
 async def _send_blocks(connection: Channel, subscriber: Subscriber, blocks: list[Block]) -> None:
