@@ -27,6 +27,36 @@ A pack was limited to what its connection had carried in 20 ms. The cost of the 
 Only the last two were timed by themselves. All but the single system call, the switch interval and those two together took the run at 1 TB from 45.0 to 39.8 s, and a relay's loop from 24 to 15 s, on an idle 32-core VM.
 That run also had a quicker listing at the stores.
 
+## The link waited for the uploads
+
+With all of that, the run took 27.4 s, and a relay's loop spent 13.7 s (0.56 ms a piece) and its threads 54 s (5.3 s for each GB). In every run so far the link had carried only 70 to 90 MB/s until the uploads ended, and 1.15 GB/s afterwards.
+We first blamed the dozen system calls of each read, and were wrong. A trace of the stores' queues showed thousands of pieces waiting, and one piece in each message.
+On a store that is busy with uploads, the read of a pack's first piece takes over 20 ms, which closed the pack. The rate that resulted allowed no larger one either.
+
+Now a pack may hold an eighth of the pieces that wait beyond the first 64, whatever the rate, and a long queue gets four packs for one first read. The rest of a pack is read with one system call for each file, and hashed in one call.
+`python -m benchmarks.terabyte --others-changed 0.001 --runs 1 --experts 1 --unpinned --untouched` has all 24,612 pieces, at 65 kB each. It ran once for each row, on **a busy machine** (load 100 to 130), and every byte was right.
+
+| | Crossed, of what the stores had taken in after 10 to 12 s | From the last upload to the swap, s |
+|---|---|---|
+| Before | under 5% | 9.6 |
+| Packs that follow the queue, and one read for each file | 47% | 4.5 |
+| And four packs in a row | over 90% | 2.9 |
+
+## The copy between the relays
+
+**`benchmarks.link.delta` still misses its 1.8 s and 2.5 s, and is no quicker than before these changes.** It gave 2.06 and 2.11 s on one idle VM, and 2.41 and 3.02 s on another, against 1.94 to 2.03 s earlier on a third.
+These VMs' kernels pack busy threads onto few cores, so the benchmark now gives each node cores of its own. In a profile, 44% of a relay's time went to new pages for the page cache.
+So we tried other ways to write, in turn within one cluster on an idle 32-core VM. These are the seconds until both relays offered the delta.
+
+| | With cores of their own | Without |
+|---|---|---|
+| **Kept:** through the page cache | 2.02, 1.96 | 2.41, 3.10 |
+| With `O_DIRECT` ([the patch](../benchmarks/alternatives/relay_direct_writes.patch)) | 2.17, 2.23 | 2.35, 2.89 |
+| The same on two threads | 2.43 | 2.30 |
+| Through the page cache, at a low priority | 2.56 | |
+
+One relay or the other had every piece after 1.66 to 2.07 s. Direct writes had cut a relay's processor time from 5.7 to 3.6 s for each GB on a busy machine, but they gained no time here.
+
 ## What we did not keep or build
 
 - **Huge pages for the buffers.** New memory cost 3.3 s for each GB in huge pages and 0.8 in small ones, probably since only the small ones were still backed by the VM's host.
