@@ -96,7 +96,9 @@ class Campaign:
             self._play(episode, _TRIES)
         if any(it.kind == "objects_then_stores_lost" for episode in episodes for it in episode):
             # It may lose an older chain, which `status` reports until new versions release that.
-            rig.wait_for("the log to release what is lost", lambda: not rig.is_at_risk())
+            # Any other risk must pass with no further publish.
+            lost = "an older version is neither in"
+            rig.wait_for("the log to release what is lost", lambda: not rig.is_at_risk(of=lost))
         rig.stop_clients(rig.trainer, audit)
         rig.converge()
         last_audit = rig.start_client("audit", *kept)

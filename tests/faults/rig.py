@@ -231,12 +231,13 @@ class Rig:
             raise Broken(f"`weightrelay {verb}` failed: {done.stderr.strip()}")
         return done.stdout
 
-    def is_at_risk(self) -> bool:
+    def is_at_risk(self, of: str = "") -> bool:
+        """With `of`, only a risk that `status` tells in those words counts."""
         done = self._run("status")
         print(done.stdout, flush=True)
         if done.returncode != ("AT RISK" in done.stdout):
             raise Broken(f"`weightrelay status` exited with {done.returncode}: {done.stderr}")
-        return bool(done.returncode)
+        return bool(done.returncode) and of in done.stdout
 
     def _run(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [sys.executable, "-m", "weightrelay", *arguments]
