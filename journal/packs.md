@@ -182,4 +182,5 @@ Both ran `bucket_rot`, `all_stores_and_log_lost` and `objects_then_stores_lost` 
 - In one, all three stores were too slow to answer for about 15 s while they compacted, so workers refused rollouts. A second cluster shared those cores. We did not find out whether the shared compaction contributed, and the other run did not get as far as its check.
 - In the other, every store was wiped before the background repair had put back an *older* chain's objects, which the bucket had lost 10 s earlier. The head's chain was whole, as promised, and `status` reported the loss.
   The campaign allows that loss, yet at its end it waits for `status` to find no risk, so it could not end. That race is not new, but it is now tighter: the head's chain is put back after the commit, so `publish` returns as soon as the older chain's repair begins.
-  The campaign now publishes on while `status` reports that very loss, until the log has released the chain, and then makes its last checks as before. We tried to bring the wait about again by delaying that repair, in three campaigns, and could not. So the cure is argued from the first run's `status`, and not shown.
+  The campaign now publishes on while `status` reports that very loss, until the log has released the chain, and then makes its last checks as before. Delaying that repair did not bring the wait about again, in three campaigns.
+  The first form of this cure never ran, since it looked for the fault in an iterator that was already spent. To show the present one, we deleted the objects of versions 2 and 3 while the stores were down. `status` reported the loss at versions 11 and 12, and no risk from 13 on, and the campaign ended with no violation.

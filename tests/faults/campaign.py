@@ -94,7 +94,7 @@ class Campaign:
         rig.is_calm = False
         for episode in episodes:
             self._play(episode, _TRIES)
-        if any(it.kind == "objects_then_stores_lost" for episode in episodes for it in episode):
+        if "objects_then_stores_lost" in self._outcome.struck:
             # It may lose an older chain, which `status` reports until new versions release that.
             # Any other risk must pass with no further publish.
             lost = "an older version is neither in"
