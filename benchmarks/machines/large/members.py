@@ -153,7 +153,8 @@ class Node:
             os.kill(self.pid, signal.SIGCONT)
             return
         others = {it.host for it in self.plan.members if not is_loopback(it.host)}
-        with silence.towards(others - {self.member.host}):
+        own = {it.host for it in (self.member, *self.plan.lenders_of(self.member))}
+        with silence.towards(others - own):
             self.mark(fault.step, "struck", **self.gauges())
             self._life.close()
             for folder in (self.folders.data / self.name, self.cluster.shm_dir(self.name)):
@@ -409,7 +410,9 @@ class Trainer(Node):
             plan.shapes, plan.changed, plan.seed, rank, len(ranks), threads, flat=plan.flat
         )
         place = weightrelay.Ranks(rank, len(ranks), ranks[0].address())
-        with weightrelay.Publisher(self.config, ranks=place, threads=threads) as self._publisher:
+        # Without a snapshot, `submit` does what `publish` does, and returns once it has coded.
+        publisher = weightrelay.Publisher(self.config, ranks=place, threads=threads, snapshot=False)
+        with publisher as self._publisher:
             time.sleep(self.cluster.settings.min_publish_interval_s)  # since it took the fence
             yield
 
