@@ -62,7 +62,7 @@ def plan(
         float, Option(help="Raise it where members share cores: a sample takes milliseconds.")
     ] = 0.1,
     setting: Annotated[list[str] | None, Option(help="For [settings], as KEY=VALUE.")] = None,
-    lent: Annotated[str, Option(help="What each disk lends a store or a relay.")] = "24GB",
+    lent: Annotated[str, Option(help="What each disk lends a store.")] = "24GB",
     first_port: int = 7400,
 ) -> None:
     """Writes the folder that every machine needs."""

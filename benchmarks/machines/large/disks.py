@@ -1,4 +1,4 @@
-"""One large disk for a store or a relay, striped over the small disks of other machines.
+"""One large disk for a store, striped over the small disks of other machines.
 
 Two keyframes of 141 GB and their deltas need 250 GB, which no test machine has. So each lender
 serves a file as a block device over NBD, and the borrower makes one btrfs of them all. It needs

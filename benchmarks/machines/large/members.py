@@ -331,7 +331,7 @@ class Store(Counted):
         self._wait_for_room(step, 1, lambda: self._ask_stores(lambda stores: stores.prune(1)))
 
     def check(self, step: int, version: int) -> None:
-        files, last_at = self._digests(f"{version}-*/*"), 0.0
+        files, last_at = self._digests(f"{version}-*"), 0.0
         for name in files:
             with suppress(FileNotFoundError):  # A temporary file has been renamed.
                 path = Stored(self.folders.data / self.name / "attempts" / name).file
@@ -339,10 +339,11 @@ class Store(Counted):
         self.mark(step, "stored", files=files, last_at=last_at + self.offset_s)
 
     def finish(self) -> None:
-        self.mark(0, "kept", files=self._digests("*/*"))
+        self.mark(0, "kept", files=self._digests("*"))
 
-    def _digests(self, pattern: str) -> digests.Digests:
-        items = stored(self.folders.data / self.name / "attempts", pattern)
+    def _digests(self, attempts: str) -> digests.Digests:
+        """Leaves out compacted pieces, which are made later and would take minutes to read."""
+        items = stored(self.folders.data / self.name / "attempts", f"{attempts}/[!k]*")
         return digests.of_items({f"{it.parent.name}/{it.name}": it.read_bytes for it in items})
 
 

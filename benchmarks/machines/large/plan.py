@@ -96,8 +96,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         return [member for member in self.members if member.role == role]
 
     def lenders_of(self, member: Member) -> list[Member]:
-        """The disks are dealt in turn to the stores and the relays."""
-        borrowers = self.having("store") + self.having("relay")
+        """The disks are dealt in turn to the stores. A relay needs no room for a keyframe."""
+        borrowers = self.having("store")
         if member not in borrowers:
             return []
         return self.having("disk")[borrowers.index(member) :: len(borrowers)]

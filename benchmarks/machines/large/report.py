@@ -190,14 +190,13 @@ class Run:
         calls, made = (list(self._marks[it, step].values()) for it in ("published", "made"))
         version, size_bytes = calls[0]["number"], calls[0]["size_bytes"]
         called_at = min(call["called_at"] for call in calls)
+        spared = [it for it in self._first_hosts if not self._plan.is_struck(it, step)]
         ends = {
             "first rank has coded": min(call["coded_at"] for call in calls),
             "last rank has coded": max(call["coded_at"] for call in calls),
             "publish returns": max(call["at"] for call in calls),
             "rollouts get it": max(
-                self._served_at(it.name, step)
-                for it in self._first_hosts
-                if not self._plan.is_struck(it, step)
+                self._served_at(it.name, step) for it in spared or self._first_hosts
             ),
         }
         for history in self._marks["history", step].values():
