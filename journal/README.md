@@ -167,6 +167,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [three-regions](three-regions.md): 141 GB on 64 machines, while stores, relays and hosts are destroyed and frozen
 - [where-the-time-goes](where-the-time-goes.md): what each machine does in each phase of a delta of 141 GB, and why the last are last
 - [lent-disks](lent-disks.md): a store's disk, striped over small machines
+- [real-keyframe](real-keyframe.md): 94 GB through three stores, with a compaction and two replaced machines
 - [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
 - [earlier-figures](earlier-figures.md): every figure from before the faster kernel
 - [cost-of-correctness](cost-of-correctness.md): what the fixes of the bugs below cost in time
