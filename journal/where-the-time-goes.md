@@ -76,3 +76,7 @@ A single piece took 0.05 s from crossing the link to reaching its host, and the 
 4. **One slow rank sets the end of the coding.** No other rank has its weights, so its work can't be moved or repeated. Only a cheaper pass or a quicker machine helps.
 
 The first keyframe crossed the link 1.56 times in this run, and was served after 57 s. That is a cold region, and we did not trace it.
+
+## Again, with packs
+
+**Did packs, and relays that serve from memory, remove the servers' bottleneck at 141 GB?** The cluster is the same, and eleven deltas fill a store's disk.
