@@ -537,6 +537,16 @@ def test_a_smaller_layout_beside_a_revoked_pin_waits_for_no_mapping_of_the_worke
     asyncio.run(shrink())
 
 
+@pytest.fixture
+def small_pages() -> Iterator[None]:
+    """A buffer of huge pages is freed too quickly for a test to see it half mapped."""
+    prctl, set_thp_disable = ctypes.CDLL(None).prctl, 41
+    assert prctl(set_thp_disable, 1, 0, 0, 0) == 0
+    yield
+    prctl(set_thp_disable, 0, 0, 0, 0)
+
+
+@pytest.mark.usefixtures("small_pages")
 def test_the_event_loop_runs_while_a_buffer_is_freed_and_another_allocated(
     tmpfs: Callable[[int], Path],
 ) -> None:

@@ -1,6 +1,8 @@
 """The procedures of docs/operations.md, as written, while a trainer publishes and rollouts run."""
 
 import re
+import subprocess
+import sys
 from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
@@ -39,6 +41,12 @@ def test_every_section_with_commands_has_a_drill() -> None:
     drills = Path(__file__).read_text()
     headings = {snippet.heading for snippet in snippets("docs/operations.md")}
     assert {heading for heading in headings if f'"{heading}"' not in drills} == set()
+
+
+def test_sizing_needs_no_cluster(tmp_path: Path) -> None:
+    (script,) = (it.code for it in snippets("docs/operations.md") if it.heading == "Sizing")
+    command = [sys.executable, "-m", *script.split()]
+    assert "time-to-fleet" in subprocess.check_output(command, cwd=tmp_path, text=True).lower()
 
 
 @pytest.mark.parametrize(

@@ -2,8 +2,6 @@
 
 from typing import Any
 
-import torch
-
 ROW_WORDS, WORD_BYTES = 4096, 8  # of the matrix that `sums_of` takes memory for
 
 
@@ -18,6 +16,8 @@ def sums_of(tensor: Any) -> Any:
     It reads the memory twice, and copies it only for a tensor that has gaps or is not aligned.
     `codec.cells` computes and predicts the same sums on the host.
     """
+    import torch
+
     by_stride = sorted(range(tensor.dim()), key=tensor.stride, reverse=True)
     bits = tensor.data.view(torch.uint8) if tensor.itemsize == 1 else tensor.data  # as for FP4
     data = bits.permute(by_stride).contiguous()
