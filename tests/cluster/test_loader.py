@@ -1,11 +1,12 @@
 """A program that loads each version into an engine of its own, and says what it serves."""
 
+import mmap
 from typing import Any
 
 import pytest
 
 import weightrelay
-from tests.cluster.kit import Trainer, flatten
+from tests.cluster.kit import Trainer, flatten, newest_buffer
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay import Stale
@@ -58,6 +59,8 @@ def test_status_shows_what_a_program_serves_and_it_refuses_when_stale(launch: La
         local.kill(WORKER)
         assert answer("not answering") is True
         local.start(WORKER)
+        wait_until(lambda: answer("load it again") is True, "a refusal of the earlier copy")
+        assert load() == last.number
         wait_until(lambda: answer() == (last.number, last.hash), "the restarted worker")
         shows(version=last.number, buffer_version=last.number, state="serving")
     wait_until(lambda: "buffer_version" not in local.status(WORKER), "the program to have left")
@@ -67,3 +70,41 @@ def test_status_shows_what_a_program_serves_and_it_refuses_when_stale(launch: La
         raise MemoryError
     shows(version=0, state="stale")
     wait_until(lambda: "has died" in local.status(WORKER)["reason"], "the reason")
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["scrubbed", "replaced"])
+def test_a_program_loads_again_once_its_buffer_is_found_rotten(
+    launch: Launch, is_replaced: bool
+) -> None:
+    """A buffer that is replaced before any scrub must be checked before it is overwritten."""
+    local = launch(settings=Settings(cutoff_s=3.0, scrub_pause_s=3600 if is_replaced else 0.2))
+    trainer, worker = Trainer(local, 100_000), weightrelay.attach(local.config_path, WORKER)
+
+    def answer() -> str:
+        try:
+            return loader.check()[1]
+        except Stale as refusal:
+            return str(refusal)
+
+    with trainer.publisher, worker.loader() as loader:
+        last = trainer.publish()
+        with loader.next(timeout_s=60):
+            pass
+        # A write through a mapping looks like rot, and not like an edit of the file.
+        with newest_buffer(local, WORKER).open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+            data[-9] ^= 0x10
+        if is_replaced:
+            trainer.publish()
+            wait_until(lambda: local.status(WORKER).get("buffer_version") == 2, "the swap")
+            last = trainer.publish()
+            wait_until(lambda: local.status(WORKER).get("buffer_version") == 3, "the overwrite")
+        wait_until(lambda: "load it again" in answer(), "a refusal")
+        loader.close()  # The next call connects again.
+        wait_until(lambda: "load it again" in answer(), "a refusal on a new connection")
+        assert not local.probe(WORKER).answers("/readyz")
+
+        with loader.next(timeout_s=60) as weights:
+            assert flatten(weights.tensors) == trainer.history[last.number].tobytes()
+        wait_until(lambda: answer() == last.hash, "a rollout to be admitted")
+        with pytest.raises(Stale, match="has not come"), loader.next(timeout_s=0):
+            pass

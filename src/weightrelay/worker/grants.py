@@ -80,12 +80,14 @@ class Serving(msgspec.Struct, frozen=True):
 
     version: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)] = 0
     hash: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{0,64}\Z")] = ""
+    epoch: str = ""  # the worker's, from just before that version was pinned
     asks_to_serve: bool = False  # a new rollout
     is_leaving: bool = False
 
 
 class Advice(msgspec.Struct, frozen=True):
     newest: int  # the version that the worker has
+    epoch: str  # A copy from any other epoch may be damaged, and must be loaded again.
     refusal: str | None = None  # why the program must refuse that rollout
 
 

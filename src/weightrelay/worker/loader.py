@@ -13,6 +13,7 @@ from contextlib import AbstractContextManager
 from typing import Generic, Protocol, Self, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from weightrelay.errors import Stale
 from weightrelay.runtime.clock import now_s
@@ -48,15 +49,16 @@ class Loader(Generic[W]):
 
         The program serves that version once the block has ended. If the block raises, or the pin
         was revoked, the program serves nothing until a later load has ended well.
+        If the worker can no longer vouch for the last one loaded, that version counts as newer.
         With a `version`, it pins that one, or raises Stale if the worker has passed it.
         """
         with contextlib.ExitStack() as pin:
-            weights = self._await_pin(pin, version, timeout_s)
+            weights, epoch = self._await_pin(pin, version, timeout_s)
             loaded, self._is_loading = Serving(), True
             try:
                 with pin.pop_all():
                     yield weights
-                loaded = Serving(weights.version, weights.hash)
+                loaded = Serving(weights.version, weights.hash, epoch)
             finally:
                 self._serving, self._is_loading = loaded, False
                 with contextlib.suppress(Stale):  # The next call tells a worker that was away.
@@ -64,7 +66,7 @@ class Loader(Generic[W]):
 
     def check(self) -> tuple[int, str]:
         """Return the version and hash to tag a new rollout with, or raise Stale if it must be
-        refused: during a load, over 3 versions behind, or cut off from the head."""
+        refused: during a load, over 3 versions behind, cut off from the head, or after rot."""
         serving = self._serving
         if serving.version and not self._is_loading:
             if refusal := self._tell(asks_to_serve=True).refusal:
@@ -90,17 +92,21 @@ class Loader(Generic[W]):
 
     def _await_pin(
         self, pin: contextlib.ExitStack, version: int | None, timeout_s: float | None
-    ) -> W:
-        least, began_s = version or self._serving.version + 1, now_s()
+    ) -> tuple[W, str]:
+        serving, began_s = self._serving, now_s()
+        least = version or serving.version + 1
         while True:
             newest = 0
             try:
-                newest = self._tell().newest
+                advice = self._tell()
+                newest = advice.newest
+                if serving.version and advice.epoch != serving.epoch:
+                    least = version or serving.version
                 reason = f"the worker has version {newest}"
                 if newest >= least:
                     weights = pin.enter_context(self._pin(version))
                     if weights.version >= least:  # A replica's other hosts may be behind this one.
-                        return weights
+                        return weights, advice.epoch
                     pin.close()
             except Stale as refusal:
                 if version and newest > version:
@@ -112,7 +118,7 @@ class Loader(Generic[W]):
 
     def _tell(self, *, asks_to_serve: bool = False, is_leaving: bool = False) -> Advice:
         with self._lock:
-            told = Serving(self._serving.version, self._serving.hash, asks_to_serve, is_leaving)
+            told = replace(self._serving, asks_to_serve=asks_to_serve, is_leaving=is_leaving)
             try:
                 link = self._link = self._link or self._connect()
                 link.sendall(msgspec.json.encode(told) + b"\n")

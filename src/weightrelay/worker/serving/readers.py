@@ -92,6 +92,7 @@ class _Readers:
         admission = self._admission
         await admission.until_openable()
         pin = await (_pin_exactly(admission, reader) if is_exact else admission.admit())
+        pin.buffer.was_loaded |= admission.programs.has_had_any
         granted = _Granted(pin)
         self._granted[granted.token.encode()] = granted
         try:
