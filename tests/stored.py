@@ -80,6 +80,14 @@ def stored(folder: Path, pattern: str) -> list[Stored]:
     return sorted(Stored(path) for path in held if fnmatchcase(path.name, leaves))
 
 
+def items_in(file: Path) -> dict[str, bytes]:
+    """Returns the pieces of a pack, or the one item of any other file, by their leaves."""
+    data = file.read_bytes()
+    if not fnmatchcase(file.name, "p*_*"):
+        return {file.name: data}
+    return {leaf: data[place] for leaf, place in places_in(file, data).items()}
+
+
 def places_in(pack: Path, data: bytes) -> dict[str, slice]:
     """A piece whose header has rotted is taken to reach from the last piece to the next one."""
     attempt, indexes = Attempt.parse(pack.parent.name), indexes_in(pack.name)

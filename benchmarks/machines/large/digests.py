@@ -57,16 +57,16 @@ def of_file(path: Path, ranks: int) -> Digests:
         return summed(job.result() for job in jobs)
 
 
-def of_items(readers: Mapping[str, Callable[[], bytes]]) -> Digests:
-    """Returns the digest of each stored piece or manifest, by its name."""
+def of_items(files: Iterable[Path], read: Callable[[Path], Mapping[str, bytes]]) -> Digests:
+    """Returns the digest of each piece or manifest that `read` finds in these files, by name."""
 
-    def of_one(name: str) -> Digests:
+    def of_one(file: Path) -> Digests:
         with suppress(FileNotFoundError):  # Files come and go.
-            return {name: _digest(0, [readers[name]()])}
+            return {f"{file.parent.name}/{n}": _digest(0, [it]) for n, it in read(file).items()}
         return {}
 
     with ThreadPoolExecutor(os.cpu_count()) as pool:
-        return summed(pool.map(of_one, readers))
+        return {name: it for found in pool.map(of_one, files) for name, it in found.items()}
 
 
 def _digest(rank: int, blocks: Iterable[bytes | memoryview]) -> int:

@@ -31,7 +31,7 @@ from benchmarks.machines.large.plan import Fault, Member, Plan, read_plan
 from benchmarks.machines.records import Digested, Marked, append
 from benchmarks.machines.watcher import SPELL_S, Load
 from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
-from tests.stored import Stored, stored
+from tests.stored import items_in
 from weightrelay.config import is_loopback, load_cluster, split_address
 from weightrelay.errors import Stale
 from weightrelay.machine import etcd
@@ -332,9 +332,8 @@ class Store(Counted):
 
     def check(self, step: int, version: int) -> None:
         files, last_at = self._digests(f"{version}-*"), 0.0
-        for name in files:
+        for path in self._files(f"{version}-*"):
             with suppress(FileNotFoundError):  # A temporary file has been renamed.
-                path = Stored(self.folders.data / self.name / "attempts" / name).file
                 last_at = max(last_at, path.stat().st_ctime)
         self.mark(step, "stored", files=files, last_at=last_at + self.offset_s)
 
@@ -342,9 +341,11 @@ class Store(Counted):
         self.mark(0, "kept", files=self._digests("*"))
 
     def _digests(self, attempts: str) -> digests.Digests:
+        return digests.of_items(self._files(attempts), items_in)
+
+    def _files(self, attempts: str) -> list[Path]:
         """Leaves out compacted pieces, which are made later and would take minutes to read."""
-        items = stored(self.folders.data / self.name / "attempts", f"{attempts}/[!k]*")
-        return digests.of_items({f"{it.parent.name}/{it.name}": it.read_bytes for it in items})
+        return list((self.folders.data / self.name / "attempts").glob(f"{attempts}/[!k]*"))
 
 
 class Relay(Counted):
