@@ -8,7 +8,7 @@ import sys
 import zlib
 from array import array
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -89,7 +89,7 @@ class Server:
 def reserved(cluster: str, ip: str) -> Iterator[Server]:
     """Keeps its ports even while it is dead. Started on another's, it would join that server."""
     first = zlib.crc32(cluster.encode()) % len(_FIRST_PORTS)
-    with socket.socket(socket.AF_UNIX) as claim:
+    with ExitStack() as claim:
         ports = (*_FIRST_PORTS[first:], *_FIRST_PORTS[:first])
         port = next(port for port in ports if _take(port, claim))
         try:
@@ -120,13 +120,16 @@ def _make_synchronous(path: Path) -> None:
             os.close(fd)
 
 
-def _take(first_port: int, claim: socket.socket) -> bool:
+def _take(first_port: int, claim: ExitStack) -> bool:
+    """Locks a file beside the sockets, since network namespaces share those too."""
     if any(map(_answers, _sockets(first_port))):
         return False
+    path = Path(f"/tmp/{_NAME}-s3-{first_port}.lock")
     try:
-        claim.bind(f"\0{_NAME}-s3-{first_port}")  # An abstract name, which goes with this process.
+        fcntl.flock(claim.enter_context(path.open("ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except OSError:
         return False
+    claim.callback(path.unlink, missing_ok=True)
     return True
 
 
