@@ -517,3 +517,37 @@ A worker has 20 GB and 16 threads, and fetches from two relays over TLS. Each ro
 | A version, median of three | 1.45 s (1.22 to 1.50) | | **10.2 s**, against a goal of 8 |
 | Its speed, as a share of the bare kernel's | **70%** | 85% | |
 | A restart, one version behind | 3.26 s, and 4.96 s on 8 threads | 3.9 s on 16 | **19 s**, against a goal of 15 |
+
+## 141 GB before packs
+
+The model has Llama 70B's shapes. It goes from 16 trainers through three stores and two relays to one replica of 12 hosts, under rollouts and with TLS. Each is a shared EPYC VM of 8 cores, and for each run we chose the 33 quickest of 38.
+The link has a round trip of 150 ms and a cap of 10 Gbit/s, but **these machines carry only about 3 Gbit/s over it**. Packets are up to 60 kB.
+
+Their disks can't hold a real keyframe, so nearly all weights have one value. A delta has its real size, 1.65 GB with 3% changed, but **a keyframe has 2.1 GB and not 94**. A run has 20 deltas and two compactions.
+Run 2 has later code and much busier machines. [The journal](three-stores.md) has the method and three shorter runs.
+
+`python -m benchmarks.machines.large plan full --flat --one-chain --deltas 20 --setting keyframe_every=9 --bare-rounds 4 ...`, then `run` and `report`
+
+| | Run 1 | Run 2 | Goal |
+|---|---|---|---|
+| Time-to-fleet: median; worst | **6.73**; 9.46 s | **9.17**; 13.52 s | 3 s |
+| The same bytes in plain TCP over the link, median of three | 4.17 s | 5.38 s | |
+| Time-to-fleet over that | 1.61 | 1.71 | 2 |
+| Plain TCP over all of a delta's hops at once | 5.55 s | 9.18 s | |
+| Copies that arrive over the link, at worst | 1.003 | 1.006 | 1.1 |
+| Copies that the stores send, with what is dropped: median; worst | 1.02; **1.23** | **1.15**; **1.28** | 1.1 |
+| Hosts' buffers checked by SHA-256; wrong | 252; 0 | 252; 0 | |
+| Rollouts; refused | 11,332; 0 | 15,715; 0 | |
+| `publish`, over that of one machine with a 16th of the weights | **3.1** | | 1.5 |
+| The first version; a store's compaction | 35; 170 s | 43; 225 s | |
+
+| Medians, in seconds since the call | Run 1 | Run 2 |
+|---|---|---|
+| The first piece has crossed | 0.37 | 0.49 |
+| The first rank has coded; the last | 1.09; 2.40 | 1.00; 2.53 |
+| Every piece is on two stores | 4.32 | 6.75 |
+| `publish` returns | 4.57 | 7.11 |
+| The last piece has crossed; has reached its host | 6.17; 6.22 | 8.59; 8.73 |
+| All hosts have swapped | 6.69 | 9.13 |
+
+On run 1's machines, a real first keyframe of 18.8 GB (`--layers 16`, without `--flat`) had crossed after 40.3 s, and was served after 45.6. At the rate of plain TCP there it would cross in 47 s, and at a true 10 Gbit/s in 15.

@@ -46,3 +46,8 @@ What is left of a store's time is spread evenly. These are shares of `perf`'s sa
 | 28% | 19% | 20% | 14% | 10% | 8% |
 
 A signature takes 0.18 ms to check, or 4.3 s for a delta. We kept one for each piece, since a relay blames a store that sends it a wrong one.
+
+## After the link kept up with the uploads
+
+One run at 7c4aeee5 on an idle 32-core VM took **19.6 s**, against 27.4 s before [packs were filled from a long queue](relays-by-the-pack.md). Every byte was right, and the delta crossed 1.05 times.
+The stores had it after 16.2 s, `publish` returned after 16.6 s, and the link was done after 19.4 s. So the stores' intake of 0.65 GB/s now sets the time. A relay's loop spent 8.2 and 10.3 s, or 0.4 ms for each piece. Each store spent 43 to 48 processor seconds on its five cores, and its threads queued for 25 to 29 s.

@@ -7,7 +7,7 @@ One machine can't hold 141 GB four times. So only separate machines can tell **w
 The weights need 16 trainers and 12 hosts of 32 GiB, so 33 machines of 8 cores are the fewest, with three of one core for etcd.
 
 **The answer: every byte was right, and the median was 6.7 s in one run and 9.2 s in another.** These machines can't show 3 s. Their traffic goes through tunnels, and plain TCP needs 5.5 and 9.2 s for the same bytes on the same hops.
-[The benchmarks](../docs/benchmarks.md#141-gb-on-separate-machines) have both runs in full.
+[Earlier figures](earlier-figures.md#141-gb-before-packs) has both runs in full.
 
 ## What is not real in it
 

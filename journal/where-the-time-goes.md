@@ -80,3 +80,22 @@ The first keyframe crossed the link 1.56 times in this run, and was served after
 ## Again, with packs
 
 **Did packs, and relays that serve from memory, remove the servers' bottleneck at 141 GB?** The cluster is the same, and eleven deltas fill a store's disk.
+
+**The servers now keep up with plain TCP on these machines, and a slow rank and a slow network set the time.** This is one run at 7c4aeee5, with seed 1213860585, and with `tcp_wmem` and `tcp_rmem` raised to 128 MiB.
+The median delta took 9.2 s (8.2 to 13.5), which is 1.11 times the 8.3 s of plain TCP over all hops at once (7.7, 8.3 and 11.4 s). The link alone took 5.6 to 7.4 s in plain TCP.
+These machines were busier than those of the first run, whose ratio was 1.7, so the two times can't be compared directly. Every byte and tag was right, and no rollout was refused.
+
+| Phase | Half | 90% | Last | Computing | Sending | On disk | Waiting | Cores: user; kernel; stolen | Event loop busy |
+|---|---|---|---|---|---|---|---|---|---|
+| A rank has coded its shard | 1.56 | 3.51 | **6.86** | 89% | 3% | 0% | 8% | 38; 8; 27% | not measured |
+| A store has written all of it | 7.64 | 7.73 | 7.73 | 41% | 39% | 5% | 14% | 7; 24; 10% | 17% |
+| A relay has every piece | 8.10 | 17.29 | 17.29 | 56% | 37% | 0% | 7% | 7; 21; 21% | 23% |
+| A host has its pieces | 7.92 | 8.12 | 8.13 | 8% | 2% | 0% | 90% | 10; 3; 4% | 10% |
+| A host has swapped | 9.09 | 9.16 | 9.21 | 12% | 2% | 0% | 86% | 12; 3; 4% | 10% |
+
+- **One rank was last in all eleven deltas,** with 62% of its cores' time stolen by other tenants. `publish` returned 1.0 s after it had coded, and the hosts had their last piece 0.3 s after that.
+- **The same relay was always last,** with 38% stolen. The hosts did not wait for it, since the other relay had its pieces.
+- **A store's process spent 10.7 processor seconds on a delta, and a relay's 11.6,** against 16 and 17.5 before. Their loops spent 1.5 and 2.0 s, against 2.4 and 3.9.
+- **The swap still takes 1.1 s after a host's last piece.** These hosts have two buffers and no engine. That is the largest part that is the product's own.
+
+A first attempt was stopped after its keyframe, because the benchmark searched every pack for each piece when it checked the stores.

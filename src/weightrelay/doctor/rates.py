@@ -21,15 +21,15 @@ LINK_COPIES = 1.06  # with packet headers. docs/benchmarks.md: "Time-to-fleet".
 LINK_ROUND_TRIPS = 2.5  # beyond the bytes' time. docs/benchmarks.md: "A delta of 1.6 GB".
 RELAY_COPIES = 2.1  # that each relay sends. docs/benchmarks.md: "900 workers on one machine".
 SPREAD_S_PER_DOUBLING = 0.2  # of the peers. journal/separate-machines.md: 300 workers against 10.
-RELAY_S_PER_PIECE = 1.3e-3  # journal/packs-and-patches-timed.md: "One terabyte".
+RELAY_S_PER_PIECE = 0.4e-3  # of its event loop. journal/terabyte-timed.md.
 
 # The stages overlap, and each but the slowest adds this share of its own time. It is fitted to the
 # stand-in alone. journal/plan.md.
 UNHIDDEN_SHARE = 0.4
 
-JOINING_GB_PER_S = 1.66  # from peers, on 16 cores. docs/benchmarks.md: "Starting a worker".
+JOINING_GB_PER_S = 2.63  # from peers, on 16 cores. docs/benchmarks.md: "Starting a worker".
 KEYFRAME_OVER_LINK = 1.21  # times its bytes' time. docs/benchmarks.md: "A first keyframe".
 
-# Beyond this size, `plan` prints this warning. journal/packs-and-patches-timed.md: "One terabyte".
+# Beyond this size, `plan` prints this warning. journal/terabyte-timed.md.
 LARGEST_CHECKED_GB = 142
-BEYOND_CHECKED = "1 TB of experts took 66 s in its one run, with all nodes on one machine"
+BEYOND_CHECKED = "1 TB of experts took 20 s in one run, with all nodes on one machine"
