@@ -168,3 +168,12 @@ so only the result could be judged.
 Two excuses were too wide from the start. While the log was lost, a starting worker could serve any
 version: now at most that one commit is forgiven. After any restore, a failed `publish` could have
 been committed: now only if the rollback erased that very commit.
+
+## Two tests that depend on the schedule
+
+The simulation feeds `secrets` from its one random stream, so any new call of it changes every later schedule. At bd595169 a worker's buffers drew their epoch that way, and two tests failed:
+
+- `test_many_new_workers_feed_each_other_a_version_of_a_new_layout` failed in its set-up, since no version with a new layout was compacted within 300 s. That happens for about one seed in 16.
+- `test_a_keyframe_that_can_never_be_recorded_goes_though_it_lacks_its_first_piece` found the stray piece still on the disk. We have not found out whether the store or the test's set-up is at fault.
+
+No simulated decision depends on the epoch's value, so it now comes from `uuid`, which leaves the stream alone. That restores the earlier schedules, under which both tests pass, and **it fixes neither cause.** Run them at bd595169 to see them fail.

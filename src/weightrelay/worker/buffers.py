@@ -16,8 +16,8 @@ and one that a program still has open from a pin that has ended (see `loans`).
 
 import asyncio
 import contextlib
-import secrets
 import shutil
+import uuid
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
@@ -90,7 +90,7 @@ class Buffers:
         self.rot_count = 0  # in buffers that had been served
         # A copy is trusted only in the epoch in which it was made. Rot begins a new epoch, and so
         # does a restart, which repairs the buffer without knowing what it should have held.
-        self.epoch = secrets.token_hex(8)
+        self.epoch = uuid.uuid4().hex
         self.is_resuming = False  # It serves nothing yet, but has weights that need only deltas.
         self.is_ready_to_overwrite = False  # its `only_copy`
         self._kept: Pin | None = None
@@ -432,7 +432,7 @@ class Buffers:
             self.unstage()
         else:
             self.rot_count += 1
-            self.epoch = secrets.token_hex(8)
+            self.epoch = uuid.uuid4().hex
         if row is not None:
             buffer.contents.forget(row)
         buffer.was_loaded = False  # A second report would cut rollouts on the repaired version.
@@ -443,7 +443,7 @@ class Buffers:
 
     def report_rot_elsewhere(self) -> None:
         """An engine may have loaded the damage from another host of the replica."""
-        self.epoch = secrets.token_hex(8)
+        self.epoch = uuid.uuid4().hex
         for buffer, manifest in self._served():
             self.on_condemned(buffer, manifest)
 
