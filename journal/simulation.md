@@ -174,6 +174,6 @@ been committed: now only if the rollback erased that very commit.
 The simulation feeds `secrets` from its one random stream, so any new call of it changes every later schedule. At bd595169 a worker's buffers drew their epoch that way, and two tests failed:
 
 - `test_many_new_workers_feed_each_other_a_version_of_a_new_layout` failed in its set-up, since no version with a new layout was compacted within 300 s. That happens for about one seed in 16.
-- `test_a_keyframe_that_can_never_be_recorded_goes_though_it_lacks_its_first_piece` found the stray piece still on the disk. We have not found out whether the store or the test's set-up is at fault.
+- `test_a_keyframe_that_can_never_be_recorded_goes_though_it_lacks_its_first_piece` found its stray piece still on the disk. Its set-up was at fault too: it plants the piece under version 2, which in that schedule was the recorded keyframe, so the store was right to keep it.
 
-No simulated decision depends on the epoch's value, so it now comes from `uuid`, which leaves the stream alone. That restores the earlier schedules, under which both tests pass, and **it fixes neither cause.** Run them at bd595169 to see them fail.
+No simulated decision depends on the epoch's value, so it now comes from `uuid`, which leaves the stream alone. That restores the earlier schedules, under which both tests pass, and **both set-ups are as fragile as before.** Run them at bd595169 to see them fail.
