@@ -92,3 +92,20 @@ With real nodes on a very busy machine, the script of the review now counts 1.06
 
 Nothing was built for this but its benchmark, `benchmarks.fleet --profile fleet900 --scenario wave`. It has run once, with only 12 workers, on 4 busy cores. Four workers and a relay were replaced, behind NICs that need 31 s for the coded bytes.
 The new workers served after 40 to 43 s, all from peers. The survivors' versions took 3.9 s at the median, against 4.1 before, and 5.7 s at worst. The surviving relay served 10 to 15 deltas' worth at each of five versions, which adds up to about the keyframe that the new relay copies.
+
+## The design as built
+
+A new worker needs the whole model, and a relay can't send that to hundreds. So each worker announces a *snapshot* of the version that it
+holds, and the new worker copies that in bulk from several such *donors*. It asks for one *span* at a time, which is a run of chunks of up to 16 MiB.
+The copy has connections of its own, up to four to each donor, so that it holds up no delta and can use several cores.
+
+A donor codes spans ahead of their turn, on threads of low priority. A fast copy times coded and raw spans in turn, and asks for raw ones if they are about as quick.
+So spans travel coded where the network is the limit, and raw where cores are. While a donor takes in a new version, it sends each host only one span at a time.
+It pins nothing, and its buffer may change under a copy. The new worker hashes each span as it stores it, and asks another donor for any that doesn't match the manifest.
+
+The transfer may outlast many versions. So a bootstrapping worker takes each span at the head of that moment, and keeps it up to date
+with deltas. It announces each finished span at once, and takes the spans in an order of its own, so workers that start
+together feed each other. A span that no peer announces is built from the relays' keyframe and its chain.
+A relay that has no room for the keyframe asks the worker which pieces it needs next, up to a quarter of the relay's memory cache, and fetches only those.
+
+It does not move on to a version that is still crossing the link, whether a delta or a keyframe. It first serves the one that it has begun, if that is at most 3 behind.

@@ -132,3 +132,12 @@ A version is late if the ideal link would finish it just within the 30 s. One th
 
 **A frozen worker can cost the others over 10 s.** Each relay draws a piece's seed by itself, so both may draw the frozen one, for up to 10 s after it last spoke. That piece is then hidden from the others for 15 s or more.
 With four workers, freezes after 30, 60 and 75 s cost 0, 5 and 0 s. The test forces that draw, which costs 13 s. The two relays could draw from different halves of the waiting workers, which we have not built.
+
+## The design as built
+
+If no worker or relay of a region has the weights, the relays fetch the newest keyframe. They begin once every listed worker says that it has nothing, or else after a stall. The deltas after it cross first, since no span can be finished without them.
+Each relay announces each piece to one of the workers that are waiting. Those all take the spans in the same order, so a piece spreads while the next one crosses.
+
+The link is then the slowest part, and workers stall though their peers are sound. So for 15 s, and up to 45 while more pieces come, a relay shows a piece to nobody else, and a stall for it gets no help.
+
+If the stores compact a newer keyframe meanwhile, the workers keep to the one that is crossing. The relays make the newer one from it afterwards.

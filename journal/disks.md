@@ -41,3 +41,30 @@ At 1.7 keyframes the disks ended 99 to 100% full, and held no piece of a compact
   until it writes its next piece.
 - A quota that `statvfs` doesn't show is found only by running into it, so a compaction is begun and deleted repeatedly.
 - A relay whose keyframe gives way while it is being sent lets the rest cross the link, once.
+
+## The design as built
+
+### A full disk
+
+A compaction reserves room for its whole keyframe before it starts. On a relay it gives way to deltas, and a relay that is full evicts its oldest versions.
+On a store the deltas wait for it instead, because the chain only grows, and the keyframe might never fit again.
+
+A publish that finds no room first has the stores release what the last 20 versions don't need. Then it waits for the compaction, and it gives that up only if
+two stores have themselves said that they have no room for it. Only `weightrelay prune` releases more.
+
+One store may be smaller than the others. If it has no room for the newer keyframe, or to repair the head, it drops its own copy of the older chain, once two other machines
+have vouched for all of that chain. Nothing is deleted on the word of a store that is rotting, or that is about to delete the same.
+
+### Rot
+
+Disks and memory rot. Every read from disk is checked, stores reread everything now and then, and they fetch what they
+lack from each other. A store renames a file that fails a read to `damaged-NAME`, since the fault may pass and this be the last copy. It
+doesn't count until it is read intact or replaced. A piece in a pack is set aside by an empty file of that name, so the rest of the pack still counts, and a good copy is written into its place.
+Workers read the buffers that are in use against their checks.
+A worker asks its peers for a bad chunk, and its relays only if no peer has supplied it within 5 s.
+
+### A hung disk
+
+A store whose disk has finished no read, or no write, for `publish_timeout_s` while one was waiting says that it is not
+ready. Whoever is waiting for it then turns to the others, as if it had died. A relay does so after `stall_s`, and turns
+the other relays away meanwhile, so they take its share.

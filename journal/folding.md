@@ -28,3 +28,15 @@ given one heap for all their threads, and a run with one region and one worker p
 
 Since joiners draw on their peers' buffers ([fanout.md](fanout.md)), the relays' keyframe serves only a
 region in which no worker is current. So an emptied relay no longer fetches one unasked.
+
+## The design as built
+
+**Compaction.** A chain would grow for ever, and sending keyframes would fill the link. So after 20 versions, or once the deltas
+outweigh a keyframe and there is room, the stores compute a new keyframe from the chain. Each begins with its own third, copies what another has made by then, and makes the rest.
+It decodes every piece, copied or not, and compares the chunks with the manifest's hashes. The log records it when two machines hold it. Relays
+compute their own copy, except once in 200 versions, when they download it behind any deltas.
+
+**Retention.** The last two keyframes are kept, and after large deltas as many more as the last 20 versions need, with every delta
+after the oldest. A keyframe from the trainer ends a chain. The stores keep that chain for a rollback until the last 20 versions
+don't need it. Relays and workers that were on their way to its last deltas finish them first, unless nothing of them arrives for 10 s. The trainer sends a keyframe unasked only once every store has answered that the head's chain is lost.
+A failed attempt is deleted once the fence or the head has moved past it, since it can then no longer commit.

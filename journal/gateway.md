@@ -100,3 +100,16 @@ quiet machine.
 engine faults and sixteen of workers, relays, links and the trainer, struck 31 in its time: 9,031 rollouts
 checked, no violation. The engine is the stand-in, made to take a copy and to fail. `make test-checker`
 shows that five gateways broken on purpose are caught.
+
+## The design as built
+
+An [engine](../docs/engines.md) holds only one version. So before it loads the next, new requests wait, and running ones finish or are cut at a
+deadline. The worker's gateway passes on the engine's own reply, and adds the tag. To cut a rollout it has the engine abort it, so the reply has the tokens so far.
+Short requests don't wait. One that asks to go on [across versions](../docs/rollouts.md#rollouts-longer-than-a-step) is only paused: the engine drops its cache, and says which load made each of its tokens.
+
+A host may have several engines, each with its own drain and load, and a request goes to the least busy one that has the newest version. An engine that lags far behind the others loses its pin to the next version, and its load is ignored.
+
+A version that can't load would stop every engine at once. So the engine is asked about each version while it still serves the old one, and one that it refuses is skipped.
+
+An engine that had restarted could answer with other weights than its tag names. So each load has a random token, every request carries
+it, and the engine answers only if it holds that token.

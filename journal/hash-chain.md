@@ -92,3 +92,15 @@ The later commit has the chain and every other fix since. Every version was exac
 | Time-to-fleet, worst, s | 3.58, 3.57, 3.14 | 3.49, 3.78, 3.54 |
 | `publish`, median, s | 2.03, 2.51, 2.08 | 2.03, 2.07, 2.11 |
 | Copies over the link | 1.060 to 1.062 | 1.059 to 1.060 |
+
+## The design as built
+
+Servers that run on an old copy of their data can publish past the real head, and numbers alone don't show that. So every change of the log
+adds a [link](../docs/format.md#links) with the hash of the link before, and a restore's link names the state that it goes on from. A store follows a log only if one of that log's links
+has the store's own head and keeps.
+
+The state carries its last 8 links, so the proof needs no request during a commit. A store that was down fetches the rest from etcd, another store or the bucket, and checks each by its hash.
+Every store keeps all links for good, at 60 bytes each, so they outlive etcd.
+
+A store on any other branch refuses the log, and deletes nothing. Only an operator can let it in, by `restore` or `branches --rejoin`. That change names the store's branch in its link, and records
+the branch's versions in the log as [set aside](../docs/operations.md#versions-that-are-set-aside). No store deletes those, from a disk or the bucket, until an operator releases them.

@@ -89,3 +89,9 @@ Left as they are:
 - A rollback that follows a failed one with no version between has the same number. Only a trainer that was let in after the first, and has published nothing, can lift it.
 - On disks of 3.5 keyframes, `prune` frees nothing after two dense deltas: a keyframe's own delta stays beside it, and the next keyframe has no room.
 - Under a hold only rank 0 raises `Fenced` as it opens. The other ranks raise `Unavailable` at their first call.
+
+## The design as built
+
+**Rollback.** Versions only move forward. So a rollback takes the fence, and publishes the old weights as a new delta, which it codes
+from what the stores keep. Its fence pins the keyframe that it reads in the log, so neither a compaction nor a full disk releases that.
+What is older may still go. The fence also leaves a *hold* in the log, which bars publishers until it is lifted, or a restarted trainer would undo the rollback.

@@ -46,3 +46,14 @@ With real processes, 56 MB and a NIC that needs 53 s, a start across one added t
 No fault. Three real workers followed 283 versions of 40 to 90 MB, in which tensors were added, dropped, renamed, swapped, reshaped, resized and given other dtypes. Meanwhile they were killed, wiped and
 paused, with pins held. For 88 of the versions, shared memory had room for only two of the largest recent version and 300 kB. All 755 pins had the right bytes and files.
 With a model of 400 MB, a start across three added tensors took 425 MB, and waking after three took 9 MB. A worker that is killed takes the whole model again, whether or not the layout has changed.
+
+## The design as built
+
+The layout is the tensors' names, dtypes and shapes. A delta codes each chunk against the chunk of the same tensor in its base, wherever that lies,
+so an added tensor costs the link only that tensor.
+
+A worker has no room for a third buffer. So the standby buffer's file gets a new name and the new size, and keeps
+its memory. Only one that would have to shrink under a reader is given up for another.
+
+A worker that is still gathering the weights keeps what it has. It finishes the spans that are on their way, moves the chunks to their new places
+in that file, and hashes them. It matches those hashes with the manifests, and so knows which spans of the new layout need only deltas.

@@ -30,3 +30,36 @@ What followed from it:
 stores' disks showed the flaw: the failed attempt held its space until then, and the next publish
 raced the collector for it. The fence now moves as soon as an attempt fails, and a full store
 collects before it refuses.
+
+## The design as built
+
+### Admitting a rollout
+
+A worker must never serve more than 3 versions behind, but it can't read etcd for each rollout. So each read gives it a *lease* of 15 s, and the publisher keeps commits at
+least a third of the lease apart (`min_publish_interval_s`). The age of a worker's last read then bounds how many commits it can have missed. When that
+bound is not enough, the rollout waits for a new read. When the lease has run out, the worker refuses.
+
+A relay could replay an old read, so each worker sends a nonce. The relay combines its workers' nonces into one Merkle root, and a store
+signs that together with the log's state. One read over the link thus answers the whole region. A commit notification has no
+nonce, so it allows a swap but does not renew the lease. The worker then asks again with the same nonce, and so keeps its place in a read that is under way.
+Once half of its lease is gone, it asks for a read at once, and doesn't wait for the relay's next. It also asks whenever its newest question is a third of a lease old, even if that is still unanswered.
+
+### A damaged member of etcd
+
+etcd doesn't check what it reads from its disk. So the log's record has a checksum, and a node compares each record that is new to it with a second member's.
+One member's word is enough only if its record has a right checksum, and no other member contradicts it. The next change of the log overwrites a rotten record.
+A member whose key has rotted stays apart until its data is replaced. `status` names either.
+
+A store deletes released versions only once it has seen that the oldest keyframe that the log keeps is whole, on its own disk or another store's.
+
+### A log that goes back
+
+etcd can lose commits if it is restored from a backup. So each store and worker keeps a high-water mark of
+the log, and rejects a state below it. A commit is *confirmed* once a majority of etcd have applied it and two stores have saved it in their
+marks. Only then does `publish` return, or a worker activate it. One of any two stores has thus seen it, so a store checks with a second
+before it signs a read. A lone store signs no read, since etcd's members can be resumed from a snapshot without any sign of it
+in their answers. A store that has lost its mark counts again once it has heard from all the others.
+
+`weightrelay restore` commits the head again, above every number that the stores have seen.
+It carries on from the last state that they saw, so it keeps what that kept, and builds on nothing that was garbage by it.
+If the stores can't show that state, or its head is not whole, published versions may be at stake, and it refuses.

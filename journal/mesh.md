@@ -13,7 +13,7 @@ tensors crossed the link twice with no fault at all, since one long transfer loo
 ## The design
 
 A node requests only what a source has announced, as in BitTorrent and Kraken. A source answers at once or refuses, so silence means failure.
-One pure class, the `Scheduler`, decides for workers, relays, stores and the simulator. [The architecture](../docs/architecture.md) has its rules.
+One pure class, the `Scheduler`, decides for workers, relays, stores and the simulator. [The last section](#the-design-as-built) has its rules.
 
 We meant to simulate the design before building it. In fact the class was written first, and [the simulation](mesh-simulation.md) ran beside
 the rest of the building. It found flaws that the first sketch had, such as joiners that all wanted the same span, and those changed the design.
@@ -93,3 +93,67 @@ times its size. Ordering can't cure a starved connection. The next thing to try 
   should announce what they *want* as well, and ownership should be divided among those that do.
 
 The trees can still be run, by their commit: `python -m benchmarks.alternatives.striped_trees`.
+
+## The design as built
+
+### Getting a piece
+
+If a node could be asked for a piece that it didn't have yet, its silence might mean a slow trainer, a dead machine or a
+lie, and no timeout could tell which. So **a node requests only what a source has announced**, as in BitTorrent. A source
+answers at once, with the item or a refusal. Silence then means failure.
+
+Workers, relays and stores that repair each other all follow this rule through one class, `Scheduler`, which does no I/O
+and reads no clock. It asks the least busy source for the lowest missing item that the source has announced. A source is in one of three states:
+
+| State | The source | The node that subscribes to it |
+|---|---|---|
+| Idle | owes nothing. | may send it requests. |
+| Sending | owes replies, and is within its deadline. | lets it owe 2 if it is a peer, 3 across the link, and otherwise 6, and beyond those what it has just been sending: up to 256 MiB across the link, and 64 MiB in a region. Another relay may owe what the link brings in half a second, up to 128 MiB. |
+| Overdue | has missed its deadline. | asks others for what it owes, and asks it for nothing more until it replies. |
+
+Subscriptions run on channels, whose bytes the *pump* moves on one to four native threads, so that a piece is not copied on the event loop. Heartbeats and announcements overtake it.
+A node reads on while earlier replies are checked and written, and tells the scheduler of them in the order that they came.
+
+### Spreading in a region
+
+A relay that served each of its workers would send hundreds of copies. So workers feed each other, and the relay is their
+tracker. Each worker subscribes to every relay of its region, picks three peers from their random lists, and subscribes back to
+those that pick it, up to six peers in all.
+
+The relay that downloaded a piece announces it to two workers, and the other relay to one. BitTorrent calls this super-seeding. With the
+copies that they give each other, each of the two relays sends two copies of a version.
+
+A host that holds a [part](../docs/replicas.md) of the model fetches only the pieces that touch it. Its peers are the hosts with the same part, and a relay seeds each part apart.
+
+A cluster's first version has no base from which a worker could know its layout. So the trainer signs an *outline*, which is the layout alone, and
+workers fetch and decode that version while it is published.
+
+### Overdue sources and stalls
+
+Two things start a fallback. A source is *overdue* when it misses the deadline for a reply. And a version has *stalled* when a node is waiting for
+it and nothing of it has arrived for 5 s. A fleet that is merely slow must not fall back, so any delivery of that version or an earlier one counts as progress.
+
+### A source is slow or frozen
+
+A large piece may need longer than the deadline, so bytes that arrive put the deadline off. Within a region they do so only by
+six times what they usually take, or a source could hold a request by trickling.
+
+A peer that freezes is overdue a second after its last bytes, and other peers are asked for what it owes. After 15 s
+more it is disconnected, and a worker that is short of peers picks another. No other worker has to be told.
+
+A store that misses its deadline is disconnected, and another is asked. So is one whose pieces have come from elsewhere meanwhile.
+A relay uses a second store beside the first only if the first is very fast, or has been the region's only connection for 5 s.
+
+### A worker's peers don't supply it
+
+Such a worker stalls, tells its relays, and replaces a peer, though it keeps two that have really delivered. Many workers usually stall for
+one reason, and serving them all would swamp the relay. So it *unchokes* two (one for a compacted keyframe), which means that it announces to them all that it holds, and it
+introduces the stalled workers to each other. For those that stall again it raises that quota eightfold, or twofold if unchoked workers have stalled too. If more than four unchoked workers
+stall with requests queued, the relay itself is too slow, and it starts again from two.
+
+| The trouble | What happens |
+|---|---|
+| One worker that joins many times uses up the quota, or has it start again for ever. | A worker that stalls three times running for what the relay holds, at first for the same item, is *rescued*: it is unchoked beside the quota, and only a stall of its own chokes it. A bootstrapping worker needs seven stalls. A few, drawn by lot, are rescued sooner, to feed the rest. |
+| Peers send just enough of a delta that it never stalls. | A worker may lack all of a delta for 10 s after the commit, and none of it after 20. If it is *late* by that, it tells its relays every second. One that has the whole delta shows it what it has lacked for 5 s. The worker takes that an item at a time, even if a peer owes it, unless its peers have it and are delivering more quickly than that relay last did. |
+| Peers do the same with a keyframe. | A worker that is mostly idle between deliveries tells its relays what no peer has, which counts towards a rescue. |
+| A worker is two or three versions behind, and so is close to refusing rollouts. | It reports a stall at once for an item that no source has announced, unless it heard of that version while it was pending. If a delta still doesn't come, it says so every second, and the relay unchokes two more such workers a second. |

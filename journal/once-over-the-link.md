@@ -50,3 +50,46 @@ pattern of `test_a_relay_that_comes_back_crosses_for_nothing_that_its_sibling_do
 What is left is two relays that each take the other for dead, so that neither asks. Only a wait before each version
 could tell them that the cut has just healed, and a frozen sibling would then cost that wait every time. We left it, and
 guarantee 7 says so.
+
+## The design as built
+
+### Crossing the link
+
+Two relays that each downloaded a version would double its cost. So they announce to each other what they hold and what they have
+requested. Each requests from the stores only what the other, its *sibling*, has not, oldest version first, and copies the rest from it.
+They divide each version between them, so that they don't begin with the same piece.
+
+A request can't be taken back, and connections share a link very unevenly. So a relay uses one store, and requests only what that can send in half a
+second. The rest stays free for whoever has room.
+
+An announcement and a request would cost each piece an extra round trip over the link. So for a pending delta a relay places a
+*standing request* for the first piece of each range, which is all of a usual delta, and the store sends each as it arrives. The
+deadline runs from when any store announces the piece.
+
+### A relay fails
+
+A relay sees its sibling in one of four states.
+
+| State | How it comes about | What the relay does |
+|---|---|---|
+| Up | The sibling's heartbeats arrive. | It shares the link with the sibling, and believes its announcements. |
+| Down | The sibling has died, or has missed its heartbeats. | It takes over the sibling's share, and what that had requested. |
+| Parted | The two can't hear each other, so they announce through the stores, in *notes*, and those come back. | It believes the notes. The first of the two owns everything, so that it can still compact, and the workers take from both. |
+| Distrusted | The sibling's claims have caused two stalls in a row, or one while it was parted. | It disregards those claims for two minutes, or until it hears the sibling and has no committed delta left to fetch. |
+
+**A slow relay loses its share.** A piece that its owner leaves for a second is anyone's, which also covers a relay that is cut off from the stores.
+A relay that can't pass its pieces on takes back its requests and tells the others. Until it has recovered, they count on nothing that it holds, and have its part of any limit on the link.
+
+**A relay may claim pieces and withhold them.** If it falls 5 s behind the link's pace, which the other knows from its own downloads, the
+version stalls. The other then downloads those pieces too, but only if a worker says that it is waiting for some that none of its peers has.
+
+**A relay that returns** learns what its region has had meanwhile, because a store keeps each relay's last note.
+
+### A region lacks an old version
+
+A relay fetches an old version only when a stalled worker needs it. If none of that worker's peers is serving, it fetches the later versions too.
+A version counts as old if it was committed before the relay started, unless the other relay is still downloading it. It also counts as old if the other relay
+held it whole and then failed. A relay that has lost one file of a version checks that version's other files.
+
+A worker that is too far behind to serve, and whose peers hold the head, asks only for what a relay holds. If the relays all say that they lack it, or nothing
+comes, it takes its peers' snapshots. Only if those would miss the 90 s does it have old versions fetched.

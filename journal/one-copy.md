@@ -90,3 +90,9 @@ The worker had 71% of the bare speed, against a target of 85%. At this size its 
 
 Peak memory was 1.15 times the model plus 0.16 GB for the first version, a usual one and three versions behind, and plus 0.20 GB with every weight changed.
 On a large model a dense delta may take more, since the cache of pieces may overrun by 512 MB and each thread holds 24 MB of pieces. That has not been measured.
+
+## The design as built
+
+An engine that takes a copy needs no second buffer beside it. Its worker *proves* a pending delta: it decodes and hashes each chunk in the cache, and keeps only a *patch* of the changed weights, which the engine reads as it grows.
+After the commit, and once no load pins the buffer, the worker applies the patch in place and reads every byte back. An engine that has said `awaits_data` swaps to the patch meanwhile. Whatever the patch lacks is decoded in place. The hosts of a replica overwrite their version only once all of them are ready.
+A worker that is killed meanwhile leaves chunks of two versions, which the next one tells apart by their hashes.

@@ -160,3 +160,13 @@ The ramp by itself, with no padding and on a link of 200 Mbit/s, took a first de
 - Behind a queue of 150 ms the first delta loses nothing, and so brings no pace. The second then cost 1.14 copies, and the third 1.05.
 - With 0.1% loss, the first delta took 2.6 s and later ones 1.9 s, where the old code took 3.0 and 1.8.
 - After rests of 3 s and 90 s, one run gave 1.74 and 1.76 s, at 1.05 copies. None of this has run at 10 Gbit/s.
+
+## The design as built
+
+After a rest the connections would together send far more than the link carries. So the relays measure the link between them, and once a store
+reports congestion they give each busy connection an equal share of that rate as its *pace*. The pace rises again while nothing is lost.
+It may have been measured at a bad time, so a relay that it has held back for 5 s on end lifts it for 4 s, and measures again.
+A pace that has not yet been confirmed in that way is lifted after 2 s.
+
+While a connection has no pace, the store *ramps* it up by a quarter in each round trip, and holds it at the delivered rate once packets are lost.
+A store also warms each new connection up with padding, so that the first delta doesn't wait for TCP's slow start. Stores send a new piece on from memory, and read it from disk only for a slow subscriber.

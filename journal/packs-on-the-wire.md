@@ -74,3 +74,9 @@ Three more runs were stopped at a limit of 130 s, most of which the keyframe too
 - A relay whose loop needs over 0.1 s for a turn sends little more than one piece in each, so its measured rate and its packs stay small. We saw that on starved cores.
 - The benchmark has one host. A real relay seeds each pack in the tracker of every part, and announces a bitmap of 49 kB to each host up to 50 times a second. That was not measured.
 - Uploads and single reads still have a protocol of their own, and the publisher still joins a pack's pieces into one buffer.
+
+## The design as built
+
+**Packs.** A node's cost is mostly for each message, so a source sends the requested pieces that are waiting on a connection as one pack. A relay checks a pack in one job, and seeds it to the same workers.
+The first piece of a pack is of no use until the last has arrived, so a pack holds only what its connection has just been carrying in 20 ms, or in 100 ms on a fast connection between servers. A server with a long queue fills its packs at any rate. On a slow connection each piece therefore travels alone, and no piece waits for another to exist.
+Each piece of a pack arrives in a buffer of its own, and a host of a replica is sent only the pieces that it has requested.

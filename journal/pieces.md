@@ -82,3 +82,9 @@ In the last run the second delta was served just after the fourth had been commi
   when `n` is 2 or 4. `PieceName.turn` is for that.
 - A cut can fall inside a span. `export` and a restarted trainer work span by span, and may fetch such
   a piece twice.
+
+## The design as built
+
+Each hop receives a whole piece before it forwards it, so one large piece would delay the whole fleet. A piece usually covers a *range* of up to 128 MiB of
+the weights, but a range with many changes is cut into as many as 16. The trainer signs each piece, so any node can check it
+before the manifest exists. Ranges end where layers and experts do, so a host that holds a part of the model fetches little else.

@@ -111,3 +111,9 @@ Without packs on the wire it gained nothing, as each piece's write began before 
 ## The first delta
 
 Writing behind left a delta on new connections at 3.8 to 4.0 s. Its causes are TCP's slow start and the lack of a pace, which [pacing](pacing.md#the-first-delta) deals with.
+
+## The design as built
+
+A relay's disk is only a cache. So a relay announces a new version's piece as soon as it has checked it, serves it from memory, and writes it in the background, a pack to a file.
+If its disk falls too far behind, the relay writes each further pack before it announces it. A piece that the disk refuses is served from memory until newer pieces need the room.
+After a crash, the relay fetches again what it had not written.

@@ -52,3 +52,10 @@ A host of a part fetches the manifest from its region: 3% beside a twelfth of a 
   which makes 150 s for all 8,815. Matching only the span's chunks takes 0.33 ms. With 8 layouts it costs 0.27 ms where the remembered matches took 0.09 (a busy Zen 5).
 - Four clusters that 6cb05e6 and e7a5425 had left, with dense deltas and added tensors, without keys or with only their bucket, were served, exported, resumed, rolled back and continued exactly.
 - 277 pairs of files patched exactly, and all 1,385 deltas with a flipped bit were refused.
+
+## The design as built
+
+The manifest is 4.4 MB at 140 GB, and can be written only after the last piece. So each piece of a delta carries the hashes of its changed chunks, and only the manifest's
+*seal*, its labels and signature, is sent at the end. From these and the last manifest, relays assemble the very same bytes, and check the signature. So do workers that hold all of a model of 32 ranges or more.
+Other workers fetch the manifest within their region, and so does any node that has missed something, or whose pieces are slow to come.
+A relay that has over 64 pieces left to copy from the other fetches it from a store, since its workers may have those pieces already.

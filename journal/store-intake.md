@@ -46,3 +46,9 @@ fsynced each of its files, renamed it, and then fsynced its folder and the one a
 - By reading: a listing could show a renamed file before its writer had marked the folder as changed, and the folder's sync was then skipped. The marks are now read under the writers' lock.
 - By the simulation's `roles` seed 1084: a store whose reads failed had set its files aside. Its disk then filled, so it deleted them to make room for good copies, and couldn't write those.
   A version was committed with one copy. The good copy is now written over the old one. Where even that fails, as it may on a file system that copies on write, the old one is still deleted.
+
+## The design as built
+
+**Uploading.** Each rank gathers its pieces into *packs* of up to 8 MiB, because a store's cost is mostly for each message. A pack goes to all three stores, and counts once two have checked and fsynced all of its pieces.
+A pack closes when it is full, or 2 ms after its first piece; during a long pass it waits up to 60 ms. While four of a rank's packs are unconfirmed, the next one stays open until it is full or one of them is confirmed.
+A connection carries one pack at a time, and the publisher keeps several to each store. A store says that it has room before a pack is sent, so any number of ranks take at most 96 MB of its memory.

@@ -194,3 +194,42 @@ beside nine workers on one machine's memory; with one region of three, on the Xe
 the median. In the first two runs `publish` itself took 7 and 9.6 s. In the first and third they came at
 versions 24 and 25, when three stores and six relays fold 1.9 GB each onto the one disk that the stores fsync
 to. That is a guess, and the old runs were too short to reach a fold.
+
+## The design as built
+
+### The steps of one version
+
+```mermaid
+sequenceDiagram
+    autonumber
+    participant P as Publisher
+    participant E as etcd
+    participant S as Stores
+    participant R as Relay
+    participant A as Worker A
+    participant B as Worker B
+
+    P->>S: begin a pending version
+    S-)R: pending version, passed on to every worker
+    R->>S: standing request for its share
+    loop each piece, as it is coded
+        P->>S: signed piece, fsynced on two machines
+        S->>R: piece, over the link once
+        R-)A: announcement, to one or two workers
+        R->>A: piece, on request
+        A-)B: announcement, to its peers
+        A->>B: piece, on request
+        Note over A,B: decode into the standby buffer, and hash
+    end
+    P->>S: signed manifest, and its seal
+    S-)R: the seal
+    R-)B: the same, to every worker
+    S-->>P: two machines hold the version and its chain
+    P->>E: compare-and-swap the head
+    P->>S: read the log
+    S->>E: read
+    S-->>P: two stores have seen the commit, so publish returns
+    S-)R: signed commit notification
+    R-)B: the same, to every worker
+    Note over A,B: hash all of it against the manifest, and swap
+```

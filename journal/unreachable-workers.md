@@ -72,3 +72,9 @@ In the simulation, over three seeds, a version now takes 1.06 to 1.07 times what
 **Pieces still flow one way on a connection.** With none reachable there is no connection between workers to use. With three, the other 29 could send only to those three, and would have nothing that the three lack.
 
 **What is left.** For its first 5 s a worker is taken to be reachable, so a version of that moment may still stall. No guest is a donor, so a new worker that can reach no peer takes its weights from a relay's keyframe.
+
+## The design as built
+
+A worker finds that out when no peer has subscribed to it for 5 s, and tells its relays. They then seed no piece at it, since it could pass none on.
+It becomes the *guest* of a worker that can be reached. Each of those takes only its share of the guests, so that it sends as many copies as a relay does.
+Each relay feeds the workers that are left with no peer, three at a time, so that its sibling keeps a fair share of its NIC. It then helps with the guests.

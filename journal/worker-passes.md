@@ -75,3 +75,15 @@ A snapshot piece was decoded once to prove it and once to use it, and is now dec
 
 A spike had taken huge pages at 28 GB/s on 8 threads, and that did not repeat here. It had also seen 2 to 4 GB/s for memory that a virtual machine had never touched,
 which is the likely cause. What huge pages surely gain is [a restart](start-from-what-you-have.md).
+
+## The design as built
+
+A rollout *pins* the active buffer, which is not written while a pin lasts. Decoding a whole version after its commit would add seconds. So a worker *pre-applies* each piece of a pending delta, from its
+active buffer into its standby buffer, and notes the hash of each chunk that it makes. A pending version may never be committed, so this is only a guess.
+A failed attempt and its retry may both be pending, so each chunk has one writer at a time. While pins still keep the standby buffer from being written, the worker only hashes what each piece will give, which halves the work that is left.
+
+Relays keep a long poll open at a store, and workers at a relay, so the commit notification reaches all of them at once.
+A worker that has pieces of the next version, and whose relay is half a second late with an answer, polls the other relay too. The worker
+compares the hashes that it noted with the manifest that the log names, and builds whatever is missing or differs. A chunk that is still
+wrong is fetched again, alone. Memory may have changed meanwhile, so every byte is read once more, against a keyed *check* that was made together with its hash.
+The swap is then one assignment, and running rollouts keep their pins on the old buffer.

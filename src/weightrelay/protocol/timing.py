@@ -1,4 +1,4 @@
-"""The durations of the transfer. docs/architecture.md says what a change of each would do."""
+"""The durations of the transfer. src/README.md says what a change of each would do."""
 
 from dataclasses import dataclass
 
