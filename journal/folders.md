@@ -102,3 +102,15 @@ This one passes a half copy that has lain for long. It refuses a sound folder th
 An independent test ran `chmod`, or made a backup of hard links, between a publish and the next half copy. That moves the old shards' ctimes, so they all looked new, and the mixture was published.
 The label now also has a digest of the first shard's inode and mtime, and one of all the files'. A folder whose first shard is the same while the rest are not is refused. Any other mixture breaks the order of the files.
 The first digest includes the folder's inode, so a frozen shard that is linked into a new folder still passes.
+
+## The two checks for copies, as built
+
+| Check | What it refuses |
+|---|---|
+| A new checkpoint replaces every shard and the index. | `publish` refuses a folder in which only some of them are new since it was last published, from whatever host. A trainer that saves into one folder at each step passes, even with frozen layers. |
+| A save writes the shards in order, and then the index. | `publish` and `diff` refuse a folder whose files came in another order, or in which a shard of another checkpoint is newer than the index. |
+
+For the first check, a version's label `folders` notes when the files of the last 16 sharded folders came, and keeps up to 16 such times of earlier ones.
+Any other folder is refused if one of those earlier times falls between two of its files, so a ring of any number of folders is covered.
+A sound folder is refused for that only if it was written at the same time as a checkpoint that was published over 16 folders ago.
+The label takes about 1 KB at most. Rollbacks, and versions that are published from memory, carry it on.

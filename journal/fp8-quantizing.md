@@ -83,3 +83,35 @@ An engine that doesn't find a layer in the list makes it FP8, and rounds the BF1
 
 With plain torch for the kernels, vLLM's logprobs after our load were those of the dequantised weights for 7 dense models, and within 0.004 of them for 7 mixtures of experts.
 DeepSeek-V3 and the multimodal models were only built and loaded there. vLLM's Mistral 3 and SGLang's Phi-3 can't take this layout's scales at all.
+
+## Size and speed on real steps
+
+These are GRPO steps of SmolLM2-135M, with all 106 million weights of its projections quantised. They were measured by `python -m benchmarks.codec.fp8` on one core of a busy AMD EPYC with AVX-512.
+
+| Learning rate | FP8 weights changed | FP8 delta | XOR + zstd of it | BF16 delta | Encoding and decoding, GB/s | The same for XOR + zstd |
+|---|---|---|---|---|---|---|
+| 1e-6 | 0.012% | 22 kB | 75 kB | 233 kB | 11.0 and 10.2 | 4.1 and 7.0 |
+| 3e-6 | 0.035% | 52 kB | 137 kB | 502 kB | 10.7 and 10.0 | 5.0 and 7.7 |
+| 1e-5 | 0.11% | 135 kB | 283 kB | 1,200 kB | 6.7 and 7.2 | 3.2 and 5.1 |
+
+A core quantises, codes and hashes 1.4 billion weights a second, against 1.3 to 1.8 billion if they stay BF16.
+On 8 cores of that machine, `submit` of 1.2 GB without a snapshot blocks for 0.27 to 0.29 s with FP8, and for 0.17 to 0.23 s with BF16 (`python -m benchmarks.quantizing --layers 3`).
+FP32 masters in host memory take twice as long as without `quantize`, because they are rounded twice.
+
+On that model, the rounding error is 2.66% of the weights' norm, against 2.65% for `fp8_block` and 3.74% for `fp8_block` after a second rounding. Deltas are 1 to 2% smaller.
+
+## What the tests cover
+
+Nothing here has run on a GPU. A matrix on a device is quantised there by torch, and that code has run only on a CPU.
+The bits of `fp8_block` equal those of vLLM's quantiser, and those of `fp8_block_ue8m0` come unchanged through both engines' requantising functions.
+These engines have served two versions in turn, behind a worker, on a CPU and with one rank:
+
+| Engine | Model | What was checked |
+|---|---|---|
+| transformers, which dequantises | A small Qwen3-MoE | Its logprobs are those of the dequantised weights. |
+| vLLM and SGLang | A small Llama, and a small Qwen2 | Each builds its FP8 layers from our `config.json`, and multiplies by exactly the published weights and scales. |
+
+The FP8 kernels of vLLM and SGLang need a GPU or Intel's AMX, so the tests multiply in plain torch in their place. Those kernels, the repacking of weights for them,
+and LoRA beside FP8 under those two engines are untested. FP8 experts and image towers have been tried under them, but no test repeats that.
+
+An engine that has an unlisted name for an unquantised layer takes it for FP8, and a worker refuses that version.

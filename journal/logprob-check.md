@@ -91,3 +91,60 @@ So workers score only for an asynchronous trainer, or to settle a dispute. A che
 - **Ranks** each score their own rollouts, and one that has fewer repeats the others', so FSDP's collectives match. Only the first rank asks workers, and all act on its verdict.
 
 Nothing ran on a GPU, under tensor or pipeline parallelism, FSDP1 or DeepSpeed. FP8 was emulated by rounding, except for vLLM's cache.
+
+## The gaps of sound pairs, in full
+
+The dense model is SmolLM2-135M-Instruct, and the one with experts is Granite 3.1 1B-A400M. Each engine sampled 8 rollouts of 256 tokens and 2 of 768 or 2,048, on a CPU.
+FP8 weights and inputs were emulated by rounding. No GPU and no larger model has been measured. `.venv-engines/bin/python -m benchmarks.logprobs` prints these figures.
+A share with "at most" is a bound, which follows from a measurement against wider limits.
+
+| Model | Form | Engine | Gap to a trainer in BF16 | In FP32 | Share of the limit | In the worst of 4,000 small samples |
+|---|---|---|---|---|---|---|
+| Dense | BF16 | SGLang | 0.034 | 0.026 | At most 0.43 | At most 0.77 |
+| Dense | BF16 | transformers | 0.033 | 0.027 | 0.26 | 0.45 |
+| Dense | BF16 | vLLM | 0.033 | 0.027 | At most 0.48 | At most 0.72 |
+| Dense | BF16, at a temperature of 2 | vLLM | 0.056 | 0.044 | 0.44 | 0.46 |
+| Dense | BF16, greedy | vLLM | 0.020 | 0.015 | At most 0.32 | At most 0.54 |
+| Dense | BF16, with an FP8 cache | vLLM | 0.182 | 0.179 | 0.74 | 0.84 |
+| Dense | FP8 weights | transformers | 0.110 | 0.107 | 0.26 | 0.45 |
+| Dense | FP8 weights and inputs | transformers | 0.129 | 0.127 | 0.31 | 0.57 |
+| Dense | LoRA | transformers | 0.031 | 0.027 | At most 0.34 | At most 0.77 |
+| Dense | LoRA | vLLM | 0.036 | 0.029 | At most 0.36 | At most 0.70 |
+| Experts | BF16 | transformers | 0.039 to 0.048 | 0.046 | 0.21 | 0.53 |
+| Experts | BF16 | vLLM | 0.046 | 0.046 | At most 0.45 | Not measured |
+| Experts | FP8 weights and inputs | transformers | 0.159 | 0.157 | 0.42 | 0.73 |
+
+## Which faults it sees, in full
+
+These faults were put into the dense model's trainer. The figures after the gap are shares of the limit, so one above 1 is seen.
+**On 4,000 tokens of a dense model in BF16, the smallest changes that are seen are a gap of 0.13, and logits that are scaled by 5%.**
+The smallest gap is 0.19 with experts, 0.29 with a quantized cache, and 0.43 with quantized weights.
+
+| Fault | Gap | 2 rollouts of 2,048 tokens and 6 of 256 | 8 of 256 | 8 of 32 | The first, against FP8 |
+|---|---|---|---|---|---|
+| Logits x 0.7 | 0.477 | **3.86** | **3.31** | **2.52** | **1.21** |
+| Logits x 0.9 | 0.137 | **1.89** | **1.50** | 0.86 | 0.62 |
+| Logits x 0.95 | 0.073 | **1.08** | 0.90 | 0.59 | 0.33 |
+| Logits x 0.97 | 0.051 | 0.68 | 0.58 | 0.40 | 0.31 |
+| Logits x 0.99 | 0.036 | 0.29 | 0.27 | 0.18 | 0.30 |
+| Logits x 1.05 | 0.070 | **1.13** | 0.96 | 0.56 | 0.47 |
+| Logits x 0.8 after 128 tokens | 0.261 | **2.63** | **2.00** | 0.17 | **1.04** |
+| Logits x 0.8 after 1,984 tokens | 0.039 | **1.31** | 0.24 | 0.17 | 0.43 |
+| Logits capped at 30 | 0.627 | **5.66** | **4.01** | **3.07** | **1.53** |
+| GELU for SiLU | 0.548 | **4.56** | **4.54** | **3.52** | **1.35** |
+| RoPE's base / 10 | 0.296 | **2.41** | **2.31** | **1.43** | 0.82 |
+| RoPE's base / 2 | 0.110 | 0.88 | 0.81 | 0.45 | 0.40 |
+| RoPE's base x 1.1 | 0.039 | 0.32 | 0.27 | 0.18 | 0.30 |
+| YaRN x 4 | 0.216 | **1.77** | **1.65** | **1.22** | 0.59 |
+| A sliding window of 1,024 | 0.185 | **3.29** | 0.24 | 0.17 | **1.17** |
+| One MLP of 30 left out | 0.264 | **2.27** | **2.26** | **1.78** | 0.72 |
+| An adapter on one side | 0.060 | 0.49 | 0.47 | 0.36 | 0.33 |
+| The norms' epsilon / 10 | 0.033 | 0.26 | 0.25 | 0.17 | 0.31 |
+
+It does not see code that acts only in training mode, nor options of sampling.
+A vLLM with `--logprobs-mode processed_logprobs` reports logprobs from after the temperature and `top_p`, so it differs from the trainer in any request that sets those. Leave that flag out, or do without the check.
+
+## What a check costs
+
+A check is one forward pass over up to 8 rollouts on each rank, and takes fewer once they have 16,384 tokens. For 8 rollouts of 256 tokens of the dense model, on 4 Xeon cores, it took 2.1 s,
+where the forward and backward passes over the same rollouts took 7.5 s. At one step in ten, that adds 3% to those passes, and less for a larger batch. A step between two checks took 0.02 ms.

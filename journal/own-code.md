@@ -100,3 +100,13 @@ Nine more changes of the logits were published without the caller's word, and cd
 | A hook that writes in place to a tensor that another hook has recorded | Each hook was judged alone. They now share what they record. |
 
 Each search finds more such ways, since Python lets a program replace anything. So this check catches the usual ones, and the logprob check is what measures the result.
+
+## Which code needs the declaration
+
+| Needs your word | Accepted without it |
+|---|---|
+| A subclass's `forward`, or another method of yours that the forward pass calls, such as the `__iter__` of a list of layers | A subclass that only changes how the model is built, saved or sampled from |
+| A wrapper that calls the model with code of yours | DDP, FSDP, `torch.compile`, activation checkpointing, PEFT, and a container that only holds the model |
+| A replaced `forward`, layer or activation, a patched class or function of transformers or torch, an entry that you changed in their tables, such as `ACT2FN`, or an attention function that you registered | What transformers, accelerate, TRL, verl, DeepSpeed, Liger, Unsloth, FlashAttention and the usual quantizers install |
+| An architecture that you wrote yourself on transformers' classes | A hub model's remote code, with the packages that it imports |
+| A forward hook that returns a new value, writes to its arguments or to the layer's weights, or hands them to code that can't be read | A hook that only records, logs, checks or calls `requires_grad_`, every backward hook, and a `loss_function` that doesn't write to its arguments |

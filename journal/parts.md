@@ -119,3 +119,15 @@ Four more were found by reading:
 With other random draws, one seed of `tests/simulation/test_heal.py` failed: after a cut, all the workers were 5 s late. They needed a keyframe that both
 relays were compacting, two spans at a time, from deltas that they had yet to fetch. The relays were at different spans, so each waited
 for pieces that only the other may download. A relay now asks for all the deltas under a keyframe that a worker is waiting for.
+
+## The worst hosts, by layer and by expert
+
+A host keeps and fetches at most 1.2 times its part, split by layer or by expert. These are the worst hosts' figures for a mixture of experts of 0.7 GB, whose experts have 9.4 MB each.
+The kernel counted them, with packet headers and control messages (`python -m benchmarks.parts`, on one machine).
+
+| As a multiple of its part | By layer, over 4 hosts | By expert, over 5 hosts |
+|---|---|---|
+| Shared memory, for each of its two copies | 1.00 | 1.00 |
+| Fetched of a keyframe | 1.00 | 1.00 |
+| Of a delta that changes 3% of every tensor | 1.02 | 1.04 |
+| Of a delta in which one expert in eight is a hundred times as busy | 1.03 | 1.14 |

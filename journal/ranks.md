@@ -130,3 +130,9 @@ none was refused once a worker had begun, and 93 whole buffers matched the train
 The system needed no fix. The first run (seed 771203945) ended early by the driver's fault: machines
 that were waiting for a later job knocked at an earlier one's port, and were rightly refused. Until then,
 one process took 0.56 and 0.66 s, 1 x 2 took 0.64 s, and 2 x 2 took 0.48 s.
+
+## Chunks that lie across shards
+
+A chunk that lies across shards is coded by the rank that has most of it, and the others send it
+deltas of their bytes, of which they keep a copy. The first publish after a restart sends those bytes whole. For a Llama 70B they are 0.005% of the weights on 8 ranks, and 1.5% on 64. Where shards
+are smaller than a chunk (1 MiB) they are a large part, and ranks are slower than one process would be.

@@ -61,3 +61,11 @@ The worker's own vLLM already started while the weights arrived, but only if thi
 
 Verdicts are now files in one folder, and the operator may copy them beside `cluster.toml`. Fetching them from peers would need no operator, but one broken worker could then turn off the region's checks.
 A verdict's name had nothing of the hardware, since it never left its host. It now covers the PCI ids of the accelerators and the processor's vector instructions. The maps for patches are still learned and tried by each server.
+
+## When one server fails or lags
+
+| If a server | Then |
+|---|---|
+| dies, freezes or fails a load | Only its own requests fail. It gets none until it has loaded again, and the worker is stale only if every server is out. |
+| is still loading when the next version comes | It keeps the buffer until 1.3 times `drain_s` after the first server swapped, or until the host is 3 versions behind, and for a quarter of that server's load time more. Its load is then void, and it gets a full load of a later version. |
+| needs longer for a full load than the time between versions | It stays out of service while another serves, until the trainer pauses. If only its trial is too long, it serves with full loads, and tries again after 1, 2, 4 and up to 32 versions. |

@@ -113,3 +113,44 @@ A model that had learnt replies with reasoning, tool calls and split characters 
 request through a minute of swaps. Each of about 1,700 rollouts was the uncut reply or ended with
 `abort`. Those ended so at every cut that stop at `</think>` or `</tool_call>`, or that go on with a
 message whose reasoning has begun.
+
+## Why each setting is required or refused
+
+| It needs | Because otherwise |
+|---|---|
+| Our launcher | Logprobs would be from after penalties and grammars, a NaN in one logit would go unseen, and some models would compute otherwise than the trainer. The launcher also shuts the routes that the worker has no use for, except those for health, metrics and profiles. It doesn't work with `--use-ray`. |
+| `--api-key` | Anyone who reaches it could make the worker's requests fail. Give the key only to the worker, and to the server in a `--config` file, since every user can read a command line. |
+| `--sampling-defaults openai` | Chats would sample by `generation_config.json`, which their logprobs don't describe. |
+| `SGLANG_RETURN_ORIGINAL_LOGPROB=1` | Logprobs would be after temperature, unlike every other engine's. |
+| `SGLANG_FORCE_STREAM_INTERVAL=1000000000` | It would decode a reply in steps, and can repeat text between two of them. |
+| `SGLANG_EXPOSE_OWN_ENV_VARS=1` | The worker could not see these variables. |
+| The weights' `--dtype`, or a wider one | It would round them. If `config.json` says `float32`, SGLang picks FP16 by itself. |
+| `--context-length` within the `sliding_window`, if a Mistral, Phi, Qwen or StarCoder2 has one | It ignores their window, so longer rollouts would not be the trainer's. |
+| `--context-length` within LongRoPE's original length, and with dynamic rotary scaling within `max_position_embeddings` | Its rotary frequencies would not be the trainer's. |
+
+| Setting | Reason |
+|---|---|
+| A cache outside the server, such as `--hicache-storage-backend` or LMCache | A load can't empty it. |
+| `--quantization` for weights that aren't quantized, and `--modelopt-quant` | They round the weights. |
+| `--enable-eplb`, `--elastic-ep-backend` | They move experts between loads, so the worker can't check the server's memory. |
+| `--kt-weight-path`, `--weight-cache-mode`, `--dcp-replicate-q-proj`, `SGLANG_OPT_FUSE_SWIGLU_INTERLEAVED` | They keep or arrange weights in a way that a load doesn't repeat. |
+| `--json-model-override-args`, `--preferred-sampling-params`, a watermark, and speculative decoding that is inexact or gives no logprobs | The samples would not be the version's. |
+| `--grpc-port`, `--enable-custom-logit-processor` | Whoever has the key could change the weights under a version's tag. |
+| `--load-format dummy`, if both the weights and the cache are quantized | The cache would keep random scales. |
+| Pipeline parallelism | Only the first stage would report what it holds. |
+
+## How a version is checked
+
+SGLang skips a tensor that it has no place for, keeps the old bits of one that it isn't given, and
+rounds one that is wider than its parameter. It tells of none of that. So the worker checks every
+version, the first one too:
+
+- It must have the tensors that transformers' model of its `config.json` has, and no others. Known
+  spare tensors may come and go, such as a release's layers for multi-token prediction. A tied
+  `lm_head.weight` may be left out, or must equal the embedding.
+- SGLang's own model must take each kind of tensor, without rounding it, and each of its weights
+  must be written. To find out, the worker's first load tries a few dozen made-up tensors, and
+  watches the checksums that `/weights_checker` gives. That needs room in `scratch_dir` for one
+  copy of the embedding. If only an image encoder is skipped, the worker serves text alone.
+- It may have no names or shapes that `model_dir` lacks, and its configuration and tokenizer must be
+  those of `model_dir`.

@@ -118,3 +118,17 @@ With today's checks, 12 swaps and three of those faults, all on the second host,
 One run of the first build's shorter test failed, with no wrong sample. The machine's load was over 100, the first
 start took 112 s, and the checker allows a new worker 90 s. The limit stands, so that test needs a
 machine that can start vLLM in that time.
+
+## How soon each failure is noticed
+
+| If, at any moment | The replica refuses, and names the host | Then |
+|---|---|---|
+| a worker dies | at once | When it is back, all stages are started again. |
+| a rank dies | within a second or two | All stages are started again. |
+| a rank freezes | after a quarter of `step_timeout_s`, and at least 15 s | All stages are started again. |
+| a worker freezes or is cut off | after 5 s | When it is back, the version is loaded again. The stages are started again only if a load was under way. |
+
+The first host refuses for the replica, and doesn't name itself. If it is lost, the others name it.
+Until a freeze is noticed, requests may wait for it. A rank that freezes before its first load, or a
+device that hangs under a rank that still runs, is found by the timeouts alone, and its host is not
+named. A later host that is told to stop first waits for the running rollouts.

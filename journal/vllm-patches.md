@@ -32,7 +32,7 @@ It also keeps its old checksums for the memory that no patch writes, such as rot
 
 ## The pause
 
-`benchmarks/swaps` gave a median of 0.142 s against 1.10 s for a full load, in one run on an idle machine ([the table](../docs/patches.md#how-long-it-pauses)). So the target of 0.15 s is met narrowly, and the slowest of 20 took 0.241 s.
+`benchmarks/swaps` gave a median of 0.142 s against 1.10 s for a full load, in one run on an idle machine ([the table](#the-pause-on-an-idle-machine)). So the target of 0.15 s is met narrowly, and the slowest of 20 took 0.241 s.
 A second run was cut off by the time limit that it shared with another benchmark.
 
 On four busy cores of a Xeon VM, with three threads, the medians were 0.305 s and 2.38 s. These are the medians of those six patched swaps, in milliseconds:
@@ -72,3 +72,46 @@ Two savings were not built:
 
 - We expected a server in FP32 to derive all of its BF16 weights. It doesn't: the two bytes are the high half of a cell whose low half stays zero, so the tables fit. The same holds for the biases that AMX widens.
 - We expected AMX's tiles and its FP8 kernel to need reloading. Both only move bytes.
+
+## The pause on an idle machine
+
+`python -m benchmarks.swaps` swaps a model of 1.6 GB with experts through a real worker and vLLM, under traffic, and writes `results/swaps.json`. Each version changes 3% of the weights, and the busiest expert eight times as much.
+This is one run on an idle 32-core EPYC VM, with eight threads for vLLM. The bits and logprobs after the last patch equalled a fresh server's, and no rollout failed.
+
+| Seconds | 20 patches | 5 full loads |
+|---|---|---|
+| The pause, at the median | 0.142 | 1.10 |
+| The shortest and the longest | 0.123 to 0.241 | 1.05 to 1.15 |
+| The rank's part, at the median | 0.080 | 1.04 |
+| The server's start | 56 with the trial | 51 |
+
+The pause is the worker's `swap_pause_s`, and includes the wait for the step that is running. The rollouts go on across versions, so it has no drain. The worker held at most 2.07 GB.
+
+## The steps of the patch trial
+
+A server takes patches only after it has passed a trial, as part of its first load of a layout:
+
+1. It loads the version in full. The worker notes the logprobs of 48 tokens, and a checksum of every tensor.
+2. Its ranks learn their maps and load noise. They write other weights over that through the maps alone, and the server generates.
+3. They write the version through the maps alone. The checksums and the logprobs must now equal those of step 1.
+
+If two full loads give different logprobs, as some GPU kernels do, the patched ones may be off by three times that, and at most by 0.03 on average.
+The trial shows no image, and can't vouch for a hidden copy of an expert that its prompt never picks.
+
+The trial costs eight loads and some more passes over the weights. That projects to a few minutes for 140 GB, at every start of a server. It must fit in the engine's `load_timeout_s`. vLLM's ranks that have learned for 300 s give up.
+If a trial twice kills the server or times out, the worker keeps to full loads until it is restarted. One that meets NaNs is put off to a later version. A server that you start keeps its result when its worker restarts.
+
+No map is written for any model. Each rank learns where every element of the checkpoint lies by loading made-up weights through the engine's own loader.
+That covers fused and sharded matrices, experts, tied weights, and FP8 with its scales, wherever the engine only moves bytes.
+A tensor that has changed too densely for the patch is copied whole. A layer that computes its memory from the weights, as Mamba's does from `A_log`, is reloaded alone with each patch. If such layers have over half of the weights, the server gets full loads.
+
+## Which models were patched
+
+After 20 patches, every tensor and the logprobs equal those of a server that was started on the same weights. That is tested on a CPU with small random models:
+Qwen2, tied Qwen3, Qwen3 with experts, Qwen3 in blocks of FP8, and Falcon-H1. Servers with two ranks are compared with a full load.
+`tests/engines/vllm_patches.py` also has Llama, Gemma 3, DeepSeek-V3, gpt-oss and AMX's tiles, which passed outside CI. So did two stages of a replica, in `tests/engines/vllm_stage_models.py`.
+
+On SGLang, the same comparison with a fresh server is tested for tied Qwen3, OLMo 3 and Llama. Qwen3 with experts, Gemma 3, and Qwen2 on two ranks, passed outside CI.
+Quantized layers, Gemma 2 and DeepSeek-V3 are also patched through SGLang's loader alone, and compared with a fresh model's tensors.
+
+`python -m tests.engines.vllm_swaps --patches` kills vLLM's rank, its API and the worker among patches, under load, and checks every sample against transformers.

@@ -39,3 +39,20 @@ Quantisers written in Triton are not seen, so the settings that choose them are 
 
 A load reaches only the policy. But the draft took the server's load format, so on the worker's own server it had random weights, and the self-check's fresh server offered it the policy's tensors.
 It now reads its own folder under both formats. vLLM's rejection sampling keeps the samples the policy's, whatever the draft is.
+
+## Why each refused setting is refused
+
+| Argument | Why |
+|---|---|
+| Sampling defaults from `--generation-config auto` or `--override-generation-config`, and `--logits-processors` | Samples would not follow their logprobs. They are allowed with `--logprobs-mode processed_logprobs`, whose logprobs come after every option. |
+| `--watermark-config`, or the `synthetic` way to accept drafts | Samples would not follow their logprobs. |
+| A `--logprobs-mode` of logits | Replies would have no logprobs. |
+| `--generation-config` with a folder | The end tokens would not be the version's. |
+| A `--max-model-len` beyond the length at which dynamic rotary scaling sets in, which is its default | The trainer's rotary frequencies depend on a rollout's final length. |
+| `--hf-config-path`, `--hf-overrides` or `--default-mm-loras` | The model would not be the version's. |
+| Several API servers, or data parallelism that is balanced outside the server | Only one of them would know of a load. |
+| `--enable-eplb` or `--enable-elastic-ep` | vLLM would move experts, and a load would put them back in their first places. |
+| `--quantization` or `--quantization-config`, where vLLM would quantize weights itself | It would round them. |
+| `VLLM_ROCM_USE_AITER` with latent attention, unless `VLLM_ROCM_USE_AITER_FP8BMM` and `VLLM_ROCM_USE_AITER_FP4BMM` are 0, as the worker sets them | It would round two projections. |
+| A KV connector, KV offloading or an encoder's connector | Those caches may outlive a load. |
+| Speculative decoding on a CPU | One request with `top_k` would kill the server. |

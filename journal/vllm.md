@@ -80,3 +80,13 @@ with its neighbour's tag, and one whose last two logprobs are its neighbour's.
 
 With 270 MB and nothing to drain, the pause was 0.49 s at the median of 10, and 0.41 to 1.28 s
 (`python -m benchmarks.engine_swaps vllm`, 4 cores). It grows with the model, as the copy does.
+
+## What the tests and the load benchmark showed
+
+Most loads are patches, which write only the weights that have changed. A swap pauses serving for the drain and the load. Loading all of 270 MB took 0.49 s at the median, on 4 busy
+cores of a Xeon VM (`python -m benchmarks.engine_swaps vllm`). The copy is vLLM's own, so the host
+needs room for it beside the worker's buffer.
+
+It is tested against vLLM 0.32 on a CPU, where after each swap tokens and logprobs equal a fresh
+server's to the last digit: eager and compiled, with tied embeddings, with two ranks, with
+experts, and in INT8. `python -m tests.engines.vllm_swaps` checks every sample of 50 swaps under load, with kills.
