@@ -1,7 +1,11 @@
 """`weightrelay rehearse`, with an engine that only keeps a copy of the bytes."""
 
+import contextlib
 import zlib
+from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,8 +13,9 @@ from safetensors.numpy import save_file
 
 from weightrelay.cli import rehearse
 from weightrelay.codec.patch import Patch
+from weightrelay.config import EngineSettings
 from weightrelay.engines.patches import PATCHED, Observation
-from weightrelay.errors import WeightRelayError
+from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.worker.engine import Load, PatchFile, Setup
 
 
@@ -37,17 +42,8 @@ class Copier:
     async def close(self) -> None: ...
 
 
-@pytest.mark.parametrize(
-    ("fault", "error"),
-    [("none", ""), ("drops", "differed from a full load in w"), ("refuses", "took no patch.*why")],
-)
-def test_it_passes_only_an_engine_whose_patches_are_exact(
-    fault: str,
-    error: str,
-    tmp_path: Path,
-    monkeypatch: pytest.MonkeyPatch,
-    capsys: pytest.CaptureFixture[str],
-) -> None:
+@pytest.fixture
+def run(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Callable[..., None]]:
     (model := tmp_path / "model").mkdir()
     (memory := tmp_path / "memory").mkdir()
     weights = np.random.default_rng(0).standard_normal((1000, 1000)).astype(np.float16)
@@ -56,14 +52,39 @@ def test_it_passes_only_an_engine_whose_patches_are_exact(
     monkeypatch.setattr(rehearse, "start_logging", lambda _: None)
     monkeypatch.setattr("signal.signal", lambda *_: None)
     monkeypatch.setattr("secrets.randbits", lambda _: 1)
-
-    def run() -> None:
-        rehearse.run(model, None, [f"fault={fault}"], 0.03, 2, memory, tmp_path / "data")
-
-    if error:
-        with pytest.raises(WeightRelayError, match=error):
-            run()
-    else:
-        run()
-    assert ("Patches are exact" in capsys.readouterr().out) == (not error)
+    yield partial(rehearse.run, model, rounds=2, shm_dir=memory, data_dir=tmp_path / "data")
     assert not list(memory.iterdir())
+
+
+@pytest.mark.parametrize(
+    ("fault", "changed", "error"),
+    [
+        ("none", 0.03, ""),
+        ("drops", 0.03, "differed from a full load in w"),
+        ("refuses", 0.03, "took no patch.*why"),
+        ("drops", 0, "nothing was shown"),
+        ("drops", 1e-9, "nothing was shown"),
+    ],
+)
+def test_it_passes_only_an_engine_whose_patches_are_exact(
+    fault: str,
+    changed: float,
+    error: str,
+    run: Callable[..., None],
+    capsys: pytest.CaptureFixture[str],
+) -> None:
+    with pytest.raises(WeightRelayError, match=error) if error else contextlib.nullcontext():
+        run(engine_options=[f"fault={fault}"], changed=changed)
+    assert ("Patches are exact" in capsys.readouterr().out) == (not error)
+
+
+def test_it_uses_the_options_of_one_of_the_files_servers(
+    run: Callable[..., None], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    engine = EngineSettings("vllm", options={"fault": "drops"}, servers=[{"fault": "none"}, {}])
+    monkeypatch.setattr(rehearse, "load_cluster", lambda _: SimpleNamespace(engine=engine))
+    run(config=Path("cluster.toml"))
+    with pytest.raises(WeightRelayError, match="differed from a full load"):
+        run(config=Path("cluster.toml"), server=1)
+    with pytest.raises(BadConfig, match="no server 2: the last is 1"):
+        run(config=Path("cluster.toml"), server=2)

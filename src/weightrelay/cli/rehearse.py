@@ -16,6 +16,8 @@ from weightrelay.runtime.logging import start_logging
 from weightrelay.weights.difference import some_of
 from weightrelay.worker.engine import MakeEngine, Setup
 
+_NAME = "rehearsal"  # in place of a worker's
+
 
 def run(
     model: Annotated[
@@ -39,13 +41,21 @@ def run(
     data_dir: Annotated[
         Path, typer.Option(help="Gets the engine's log, and what its self-check has found.")
     ] = Path("rehearsal"),
+    server: Annotated[
+        int, typer.Option(min=0, help="Which of the file's engine.servers to use, from 0.")
+    ] = 0,
 ) -> None:
     """Swap made-up deltas into an engine as patches and in full, and compare the two."""
     settings = load_cluster(config).engine if config else EngineSettings("vllm")
     if settings is None:
         raise BadConfig(f"{config} has no [engine]: add one, or leave out --config")
-    options = settings.options | dict(map(engine_option, engine_options or ()))
-    setup = Setup("rehearsal", settings.model, options, data_dir)
+    servers = settings.options_of(_NAME)
+    if server >= len(servers):
+        raise BadConfig(f"there is no server {server}: the last is {len(servers) - 1}")
+    if len(servers) > 1:
+        print(f"Rehearsing on server {server}. There are {len(servers)}: see --server.", flush=True)
+    options = servers[server] | dict(map(engine_option, engine_options or ()))
+    setup = Setup(_NAME, settings.model, options, data_dir)
     start_logging(setup.worker_name)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The copy must not be left behind.
     with tempfile.TemporaryDirectory(prefix="weightrelay-rehearsal-", dir=shm_dir) as folder:
@@ -57,6 +67,11 @@ def run(
             raise WeightRelayError(f"a swap ({it.offered}) differed from a full load in {where}")
         if it.offered != PATCHED:
             raise WeightRelayError(f"the engine took no patch ({it.offered})")
+    if not any(it.have_tensors_moved or it.have_logprobs_moved for it in done):
+        raise WeightRelayError(
+            "no delta changed the engine's tensors or logprobs, so nothing was shown: raise"
+            " --changed, or use a model with floating-point weights"
+        )
     patched_s = median(it.patched_pause_s for it in done)
     full_s = median(it.full_pause_s for it in done)
     print(

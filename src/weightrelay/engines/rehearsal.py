@@ -56,7 +56,9 @@ class Round:
     differing_tensors: list[str]
     tensor_count: int
     are_logprobs_equal: bool
-    have_logprobs_moved: bool  # since the version before
+    # Since the version before. If neither has, even a patch that did nothing would seem exact.
+    have_logprobs_moved: bool
+    have_tensors_moved: bool
 
 
 class _Buffer:
@@ -162,6 +164,7 @@ async def rehearse(
             tensor_count=len(loaded.checksums),
             are_logprobs_equal=patched.logprobs == loaded.logprobs,
             have_logprobs_moved=loaded.logprobs != before.logprobs,
+            have_tensors_moved=bool(before.tensors_unlike(loaded)),
         )
 
 
