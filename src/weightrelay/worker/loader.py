@@ -5,12 +5,14 @@ version that is, so that `status` shows the engine's version and not that of the
 """
 
 import contextlib
+import os
 import select
 import socket
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
-from typing import Generic, Protocol, Self, TypeVar
+from typing import Any, Generic, Protocol, Self, TypeVar
+from weakref import WeakSet
 
 import msgspec
 from msgspec.structs import replace
@@ -31,7 +33,8 @@ W = TypeVar("W", bound=_Tagged)
 
 
 class Loader(Generic[W]):
-    """One thread calls `next`, and any thread may call `check`."""
+    """One thread calls `next`, and any thread may call `check`. A forked child may go on with the
+    loader, and then counts as a program of its own."""
 
     def __init__(
         self,
@@ -42,6 +45,7 @@ class Loader(Generic[W]):
         self._link: socket.socket | None = None
         self._lock = threading.Lock()
         self._serving, self._is_loading = Serving(), False
+        _loaders.add(self)
 
     @contextlib.contextmanager
     def next(self, *, version: int | None = None, timeout_s: float | None = None) -> Iterator[W]:
@@ -133,3 +137,17 @@ class Loader(Generic[W]):
         if link := self._link:
             self._link = None
             link.close()
+
+
+_loaders = WeakSet[Loader[Any]]()
+
+
+def _part_from_parent() -> None:
+    """Has a forked child make its own connections. On its parent's it could take the answer to
+    another process's question, and it would hide that the parent had died."""
+    for loader in _loaders:
+        loader._lock = threading.Lock()  # A thread that the child lacks may have held it.
+        loader._hang_up()
+
+
+os.register_at_fork(after_in_child=_part_from_parent)
