@@ -123,3 +123,41 @@ Two more bugs were found on the way.
 
 Afterwards, `python -m tests.faults --seed 880417 --bucket --jobs 3 --faults 28` with `--kinds` naming the bucket's seven
 checked 15,015 rollouts, with no violation.
+
+## The design as built
+
+- **A piece doesn't wait for the bucket.** It goes from the trainer through the caches to the relays,
+  while one store uploads its [pack](../docs/format.md#pack) as one object. Each store has a third of the packs, and the next steps in if it fails.
+- **The commit does.** Two stores each list the new version in the bucket, and upload whatever is missing. For the versions before it, they go by their last listing.
+- **`publish` waits for the whole chain.** After the commit, while workers already swap, two stores list every version since the keyframe afresh, and upload whatever the bucket has lost.
+  The pages of a long listing are requested at once. Each store reads every object back once, and again if it changes. Each must have all of it in its cache too, so after the loss of every disk the next `publish`
+  waits for two caches to fill.
+- **The bucket remembers the log.** Stores leave signed marks of how far it went, and `publish` waits for its own. A store with an empty disk
+  reads them before it believes etcd. So a lost log is noticed, and `weightrelay restore` needs only the bucket and three running stores, however empty.
+  The stores also copy the log's [links](../docs/format.md#links) there every few seconds, and use no bucket whose mark is on another branch of the log.
+- **A commit takes two steps.** The trainer *prepares* it in the log, and a store leaves a mark of that and then commits it. So no number is served that the
+  bucket doesn't know of. What is prepared is always committed, even if the trainer dies, and nobody can open a publisher until it is.
+- **Any store deletes garbage**, but only by a log that a second store and the marks agree with.
+
+| The bucket | What happens |
+|---|---|
+| is down, frozen or deleted, or refuses the keys | `publish` raises within about `publish_timeout_s`. Nothing is committed, unless it raises `Uncertain`: that version may be served already, or once the bucket is back. Workers serve on, and catch up from the caches. |
+| answers reads but takes no upload | The same. SeaweedFS is so for 15 s after some restarts. |
+| is slow | Commits wait, and so does the fleet. Stores send less at once. One piece, of up to 16 MiB in a keyframe, must get through in a third of `publish_timeout_s`. |
+| stalls on one request | The store sends it again after 2 s, or after three times the usual latency if that is longer, and takes the first answer. In the long run it repeats at most one request in twenty. |
+| limits writes to a key, as R2 and Google Cloud Storage do | After a 429 or `SlowDown`, a store accepts another store's copy of the same mark. Any other write is retried after a second, for a sixth of `publish_timeout_s`, before it counts as a failure. |
+| has lost an object | The next `publish` finds out before it returns, as does a look every 30 s, and the object is uploaded again from a cache. If that upload fails, `publish` raises `Uncertain`. |
+| has damaged one | Every read is checked, so a damaged piece is never used, and the others of its pack still are. The next `publish` finds one that arrived damaged or was overwritten. Rot inside the server counts until a scrub finds it. It is then overwritten from a cache, and never deleted. |
+| and no cache has it | The next `publish` sends a keyframe. Until then, workers that lack the version get it only from their region. |
+
+While the bucket is out, a store with an empty disk waits for it, and so do all three if they start together while a version is prepared.
+Any other store that starts waits until a request has failed, which a frozen bucket takes a third of `publish_timeout_s` to do.
+
+A mark's name gives its version, and no store accepts a log below that, even if the mark is damaged or unsigned. Such a mark can't
+choose what `restore` restores, but it can make `restore` refuse.
+
+| The bucket | What happens |
+|---|---|
+| has damaged the newest mark | `restore` numbers from above it, and takes a signed mark that the version was prepared for its commit. If that is lost too and no store remembers the commit, [`restore` refuses](../docs/operations.md#when-restore-refuses) unless the version is whole, was attempted only once, and is not a keyframe that would replace whole versions. |
+| has an object under `seen/` that no store made | If the version in its name is ahead of the log, `publish` raises. Workers serve on until the stores restart. Delete it, or run `restore --accept-loss`, which declines to skip over four billion versions or epochs. |
+| won't give the newest mark | A store that has seen the log go as far, and as high a version, writes it again. One with an empty disk waits. If all are empty, and you trust etcd, delete the last object under `seen/`. |

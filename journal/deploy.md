@@ -69,3 +69,19 @@ The manifests had one region and 140 GB written into six files. Kustomize can't 
 The servers keep their names, selectors and claims. On a real API server, `helm install --take-ownership` adopted the manifests' StatefulSets and claims without replacing one.
 
 The keys stay in Secrets that `kubectl` makes, since Helm would keep a copy of every role's keys in each release's record. The test runs the controllers as well as the API server, because a taint and the `restricted` policy act only when pods are made.
+
+## What has run
+
+| Here | Checked by `make test-deploy` | **Never run** |
+|---|---|---|
+| `init` and `run` | With `make test`: a cluster serves while roles and `run` are killed, and machines are wiped and moved. | With any etcd but 3.4.23. |
+| `deploy/systemd` | `systemd-analyze verify` and `security`. The store's, relay's and worker's commands serve a version and stop, as another user, with a read-only file system and the keys hidden that the units hide. | **Under systemd**, so neither were its other restrictions, with an engine or without. |
+
+The chart:
+
+| | Has run | **Never run** |
+|---|---|---|
+| The Dockerfile | `hadolint`, in `make test-deploy` | **No image was built**, and the release of etcd that it pins was not run. |
+| The chart | In `make test-deploy`, this page's `helm` commands on the API server and controllers of Kubernetes 1.34. They make every pod under the `restricted` policy, and a worker for a tainted GPU node. | A scheduler or a kubelet. |
+| The cluster | In `make test-deploy`. Every pod's arguments, variables, mounts and probes make a cluster that serves, each pod in a network namespace, with the `init` above. | **On Kubernetes**: its DNS, scheduling, volumes, limits, Services and rollouts. |
+| The pod with vLLM | By hand, [both containers in namespaces](../tests/deploy/vllm_pod.py), with vLLM 0.32 on a CPU, one rank and SmolLM2-135M. They served two versions, and again after each container was killed. | **On Kubernetes, or with a GPU.** Nor were `preStop` and the second start run in this pod. |

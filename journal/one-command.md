@@ -59,3 +59,16 @@ on SIGUSR2, and a node counts the two kinds apart. A window in which two signals
 | etcd's own releases | 3.5.28, 3.6.9 and later | passes them |
 
 The makers publish no Python package. Their downloads and the Go module proxy were out of reach, so **`run` has only run 3.4.23**.
+
+## When a member of etcd starts, as built
+
+A member of etcd with an empty or old disk could undo a commit if it voted. So before each start, `run` asks the other members:
+
+| It finds that | The member |
+|---|---|
+| the others have a majority without it | starts from its disk and keeps its seat, since that majority has every commit. |
+| they have, and its disk is empty, or etcd runs on an empty folder but not on that disk | is removed and added again, and takes the log from them. So is one with another log, which is kept in `etcd-HOST-PORT/log-*`. |
+| they have begun a new log, and its own has versions | waits until theirs is restored. If they were started on the wrong `--data-root`, put each right, and the real log comes back. |
+| they have no majority, as after a power cut, and **all** of them answer | starts in its turn. The longest log goes first, so that no old disk can outvote it. |
+| all are waiting with empty disks | begins a new log with them. Nodes that knew an earlier log refuse this one until it is [restored](../docs/operations.md#restoring-the-log). |
+| anything else | waits, and logs for whom. The machine's other roles run meanwhile. |

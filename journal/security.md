@@ -101,3 +101,46 @@ cores that other work was also using. Median and range of 3. It includes the sig
 | A rollout on a new connection, ms | 0.97 (0.86-1.26) | 7.35 (7.27-7.82) |
 
 So about a fifth, where no link is the limit. Rollout clients should keep their connections.
+
+## The defences as built
+
+- **Mutual TLS on every link.** A certificate names a role. A client checks that it has reached the
+  role that it meant to, and every route lists the roles that may call it. Only a worker and the
+  monitor accept a caller without a certificate: with an API key for rollouts and the page, and with none for a worker's health.
+- **Channels**, which carry the pieces, share a node's port with HTTP, and have the same roles. They always need a certificate. Their TLS 1.3 is the OpenSSL
+  inside the `cryptography` package, and HTTP's is Python's own, so keep both up to date. One byte comes before the handshake, so a proxy between nodes must pass TCP on as it is.
+- **The pump** (`net/native/`) is the only C of ours that reads from the network, and with keys it parses nothing before the handshake. It knows only lengths, and checks each before it allocates.
+  A connection is read at most one message and 4 MB ahead of its use, and a sender waits for a peer that doesn't read. A caller has 60 s to begin, and 60 s more to open its channel.
+- **The page** shows what nodes say as text. Its Content-Security-Policy lets a browser load nothing
+  from elsewhere, and turn no string into markup.
+- **`/filler`**, by which `doctor` measures a link, is open to whoever may fetch pieces from that store
+  or relay. It serves one host at a time, for at most 6 s.
+- **A sharded trainer's ranks** listen for each other, and admit only the trainer's certificate.
+  Only the trainer may ask a store for an excerpt of a piece, and it checks what that decodes to against the manifest.
+- **etcd has an authority of its own**, because it admits every certificate that its authority
+  signed. Only the trainer and the stores hold one.
+- **The trainer signs** each piece and manifest (Ed25519). A compacted keyframe is checked against the
+  chunk hashes in the signed manifest.
+- **Pending versions, announcements and lists of peers are only advice**, and nobody signs them. A worker passes on no piece that it
+  has not checked, reaches only peers that show a worker's certificate, and asks another if one
+  falls behind (`protocol/scheduler.py`).
+- **So are reports.** A worker can lie about itself, or in another's name, and so mislead `status` and
+  the history. What it says is bounded in size, and is printed without control characters.
+- **A relay can't tell one worker from another**, as they share a certificate. It knows each by its connection, so none
+  can take another's place in the mesh. One worker can connect many times, so seeds, peers and help are shared out among the hosts
+  that connections come from. One that has many addresses, or that of its victims, can still take their share. So a relay also
+  serves any worker that has itself waited too long or would miss its 30 s, whatever others say, and workers keep the peers that have really delivered.
+- **What a message costs is bounded** by what exists, and not by what it claims. A node gives way to its other work between messages,
+  and hangs up at a frame that is empty or needlessly short, or a reply to nothing.
+- **No message ends a process.** A peer whose address makes no sense is one that can't be reached. If a
+  message trips a bug, the node [reports it](../docs/monitoring.md#logs) and carries on.
+- **A store signs each read of the log**, over the nonces of all who asked (`protocol/signed_head.py`).
+  A worker activates only the manifest that such a read names, or a later one that a store has signed
+  as a commit notification. That is for no nonce, so it never counts towards freshness.
+- **A relay that drags its feet is worked round.** Workers subscribe to every relay of their region, and
+  request from others what one is late with. A relay downloads what the other has claimed once that
+  is 5 s behind the link's pace, and a worker is waiting (`protocol/scheduler.py`). Notes that come through the stores are believed no
+  further. A liar that keeps downloading still takes its part of the link, as no store can tell which of two relays is the honest one.
+- **A region's `router` or `plain_port` opens a port for rollouts without TLS.** It takes only the API key, and serves no weights. [Keep the router private](../docs/routers.md#set-it-up).
+- **Without keys a node listens only on loopback**, unless `allow_plaintext = true` is set under
+  `[security]`. `weightrelay up` runs that way unless given `--tls`.

@@ -78,3 +78,15 @@ In the simulation, over three seeds, a version now takes 1.06 to 1.07 times what
 A worker finds that out when no peer has subscribed to it for 5 s, and tells its relays. They then seed no piece at it, since it could pass none on.
 It becomes the *guest* of a worker that can be reached. Each of those takes only its share of the guests, so that it sends as many copies as a relay does.
 Each relay feeds the workers that are left with no peer, three at a time, so that its sibling keeps a fair share of its NIC. It then helps with the guests.
+
+## What the NICs need
+
+These times are computed for a delta of 1.6 GB, two relays, and NICs of 25 Gbit/s:
+
+| Workers | Reachable | Copies that each sender sends | Time on the NICs |
+|---|---|---|---|
+| 32 | none | 16 | 8 s |
+| 32 | 3 | 7 | 4 s |
+| 300 | none | 150 | 77 s, which misses the 30 s |
+| 300 | 30 | 10 | 5 s |
+| 300 | 100 | 3 | 2 s |

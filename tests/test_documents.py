@@ -55,6 +55,6 @@ def test_the_journal_lists_all_its_pages(folder: str) -> None:
 
 def test_the_attacks_that_the_threat_model_names_are_tests() -> None:
     tests = "".join(path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
-    named = re.findall(r"`(test_\w+)`", prose(ROOT / "docs/security.md"))
+    named = re.findall(r"`(test_\w+)`", prose(ROOT / "tests/security/README.md"))
     assert named
     assert [name for name in named if f"def {name}(" not in tests] == []
