@@ -1,1 +1,1 @@
-"""The version log in etcd, and how a node notices that it has gone backwards."""
+"""This package keeps the version log in etcd, and detects a log that has gone backwards."""

@@ -1,7 +1,8 @@
-"""Proves that one state of the log descends from another, fetching the links between them.
+"""This module proves that one state of the log descends from another, by the log's hash chain.
 
-`protocol/ancestry.py` has the rule. Links come from the state itself, then from this node's own
-files, and then from each other source in turn: etcd, the other stores and any bucket.
+`protocol/ancestry.py` defines the chain's links and the rule. A link is looked for in the state
+itself, then in this node's own files, and then in each other source in turn: etcd, the other stores
+and any bucket. A `mark` is a store's high-water mark, the latest state that it has seen.
 """
 
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
@@ -25,8 +26,11 @@ from weightrelay.protocol.manifest import Entry
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.threads import in_thread
 
-Source = Callable[[int], Awaitable[list[Link]]]  # Given a segment, it returns the links it has.
-# Whether a commit that no link reaches, as it is too old or links are lost, is one of this state's.
+# A source returns the links that it has of the segment with the given number.
+Source = Callable[[int], Awaitable[list[Link]]]
+# This callback says whether a commit belongs to the state's history. It is the fallback for a
+# commit that the hash chain doesn't reach, because the commit is older than the chain or links are
+# lost.
 OldCommits = Callable[[LogState, Entry], Awaitable[bool]]
 _REFUTED_PLACES = 16
 
@@ -39,17 +43,18 @@ class Ancestors:
         files: LinkFiles | None = None,
     ) -> None:
         self._sources, self._has_old_commit, self._files = sources, has_old_commit, files
-        # For each place, the last link that was proven not to lead to it. That spares a store that
-        # refuses a growing log from walking all of that log at each read.
+        # For each place, this caches the newest link that was proven not to descend from the place.
+        # Without the cache, a store that refuses a growing log would walk that whole log at each
+        # read.
         self._refuted = Recent[Place, Link](_REFUTED_PLACES)
 
     async def check(self, state: LogState, mark: LogState) -> bool:
-        """Raises unless a store with this `mark` may follow `state`.
+        """Raises an error unless a store with the high-water `mark` may follow `state`.
 
-        The error is a plain BadLog if `state` is from the mark's own past, and OtherLog if the two
-        are on different branches. Fences and revisions can be compared only along one branch, so
-        they decide nothing between two. It returns True if they are to be ignored for that reason,
-        because an operator has merged the mark's branch.
+        The error is a plain BadLog if `state` is an ancestor of the mark, and OtherLog if the two
+        are on different branches. Fences and revisions can be compared only along one branch. The
+        method returns True if the caller must ignore those numbers, because an operator has merged
+        the mark's branch into the log.
         """
         check_cluster(state, mark.cluster)
         try:
@@ -75,9 +80,10 @@ class Ancestors:
     async def descends(self, state: LogState, mark: LogState) -> bool:
         """Says whether `state` provably has all the commits and keeps of `mark`.
 
-        Raises Unavailable if the answer needs a link that only a silent source may have.
+        Raises Unavailable if the answer needs a link that only an unreachable source may have.
         """
-        if mark.head is None:  # If a store's mark was damaged, only its origin may be left.
+        # If a store's mark was corrupt, only the log's origin may be left of it.
+        if mark.head is None:
             attempts = {state.origin, *(it.attempt for it in state.named)}
             return mark.origin is None or mark.origin in attempts
         if (place := place_of(mark)) == place_of(state):
@@ -87,8 +93,8 @@ class Ancestors:
         return (link is None or not mark.links) and await self._descends_unlinked(state, mark)
 
     async def _link_to(self, state: LogState, place: Place) -> Link | Literal[False] | None:
-        """Returns the last link that has or merges this place, False if there provably is none,
-        and None if the links don't reach back that far."""
+        """Returns the newest link of `state` that has `place` or merges it. The result is False if
+        there provably is no such link, and None if the links don't reach back far enough."""
         with suppress(Missing):
             async with aclosing(self.links(state)) as links:
                 async for link in links:
@@ -100,9 +106,10 @@ class Ancestors:
         return None
 
     async def _descends_unlinked(self, state: LogState, mark: LogState) -> bool:
-        """Looks for the mark's head among the state's commits, and compares their keeps.
+        """Checks descent without links: `state` must have the mark's head commit and its keeps.
 
-        For a mark of the first five formats, `check_follows` notices a keep lost in its epoch.
+        A mark in one of the first five formats is exempt from the comparison of keeps within its
+        own epoch, because `check_follows` already detects a lost keep there.
         """
         assert mark.head is not None
         has_keeps = {*mark.keeps, *mark.set_aside} <= {*state.keeps, *state.set_aside}
@@ -111,8 +118,8 @@ class Ancestors:
         )
 
     async def shared_version(self, state: LogState, mark: LogState) -> int:
-        """Returns the last version that provably is the same commit in both. The search ends below
-        the versions that `mark` keeps, and then returns 0."""
+        """Returns the last version that is provably the same commit in `state` and in `mark`. The
+        search covers only the versions that `mark` retains, and returns 0 if none is shared."""
         own = await self._commits(mark, mark.oldest_kept)
         shared = own & await self._commits(state, mark.oldest_kept)
         return max((it.version for it in shared), default=0)
@@ -128,7 +135,7 @@ class Ancestors:
         return commits
 
     async def links(self, state: LogState) -> AsyncGenerator[Link]:
-        """Yields the state's links, newest first. Raises Missing for one that no source has."""
+        """Yields the state's links, newest first. Raises Missing if no source has the next."""
         walk = Walk(state)
         for link in walk.take(recent_links(state)):
             yield link

@@ -1,8 +1,9 @@
-"""Decides which member of etcd to believe about a key.
+"""This module compares the etcd members' copies of a key, to decide which copy to trust.
 
-etcd doesn't check what it reads from its disk. A checksum finds rot in a value. Rot in the key or
-its revision makes a member give an older value, or none, or decide a swap unlike the others. Only
-a comparison with a second member finds that, and any rot in a value that has no checksum.
+etcd doesn't verify what it reads from its disk. Our checksum detects a corrupt value. But if the
+key or its revision is corrupt, a member returns an older value or none, or decides a
+compare-and-swap differently from the other members. Only a comparison with a second member detects
+those faults, or corruption in a value that has no checksum.
 """
 
 from collections.abc import Callable
@@ -14,7 +15,7 @@ DAMAGED = "its copy of the log is damaged: unless the next publish mends that, r
 
 
 class Copy(NamedTuple):
-    """What one member has under a key."""
+    """A copy is the value and revision that one member holds under a key."""
 
     value: bytes | None = None
     mod_revision: str = "0"
@@ -22,18 +23,19 @@ class Copy(NamedTuple):
 
 class Comparison:
     def __init__(self, members: int, decode: Callable[[bytes], object], known: Copy | None) -> None:
-        """A copy that is `known` to have been right needs no second member again."""
+        """Starts a comparison. A copy equal to `known`, which was verified earlier, is trusted
+        without a second member."""
         self._members, self._decode, self._known = members, decode, known
         self._errors: dict[str, BadLog] = {}
         self._copies: dict[str, Copy] = {}
 
     @property
     def copies(self) -> set[Copy]:
-        """Those that could be decoded."""
+        """Returns the distinct copies that could be decoded."""
         return set(self._copies.values())
 
     def add(self, address: str, copy: Copy) -> None:
-        """Raises Unavailable unless this copy is to be believed."""
+        """Records a member's copy, and raises Unavailable unless that copy can be trusted."""
         try:
             if copy.value is not None and copy != self._known:
                 self._decode(copy.value)
@@ -49,6 +51,7 @@ class Comparison:
         return len(self.copies) == 1 and all(it in self._copies for it in addresses)
 
     def check_is_readable(self) -> None:
-        """Raises BadLog if the fault is the log's, and not some member's."""
+        """Raises BadLog if a majority of the members hold an unreadable copy and none holds a
+        readable copy. The fault is then in the log itself, and not in one member."""
         if len(self._errors) > self._members // 2 and not self._copies:
             raise next(iter(self._errors.values()))

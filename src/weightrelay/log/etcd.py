@@ -1,10 +1,10 @@
-"""The version log, kept in etcd and reached through its JSON gateway.
+"""This module reads and changes the version log in etcd, through etcd's JSON gateway.
 
-The usual client libraries wait for ever on a frozen member. Here every request is raced across
-the members, which is safe for writes too: each is a compare-and-swap, so only one copy can land.
+The usual client libraries wait for ever on a frozen member, so every request here is hedged across
+the members. That is safe for writes too: each is a compare-and-swap, so only one copy succeeds.
 
-An etcd that had run before it was told to join is a cluster of its own, and answers all the same.
-So an answer counts only if most of the members that are listed name the same cluster in theirs.
+An etcd that had run before it was told to join forms a cluster of its own, and still answers. So an
+answer counts only if a majority of the listed members report the same cluster id.
 """
 
 import asyncio
@@ -48,7 +48,7 @@ _HEDGE_S = 0.25
 _TIMEOUT_S = 2.0
 _HISTORY_VERSIONS = 10_000
 _HISTORY_FENCES = 1000
-_HISTORY_LINKS = 10_000  # The stores keep all of them.
+_HISTORY_LINKS = 10_000  # etcd keeps this many links, and the stores keep all of them.
 _STRAY = "it may be of another cluster, as too few members name the same: empty it, and add it"
 _NO_MAJORITY = "etcd has no majority in reach, or is full; start its members"
 _NO_GATEWAY = (
@@ -59,12 +59,12 @@ _HAS_ROLES = (
     "it has roles, and weightrelay can't log in: use an etcd without `auth enable`, guarded by"
     " client certificates"
 )
-# What etcd says to a caller that names no user, or has only a certificate to name one.
+# etcd gives these errors to a caller that names no user, or names one only in its certificate.
 _NO_USER = re.compile("user name is empty|CommonName of client|permission denied")
 
 
 class _Unfit(Unavailable):
-    """A member runs, and is set up in a way that weightrelay can't use."""
+    """This error means that a member runs, but with settings that weightrelay can't use."""
 
 
 class _Pair(msgspec.Struct):
@@ -100,7 +100,7 @@ class _Status(_Answer):
 class _Voter(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "learns": "isLearner"}):
     id: str
     peer_urls: list[str] = []
-    learns: bool = False  # It has no vote yet.
+    learns: bool = False  # A learner has no vote yet.
 
 
 class _Voters(_Answer):
@@ -111,7 +111,7 @@ T = TypeVar("T", bound=_Answer)
 
 
 class Sighting(NamedTuple):
-    """The log, as one member has it."""
+    """A sighting is the state of the log as one member reports it."""
 
     cluster_id: str
     member: str
@@ -126,32 +126,32 @@ class Log:
         first: int = 0,
         is_lagging: Callable[[str], bool] = lambda _: False,
     ) -> None:
-        """A member that `is_lagging` is left out of the races. It may be the leader, and the
-        handshakes would crowd out what the others need of it."""
+        """Requests skip any member for which `is_lagging` is true. That member may be the leader,
+        and our handshakes would crowd out its traffic with the other members."""
         self._is_lagging = is_lagging
         self._name = cluster.cluster
         self._members = Sources(client, lambda now: now.etcd, first)
         self.patience = Patience()
         self._timed_at_s = -math.inf
-        self._headers: dict[str, dict[str, str]] = {}  # by address, of its last answer
-        self._known: Copy | None = None  # the record that was last believed
+        self._headers: dict[str, dict[str, str]] = {}  # each member's last header, by address
+        self._known: Copy | None = None  # the last record that was verified
 
     async def read(self) -> LogState:
-        """Linearizable."""
+        """Returns the state of the log, by a linearizable read."""
         return self._state_in(await self._read())
 
     def doubt(self) -> None:
-        """Has the next read compared again. A member that has stopped applying writes would
-        otherwise be believed for ever, as it gives the record that was last known."""
+        """Makes the next read compare two members again. Otherwise a member that has stopped
+        applying writes would be trusted for ever, because it returns the last verified record."""
         self._known = None
 
     async def change(
         self, change: Callable[[LogState], LogState], holder: Holder | None = None
     ) -> LogState:
-        """Applies a change (see `protocol/log.py`). After Unavailable it may still land.
+        """Applies `change` to the log by compare-and-swap, and retries on a conflict.
 
-        The change gets its link here, unless it has made its own. A `holder` is noted for the
-        resulting fence, in the same transaction.
+        The change gets its link here, unless it has made its own. A `holder` is recorded for the
+        new fence in the same transaction. A change that raised Unavailable may still take effect.
         """
         while True:
             copy = await self._read()
@@ -163,8 +163,8 @@ class Log:
                 return new
 
     async def links(self, segment: int) -> list[Link]:
-        """Returns those of a segment that are recent. They need no comparison between members,
-        since the caller checks each against its hash."""
+        """Returns the links of a segment that etcd still keeps. One member's answer is enough,
+        because the caller checks each link against its hash."""
         first, end = (self._key(_link_key(it * SEGMENT_LINKS)) for it in (segment, segment + 1))
         links = []
         for pair in (await self._call("kv/range", {"key": first, "range_end": end}, _Range)).kvs:
@@ -173,11 +173,11 @@ class Log:
         return links
 
     async def committed(self, version: int) -> Entry | None:
-        """What was committed under this number, if it is recent."""
+        """Returns the commit of this version, if etcd's history still has it."""
         return await self._look_up(_history_key(version), Entry)
 
     async def holder_of(self, fence: int) -> Holder | None:
-        """If it is recent, and was a publisher or a rollback."""
+        """Returns the publisher or rollback that took this fence, if etcd still has the record."""
         return await self._look_up(_holder_key(fence), Holder)
 
     async def note_holder(self, fence: int, holder: Holder) -> None:
@@ -185,8 +185,8 @@ class Log:
         await self._call("kv/txn", {"success": [put]}, _Answer)
 
     async def read_from_most(self, seen: LogState | None = None) -> list[LogState]:
-        """Linearizable, and each from a member that has applied what it gives. One that doesn't
-        follow from `seen` is that member's failure, unless most are so."""
+        """Returns linearizable reads from a majority, each member having applied what it returns. A
+        member whose state can't follow `seen` counts as failed. If most do, this raises BadLog."""
         refusals: list[BadLog] = []
 
         async def ask(address: str) -> Sighting:
@@ -210,7 +210,7 @@ class Log:
         return await unlisted_voters(self._members.client, timeout_s)
 
     async def troubles(self, timeout_s: float) -> dict[str, str | None]:
-        """For each member, why it can't give a sound, linearizable read, or take a write."""
+        """Returns why each member can't give a correct linearizable read or take a write."""
         known, copies = self._known, dict[str, Copy]()
 
         async def trouble(address: str, *, serializable: bool) -> str | None:
@@ -224,7 +224,7 @@ class Log:
             return None
 
         def damage(own: Copy) -> str | None:
-            """What most members have is the log itself, and a later state may just have come."""
+            """Returns DAMAGED if `own` differs from most copies, and is not just a later state."""
             count_of, half = list(copies.values()).count, len(self._members.addresses) // 2
             if count_of(own) > half:
                 return None
@@ -274,7 +274,8 @@ class Log:
         known: Copy | None = None,
         is_checked: Callable[[bytes], bool] = lambda _: False,
     ) -> Copy:
-        """A value that `is_checked` is believed of one member too, if no other contradicts it."""
+        """Reads a key, and compares the members' copies. One member is enough for a value that
+        `is_checked` by a checksum, if no other member contradicts it."""
         query, earlier = {"key": self._key(key)}, set[Copy]()
 
         def compare(address: str, answer: _Range) -> None:
@@ -290,12 +291,13 @@ class Log:
                 match list(comparison.copies):
                     case [only] if only.value and is_checked(only.value):
                         return only
-                    case [_, _, *_] if comparison.copies != earlier:  # It may just have changed.
+                    case [_, _, *_] if comparison.copies != earlier:  # The key may have changed.
                         earlier, known = comparison.copies, None
                     case _:
                         raise
             else:
-                if comparison.agree(order[:2]):  # Or a silent third would be the next one's second.
+                # Restore the order, or the next read could ask a dead third member second.
+                if comparison.agree(order[:2]):
                     self._members.prefer(order[0])
                 return answer.copy
 
@@ -305,7 +307,7 @@ class Log:
         self._known = None
         writes = [self._put("state", encode_state(new))]
         if new.head != old.head:
-            kept = new.version + 1 - new.oldest_of_last(_HISTORY_VERSIONS)  # with skipped numbers
+            kept = new.version + 1 - new.oldest_of_last(_HISTORY_VERSIONS)  # counts skipped numbers
             writes += self._append(_history_key, new.version, new.head, kept)
         *earlier, last = (it for it in new.links if it not in old.links)
         writes += (self._put(_link_key(it.depth), msgspec.json.encode(it)) for it in earlier)
@@ -334,7 +336,7 @@ class Log:
             except _Unfit as error:
                 unfit.append(f"etcd can't be used: {error}")
                 raise
-            if asked_at_s >= self._timed_at_s:  # All that waited out one election count once.
+            if asked_at_s >= self._timed_at_s:  # Requests that waited for one election count once.
                 self._timed_at_s = now_s()
                 self.patience.note(now_s() - asked_at_s)
             if not self._is_among_most(address):
@@ -361,7 +363,8 @@ class Log:
         return answer
 
     def _is_among_most(self, address: str) -> bool:
-        """Lone ones that ran with the same defaults have one cluster's id, but one member's too."""
+        """Says whether a majority of the listed members report this member's cluster id. Member ids
+        must differ too, since lone etcds with the same defaults share both ids."""
         listed, own = self._members.addresses, self._headers[address].get("cluster_id")
         headers = (self._headers[it] for it in listed if it in self._headers)
         members = {it.get("member_id") for it in headers if it.get("cluster_id") == own}
@@ -400,9 +403,9 @@ class Log:
 
 
 async def _from_most(asks: Iterable[Awaitable[Sighting]]) -> list[LogState]:
-    """Given a question to each member, the answers of a majority."""
+    """Awaits one read from each member, and returns the states of a majority of one cluster."""
     reads, trouble = list(map(asyncio.ensure_future, asks)), "they are not several of one cluster"
-    clusters = defaultdict[str, dict[str, LogState]](dict)  # each by member
+    clusters = defaultdict[str, dict[str, LogState]](dict)  # by cluster id, then by member id
     try:
         for read in asyncio.as_completed(reads):
             try:
@@ -434,14 +437,14 @@ async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sightin
 
 
 async def leader_by(post: Post) -> str:
-    """Whom this member follows. It answers by itself."""
+    """Returns the id of the leader that this member follows. The request needs no quorum."""
     return (await _call(post, "maintenance/status", {}, _Status)).leader
 
 
 async def unlisted_voters(client: Client, timeout_s: float) -> list[str]:
-    """The peer addresses of members that etcd counts, though the configuration lacks them.
+    """Returns the peer addresses of etcd's voting members that the configuration doesn't list.
 
-    They are known only while every listed member answers, as those may go by other addresses.
+    The list is empty unless every listed member answers, as those may have other addresses in etcd.
     """
     posts = (partial(client.ask, it, "POST", timeout_s=timeout_s) for it in client.cluster.etcd)
     with contextlib.suppress(Unavailable, msgspec.ValidationError):
@@ -456,7 +459,7 @@ async def unlisted_voters(client: Client, timeout_s: float) -> list[str]:
 
 
 async def hand_over(post: PostWithHeaders, successor: str) -> None:
-    """Only the leader takes this. It tries for a second, but unless told would wait for ever."""
+    """Asks the leader to transfer its leadership, with a timeout since etcd has none by default."""
     briefly = partial(post, headers={"Grpc-Timeout": "1S"})
     await _call(briefly, "maintenance/transfer-leadership", {"targetID": successor}, _Nothing)
 
@@ -464,13 +467,13 @@ async def hand_over(post: PostWithHeaders, successor: str) -> None:
 async def _call(post: Post, verb: str, arguments: object, kind: type[V]) -> V:
     try:
         reply = await post(f"/v3/{verb}", json.dumps(arguments).encode())
-        return msgspec.json.decode(reply, type=kind, strict=False)  # Its numbers come as text.
+        return msgspec.json.decode(reply, type=kind, strict=False)  # Numbers arrive as strings.
     except Missing as error:
         raise _Unfit(f"{error}: {_NO_GATEWAY}") from None
     except (WeightRelayError, ValueError, RecursionError, msgspec.DecodeError) as error:
         if _NO_USER.search(str(error)):
             raise _Unfit(f"{error}: {_HAS_ROLES}") from None
-        raise Unavailable(str(error)) from None  # etcd's statuses don't mean what ours do.
+        raise Unavailable(str(error)) from None  # etcd's HTTP statuses differ in meaning from ours.
 
 
 def _key(cluster_name: str, key: str) -> str:

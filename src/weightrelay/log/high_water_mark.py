@@ -1,14 +1,16 @@
-"""Remembers how far the log has been seen to go, across restarts, to refuse one that goes back.
+"""This module saves the latest state of the log that a node has seen: its high-water mark.
 
-A store that has lost its mark may have been one of only two to see a commit. It has *caught up*
-once it has read a log that follows from the marks of all the other stores, and from any bucket's.
-Until then it saves no mark, so a mark on a store's disk is always one that can be relied on.
+The mark survives restarts, so the node can refuse a log that has gone backwards.
 
-A store without its mark would follow any log that it found itself beside, and delete its versions
-as that log's garbage. So it keeps a second copy of the mark, which is not synced and may be older.
-In case both are lost, a third file that never changes names the log's origin.
+A store that has lost its mark may have been one of only two stores to see a commit. Such a store
+has *caught up* once it has read a log that follows from the marks of all the other stores, and from
+any bucket's mark. Until then it saves no mark, so a mark on a store's disk can always be trusted.
 
-This module compares only numbers. A store first proves the descent, in `store/descent.py`.
+A store without a mark would follow any log that it was connected to, and would delete its own
+versions as that log's garbage. So a store keeps a second copy of the mark, which is not fsynced and
+may be older. In case both copies are lost, a third file that never changes names the log's origin.
+
+This module compares only numbers. A store first proves descent, in `store/descent.py`.
 """
 
 import asyncio
@@ -40,7 +42,7 @@ class HighWaterMark:
         self._path = folder / "seen"
         self._origin_path = folder / "origin" if of_store else None
         self._copy_path = folder / "seen-copy" if of_store else None
-        self.links = LinkFiles(folder)  # Only a store saves them.
+        self.links = LinkFiles(folder)  # Only a store saves links to disk.
         self._trouble = Trouble("save the log's state")
         self.write_trouble: str | None = None  # why the last write failed, if it did
         self._saving = asyncio.Lock()
@@ -53,8 +55,8 @@ class HighWaterMark:
         self.links.note(self.seen.links)
         self.caught_up = loaded is not None or not of_store
         self._saved: LogState | None = self.seen
-        # How far the bucket says that the log went. A store with an empty disk has only that to
-        # go by, so until it has been read this is None, and no read of the log is believed.
+        # This is the bucket's high-water mark. A store with an empty disk has no other, so for such
+        # a store this is None, and no read of the log is trusted, until the bucket is read.
         self._bucket_mark = (
             None if has_bucket and not (loaded and loaded.revision) else LogState(cluster_name)
         )
@@ -69,7 +71,7 @@ class HighWaterMark:
         self.caught_up, self._saved = True, None
 
     def adopt(self, mark: LogState) -> None:
-        """Another store's, if it is further along the same log."""
+        """Adopts another store's mark, if that mark is further along the same log."""
         if mark.is_after(self.seen):
             with contextlib.suppress(BadLog):
                 self._move_to(mark)
@@ -83,7 +85,8 @@ class HighWaterMark:
         self.changes.announce()
 
     def note_bucket_mark(self, mark: LogState, version: int) -> None:
-        """`version` is the highest that was decided, of which only a damaged mark may tell."""
+        """Records the bucket's mark. `version` is the highest version that the bucket shows to be
+        decided, which may be known only from the name of a corrupt mark."""
         self._bucket_mark, self._marked_version = mark, version
         self._has_bucket_answered = True
         self.changes.announce()
@@ -93,13 +96,15 @@ class HighWaterMark:
         self.changes.announce()
 
     def is_marked(self, version: int) -> bool:
-        """Whether the bucket is known to have a mark, even a damaged one, that it was prepared."""
+        """Says whether the bucket is known to have a mark, even a corrupt one, which shows that
+        this version was prepared."""
         return version <= self._marked_version
 
     async def look_for_bucket_mark(self) -> bool:
-        """Unlike an empty disk, one that may be old does without a bucket that has failed.
+        """Waits until the bucket has answered or failed, and returns whether it answered.
 
-        Returns whether it has answered, and raises while it may only be slow.
+        A store whose disk may be out of date can go on without a failed bucket, unlike a store with
+        an empty disk. The method raises Unavailable while the bucket may only be slow.
         """
         if not await self.changes.until(
             lambda: self._has_bucket_answered or self._has_bucket_failed, _MARK_WAIT_S
@@ -114,10 +119,11 @@ class HighWaterMark:
             raise Unavailable("this store is new, and the bucket hasn't said how far the log went")
 
     def expect(self) -> Callable[..., LogState]:
-        """Call it as a read of the log is issued, and pass the answer through what it returns.
+        """Returns a function that checks the answer to a read of the log, and advances the mark.
 
-        Reads overtake each other, so each must follow only from what had been seen by its start.
-        With `is_merged`, that was another branch, whose numbers say nothing of this one.
+        Call this method when the read is issued. Reads can finish out of order, so each must follow
+        only from the mark as it was when that read began. Pass `is_merged` to the returned function
+        if that mark is on a merged branch, whose numbers can't be compared with the log's.
         """
         before, mark, marked_version = self.seen, self._bucket_mark, self._marked_version
 
@@ -137,7 +143,8 @@ class HighWaterMark:
         return accept
 
     async def save(self) -> None:
-        """A disk that can't be written doesn't stop the node, which may have to free it."""
+        """Saves the mark if it can. A write error doesn't stop the node, which may have to keep
+        running to free space on the disk."""
         with contextlib.suppress(Unavailable):
             await self.save_or_raise()
 
@@ -158,7 +165,8 @@ class HighWaterMark:
             self._saved = state
 
     async def scrub(self) -> None:
-        """While the log stands still, nothing else would replace a file that is rotten or gone."""
+        """Rewrites any of the mark's files that is corrupt or missing. Nothing else would repair
+        them while the log doesn't change."""
         async with self._saving:
             if await in_thread(None, self._needs_writing):
                 self._saved = None
@@ -195,7 +203,7 @@ class HighWaterMark:
         return messages.unseal(self._path.read_bytes(), LogState, str(self._path))
 
     def _write(self, state: LogState) -> None:
-        # The mark carries the last few links itself, so most commits wait for no second sync.
+        # The mark itself carries the last few links, so most commits need only one fsync.
         if any(it not in state.links for it in self.links.unsaved):
             self.links.save()
         replace_file(self._path, sealed := messages.seal(state), durable=True)

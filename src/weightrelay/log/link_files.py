@@ -1,7 +1,7 @@
-"""A store's copy of the log's links, which it keeps for good so that they outlive etcd.
+"""This module keeps a store's permanent copy of the log's links, so that they outlive etcd.
 
-Each segment is one sealed file, with the links of every branch that the store has seen. A damaged
-file counts as empty, and its links are fetched again from the other stores.
+Each segment is one file with a checksum, and holds the links of every branch that the store has
+seen. A corrupt file counts as empty, and its links are fetched again from the other stores.
 """
 
 import contextlib
@@ -18,7 +18,7 @@ from weightrelay.runtime.writing import make_folder, replace_file
 
 
 class LinkFiles:
-    """`read` and `save` block, and may be called from any thread."""
+    """Reads and writes the files of links. `read` and `save` block, and are thread-safe."""
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder / "links"
@@ -38,8 +38,8 @@ class LinkFiles:
         return list(dict.fromkeys([*self._load(segment), *unsaved]))
 
     def save(self) -> None:
-        """Writes and syncs the links that were noted. If the disk fails, they wait for the next
-        call, so that the store can still save its mark."""
+        """Writes and fsyncs the links that were noted. After a disk error the links wait for the
+        next call, and nothing is raised, so that the store can still save its mark."""
         with self._saving, contextlib.suppress(OSError):
             for segment, group in groupby(sorted(self.unsaved, key=segment_of), segment_of):
                 new, old = list(group), self._load(segment)

@@ -1,4 +1,4 @@
-"""The log's record, as etcd holds it. See docs/format.md."""
+"""This module encodes and decodes the log's record in etcd. docs/format.md specifies it."""
 
 from typing import TypeVar
 
@@ -11,13 +11,13 @@ from weightrelay.protocol.manifest import Natural
 
 V = TypeVar("V")
 
-HISTORY = "versions/"  # Each commit has a key that begins so.
+HISTORY = "versions/"  # This is the prefix of each commit's key.
 _FORMAT = 6
 _LAST_UNCHECKED_FORMAT = 4
-# The record opens with this, which tells it from the first format: that was the bare state.
+# A record begins with this notice. A record of the first format, which was the bare state, doesn't.
 _NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"
-# A node of the first format reads these as the state, and refuses it by its name. A record that it
-# can't parse, it would advise deleting.
+# A node that knows only the first format reads these fields as the state, and refuses it with the
+# notice as the cluster's name. If that node couldn't parse the record, it would advise deleting it.
 _STAND_IN = [_NOTICE, 0, 0, 0, 0, None, [], None, True, 0, 0, None, 0]
 
 
@@ -37,7 +37,7 @@ def encode_state(state: LogState) -> bytes:
 
 
 def decode_state(value: bytes) -> LogState:
-    """In any format so far. Later ones only add fields to the state, at its end."""
+    """Decodes a record of any format so far. Each later format only appends fields to the state."""
     record = _open(value)
     if record.format > _FORMAT:
         raise BadLog("the log is in a newer format: upgrade weightrelay on this machine")
@@ -60,7 +60,7 @@ def decode_value(value: bytes | msgspec.Raw, kind: type[V]) -> V:
 
 def _open(value: bytes) -> _Record:
     fields = decode_value(value, list[msgspec.Raw])
-    # No state has an object among its fields, so a record whose notice has rotted is not one.
+    # No bare state has an object as a field, so this recognizes a record with a corrupt notice too.
     if fields and (decode_value(fields[0], str) == _NOTICE or bytes(fields[-1]).startswith(b"{")):
         return decode_value(fields[-1], _Record)
     return _Record(1, msgspec.Raw(value))

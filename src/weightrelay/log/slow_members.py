@@ -1,8 +1,8 @@
-"""Finds the members of etcd that are slow, and has a slow leader hand over to a prompt member.
+"""This module detects slow members of etcd, and moves the leadership away from a slow leader.
 
 A store keeps one connection to each member, and times a small read on it once a second. That
-connection is also the only way to reach a member that is too slow for a new TLS handshake, so the
-request to hand over goes through it. Nothing here decides whether a read of the log is believed.
+connection is also the only way to reach a member that is too slow for a new TLS handshake, so it
+carries the request to transfer the leadership. Nothing here decides whether a read is trusted.
 """
 
 import asyncio
@@ -45,12 +45,12 @@ class SlowMembers:
             await asyncio.sleep(_ASK_EVERY_S)
 
     def is_lagging(self, address: str) -> bool:
-        """Tells whether this member is slow, while a majority are prompt."""
+        """Says whether this member is slow while a majority of the members are prompt."""
         has_majority = sum(it.is_prompt for it in self._probes) > len(self._probes) // 2
         return has_majority and self._probe_of(address).is_slow
 
     async def replace_slow_leader(self) -> None:
-        """Asks a leader that lags to hand over, if all the prompt members follow it.
+        """Asks a slow leader to transfer its leadership, if all the prompt members follow it.
 
         etcd keeps a leader for as long as its heartbeats get through, even if no read does.
         """
@@ -67,17 +67,18 @@ class SlowMembers:
 
 
 class _Probe:
-    """Holds the connection to one member. It gives up no request, since that would close it."""
+    """A probe holds the connection to one member. It never cancels a request, because a
+    cancellation would close the connection."""
 
     def __init__(self, cluster_name: str, client: Client, address: str) -> None:
         self._cluster_name = cluster_name
         self._post = client.apart(address)
         self._asking: asyncio.Task[None] | None = None
-        self._asked_at_s = math.inf  # of the question that is out
+        self._asked_at_s = math.inf  # when the read in flight was sent
         self._took_s = 0.0
-        self._has_answered = False  # the last question
+        self._has_answered = False  # whether the last read succeeded
         self.address = address
-        self.member = ""  # its id, once it has answered
+        self.member = ""  # the member's id, once it has answered
 
     @property
     def is_slow(self) -> bool:

@@ -1,7 +1,8 @@
-"""Keeps an etcd that doesn't compact itself from filling up with the log's old revisions.
+"""This module compacts etcd's old revisions, in case etcd has no auto-compaction and is filling up.
 
-A compaction also ends the history of whoever shares the etcd. So it is left to the operator's own
-settings until half of the quota is in use. A full etcd would stop those others too.
+A compaction also deletes the history of any other application that shares the etcd. So compaction
+is left to the operator's settings until half of the quota is in use. Beyond that point it is the
+smaller harm, because a full etcd would stop those applications too.
 """
 
 import contextlib
@@ -11,7 +12,7 @@ import re
 from weightrelay.errors import WeightRelayError
 from weightrelay.net.client import Client
 
-TRIM_EVERY = 256  # changes of the log, each of which adds about 20 kB at most
+TRIM_EVERY = 256  # This counts changes of the log, each of which adds up to about 20 kB.
 _KEPT_REVISIONS = 1000
 _TIMEOUT_S = 5.0
 _GAUGES = (
@@ -24,7 +25,8 @@ _NUMBER = r"[0-9]{1,20}(?:\.[0-9]+)?(?:e\+[0-9]{1,2})?"
 
 async def trim_if_filling(client: Client) -> None:
     for member in client.cluster.etcd:
-        with contextlib.suppress(WeightRelayError):  # It is down, or another store came first.
+        # The member may be down, or another store may have compacted already.
+        with contextlib.suppress(WeightRelayError):
             page = await client.request(member, "GET", "/metrics", timeout_s=_TIMEOUT_S)
             metrics = page.decode(errors="replace")
             used_bytes, quota_bytes, revision = (gauge_in(metrics, it) for it in _GAUGES)
@@ -36,6 +38,6 @@ async def trim_if_filling(client: Client) -> None:
 
 
 def gauge_in(metrics: str, name: str) -> int:
-    """Or 0, if the page lacks it."""
+    """Returns a gauge's value from a page of Prometheus metrics, or 0 if the page lacks it."""
     found = re.search(rf"^{name} ({_NUMBER})$", metrics, re.MULTILINE)
     return int(float(found[1])) if found else 0
